@@ -52,6 +52,30 @@ All SQL and the dump's login go through `go-sql-driver/mysql`. `go-mysql-org/go-
 and read the first event of a transaction. The port's event loop, the read gate, the server's clock and the disk's pulse are those of the PostgreSQL engine.
 PostgreSQL's supervisor follows WAL through its processes, and simdb's log is tied to its own entries and to the scheduler's turn, so neither is shared.
 
+## Measurements
+
+All are on MySQL 9.6.0, with every server, guard and client on three cores of a busy machine. Runs differ by up to a half.
+
+`cases/slow/mysql-throughput` on ext4, in transactions a second, with the median and range of turns of 3 s. The first run had two turns. The second had three, while a test suite filled the machine.
+
+| Run | Load | Clients | Round trip | Shard | Stock, relay log synced | Stock as usual |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | `oltp_write_only` | 1 | 0 | 320 (298-343) | 167 (164-169) | 436 (431-440) |
+| 1 | `oltp_write_only` | 32 | 0 | 594 (489-699) | 201 (200-203) | 590 (481-700) |
+| 1 | `oltp_point_select` | 1 | 0 | 2,633 (2,592-2,673) | 9,966 (9,026-10,906) | 10,447 (10,020-10,875) |
+| 1 | `oltp_point_select` | 32 | 0 | 11,931 (10,230-13,631) | 37,208 (36,937-37,479) | 48,244 (43,404-53,085) |
+| 2 | `oltp_write_only` | 32 | 0 | 388 (385-528) | 150 (145-211) | 562 (523-781) |
+| 2 | `oltp_write_only` | 32 | 2 ms | 512 (385-623) | 172 (169-176) | 631 (463-669) |
+
+So the goal of four times equally durable stock is not met there. With 32 writers the three servers took 1.6 cores and the three guards 0.36. With 32 readers the primary's guard
+took 0.72 beside its server's 0.87, mostly in system calls. Nothing was tuned. An idle guard took 3.7 thousandths of a core and 9 MB.
+
+In one run of `mysql-outage`, a killed primary stopped writes for 324 ms at the median, of which about 230 came after the term change and are not explained. A wrong setting with the global store
+down was repaired in 36 ms at the median, and 95 ms at most.
+
+`mysql-chaos` at its own size overloads three cores. Of two runs there, one passed, and one failed for a needless failover and a fault that could not be injected. With `--shards 1 --rate 30`, seeds 1 to 5 have passed,
+after three failures in which the lab could not inject a setting: twice a repair came between its statements, and once the primary's server was still starting. Every run kept all five promises.
+
 ## Wrong guesses
 
 - That a shard's first term has one marker. `Seed` and `Lead` share it.

@@ -9,6 +9,7 @@ import (
 
 	"cellmend/internal/mysql/home"
 	"cellmend/internal/mysql/server"
+	"cellmend/internal/sched"
 )
 
 // ErrNoSession means that Misconfigure changed nothing.
@@ -21,14 +22,15 @@ func Misconfigure(ctx context.Context, dataDir, setting, value string) error {
 	if err != nil {
 		return err
 	}
-	session, err := server.Connect(home.In(dataDir).Path(home.Run))
-	if err == nil {
-		defer session.Close()
-		err = session.Exec(ctx, "set lock_wait_timeout = 2")
+	// A replica can lead before its server has started.
+	session, err := connect(ctx, dataDir)
+	for err != nil && sched.Rest(ctx, retryEvery) {
+		session, err = connect(ctx, dataDir)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNoSession, err)
 	}
+	defer session.Close()
 	// A repair may come between two of the statements.
 	const receiverRuns, threadsRun, noSource, lockTimeout = 3021, 3081, 1200, 1205
 	for {
@@ -40,6 +42,18 @@ func Misconfigure(ctx context.Context, dataDir, setting, value string) error {
 			return err
 		}
 	}
+}
+
+func connect(ctx context.Context, dataDir string) (*server.Session, error) {
+	session, err := server.Connect(home.In(dataDir).Path(home.Run))
+	if err != nil {
+		return nil, err
+	}
+	if err := session.Exec(ctx, "set lock_wait_timeout = 2"); err != nil {
+		session.Close()
+		return nil, err
+	}
+	return session, nil
 }
 
 func misconfiguration(setting, value string) ([]string, error) {
