@@ -32,6 +32,10 @@ func TestMoves(t *testing.T) {
 		create role barred login password 'first'; create role expired login password 'first';
 		create role tenant login password 'first'; alter role tenant set app.tenant = 1; alter role app set lock_timeout = '9s';
 		create function become(who text) returns text language plpgsql as $$begin return set_config('app.hidden', who, false); end$$;
+		create view enter as select set_config('app.viewed', 'v', false);
+		create table visits(at text default set_config('app.default', 'd', false));
+		alter table visits enable row level security; create policy p on visits using (set_config('app.policy', 'p', false) = 'p');
+		grant all on enter, visits to public;
 		create function grab() returns void language plpgsql as $$begin perform pg_advisory_lock(7); end$$`)
 	for _, part := range []struct {
 		name string
@@ -209,6 +213,7 @@ func (d door) testBusyClients(t *testing.T) {
 func (d door) statefulSession(t *testing.T) (conn *pgx.Conn, check func()) {
 	conn = execute(t, d.connect(t, "s0001", "user=app", "password=first"),
 		"set work_mem = '7MB'", "set time zone 'Asia/Tokyo'", `SET /* whose */ "App".tenant TO 'é''x'`, "select become('me')",
+		"select * from enter", "insert into visits default values",
 		"prepare twice(int) as select 2 * $1", "begin; set app.tenant = 'undone'; rollback", "set role clerk",
 		"create temp table gone(); drop table gone", "select pg_advisory_lock(1), pg_advisory_unlock(1)")
 	_, err := conn.Prepare(t.Context(), "kept", "select 'kept'::text")
@@ -218,6 +223,7 @@ func (d door) statefulSession(t *testing.T) (conn *pgx.Conn, check func()) {
 		t.Helper()
 		expectValue(t, conn, `select concat_ws(' ', current_setting('work_mem'), current_setting('timezone'), current_setting('app.tenant'),
 			current_setting('app.hidden'), current_user, session_user)`, "7MB Asia/Tokyo é'x me clerk app")
+		expectValue(t, conn, "select current_setting('app.viewed') || current_setting('app.default') || current_setting('app.policy')", "vdp")
 		expectValue(t, conn, "kept", "kept")
 		expectValue(t, conn, fmt.Sprintf("select (pg_backend_pid() <> %d and not pg_is_in_recovery())::text", first), "true")
 		execute(t, conn, "execute twice(4)")
@@ -236,6 +242,7 @@ func (d door) testSessionState(t *testing.T) {
 	d.psql(t, "s0001", "alter role expired valid until '2000-01-01'; alter role tenant reset app.tenant")
 	for reason, statement := range map[string]string{
 		"an advisory lock":   "select grab()",
+		"its time zone":      "prepare p as select '2020-01-01'::timestamptz",
 		"a LISTEN":           "listen news",
 		"a temporary object": "create function pg_temp.f() returns int return 1",
 		"a cursor":           "declare c cursor with hold for select 1",
@@ -244,6 +251,7 @@ func (d door) testSessionState(t *testing.T) {
 	} {
 		stay[reason] = execute(t, d.connect(t, "s0001"), statement)
 	}
+	execute(t, stay["its time zone"], "set time zone 'Asia/Tokyo'")
 	host, port, _ := net.SplitHostPort(shard.Primary(d.record(t, "s0001")).GetDbAddr())
 	stay["primary has moved"] = d.connect(t, "postgres", "host="+host, "port="+port)
 

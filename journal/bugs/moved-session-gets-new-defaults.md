@@ -10,3 +10,6 @@ from `ALTER ROLE` and `ALTER DATABASE`. After `ALTER ROLE app SET search_path = 
 
 The same check found three ways to compute a custom setting's name that the gateway missed, so that the setting was empty after a move: a dollar-quoted `format`, a string that began with a space,
 and a `PREPARE` sent by the extended protocol. Each now keeps its session from moving. `TestMoves` and the tracker's tests have them all.
+
+Two more of the kind were first only documented, and then fixed. The gateway now also reads stored expressions that call `set_config`, such as those of views and policies.
+And a session stays if its time zone or date style changed after it had prepared a statement with a literal, which a new backend would read otherwise.

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -132,7 +133,7 @@ func (s *movingSession) Answer(answer []byte) error {
 }
 
 func (s *movingSession) intercepts(kind byte) bool {
-	return kind == AsideKind || s.survey != nil || s.state != nil
+	return kind == AsideKind || kind == 'S' || s.survey != nil || s.state != nil
 }
 
 func (s *movingSession) tell(answer []byte) error {
@@ -152,6 +153,10 @@ func (s *movingSession) gather(part []byte) error {
 	message := s.gathered
 	kind, body := message[0], message[len(s.sifted.header):]
 	s.gathered = nil
+	if kind == 'S' {
+		name, _, _ := bytes.Cut(body, []byte{0})
+		s.tracker.Reported(string(name))
+	}
 	var said pgproto3.ErrorResponse
 	if kind == 'E' || kind == 'N' {
 		_ = said.Decode(body) // one that can't be read is like any other message

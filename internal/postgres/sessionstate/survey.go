@@ -21,6 +21,9 @@ const maxState = 2 << 20
 // ownStatement has a name, so that the client's unnamed statement stays as it is.
 const ownStatement = "cellmend gateway"
 
+// callsSetConfig matches a stored expression by that function's number, which is the same in every version.
+const callsSetConfig = "like '%:funcid 2078 %'"
+
 // surveyQuery takes the possible names of custom settings, and maxState. The encoding comes first, since the rest is in it,
 // and the role last, since it may lack the right to the others.
 const surveyQuery = `/* cellmend's gateway reads this session's state, so that it can outlast its primary */
@@ -46,15 +49,28 @@ select kind, name, pg_catalog.left(value, $2::pg_catalog.int4), types from (
 		from (select case when prosqlbody is null then prosrc else pg_catalog.pg_get_function_sqlbody(oid) end
 			from pg_catalog.pg_proc where oid >= 16384 offset 0) f (source)
 		where source ~* 'set_config|synchronous_commit|set[[:space:]][^;=]*[.]|[''$;][[:space:]]*set[[:space:]]'
+	union all select 'function', '', pg_catalog.pg_get_ruledef(oid), '', 7 from pg_catalog.pg_rewrite
+		where oid >= 16384 and ev_action::pg_catalog.text ` + callsSetConfig + `
+	union all select 'function', '', pg_catalog.pg_get_triggerdef(oid), '', 7 from pg_catalog.pg_trigger
+		where tgqual::pg_catalog.text ` + callsSetConfig + `
+	union all select 'function', '', pg_catalog.pg_get_expr(tree, relation), '', 7 from (
+		select polqual, polrelid from pg_catalog.pg_policy
+		union all select polwithcheck, polrelid from pg_catalog.pg_policy
+		union all select adbin, adrelid from pg_catalog.pg_attrdef
+		union all select conbin, conrelid from pg_catalog.pg_constraint
+		union all select typdefaultbin, 0 from pg_catalog.pg_type where oid >= 16384
+		union all select proargdefaults, 0 from pg_catalog.pg_proc where oid >= 16384
+	) e (tree, relation) where tree::pg_catalog.text ` + callsSetConfig + `
 ) found (kind, name, value, types, rank) order by rank`
 
 // patience keeps a survey, and so its client, from waiting behind a lock on a table.
 const patience = "/* cellmend's gateway reads this session's state */ select pg_catalog.set_config('lock_timeout', '100', true)"
 
 var (
-	errLarge        = errors.New("its settings and prepared statements are too large")
-	errLongUnnamed  = errors.New("it is about to use a long unnamed statement")
-	errManyCommands = errors.New("it has a statement that was prepared together with other commands")
+	errLarge          = errors.New("its settings and prepared statements are too large")
+	errReadsOtherwise = errors.New("its time zone or a like setting has changed since it prepared a statement with a literal")
+	errLongUnnamed    = errors.New("it is about to use a long unnamed statement")
+	errManyCommands   = errors.New("it has a statement that was prepared together with other commands")
 )
 
 // Survey is one reading of a session's state. The server must be sent nothing else while it lasts.
@@ -102,6 +118,9 @@ func (s *Survey) Take(kind byte, body []byte) (questions []byte, done bool) {
 func (s *Survey) takeRow(kind, name, value, types string) error {
 	if s.size += len(name) + len(value); s.size >= maxState {
 		return errLarge
+	}
+	if (kind == "prepare" || kind == "parse") && s.tracker.readsOtherwise && hasSensitiveLiteral.MatchString(value) {
+		return errReadsOtherwise
 	}
 	switch kind {
 	case "has":

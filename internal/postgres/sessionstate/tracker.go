@@ -2,12 +2,16 @@ package sessionstate
 
 import (
 	"bytes"
+	"regexp"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
 
 // A message of up to maxWhole bytes is looked at whole. A longer one is looked at in parts, which share overlap bytes.
 const maxWhole, overlap = 64 << 10, 1 << 10
+
+// hasSensitiveLiteral matches SQL with a string that may be a time or have an escape. Settings decide how such a one is read.
+var hasSensitiveLiteral = regexp.MustCompile(`(?i)^[^']*(?:'[^']*'[^']*)*'[^']*(?:[\d\\]|today|tomorrow|yesterday)|\$\pL*\$`)
 
 // Tracker follows one client's requests. The zero value is a new session's.
 type Tracker struct {
@@ -16,6 +20,8 @@ type Tracker struct {
 	naming map[string]bool
 	// asynchronous says that it has spoken of synchronous_commit.
 	asynchronous bool
+	// literals says that it has prepared a statement with a sensitive literal, and readsOtherwise that a setting has changed since.
+	literals, readsOtherwise bool
 	// unnamed is the body of the Parse that made the unnamed statement, if there is one.
 	unnamed []byte
 	// unnamedLost says that it was too long to keep, and has yet to be used.
@@ -27,6 +33,14 @@ type Tracker struct {
 	// statement is the name in the present Parse, and lower is space for its text.
 	statement string
 	lower     []byte
+}
+
+// Reported is told of each setting that the server says has changed.
+func (t *Tracker) Reported(name string) {
+	switch name {
+	case "TimeZone", "DateStyle", "IntervalStyle", "standard_conforming_strings":
+		t.readsOtherwise = t.literals
+	}
 }
 
 // Take follows the next part of a message's body.
@@ -61,6 +75,7 @@ func (t *Tracker) scan(text []byte) (byParameter bool) {
 		t.lower = lower
 	}
 	t.asynchronous = t.asynchronous || bytes.Contains(lower, []byte("synchronous_commit"))
+	t.literals = t.literals || bytes.Contains(lower, []byte("prepare")) && hasSensitiveLiteral.Match(lower)
 	return t.names.scan(lower)
 }
 
@@ -74,6 +89,7 @@ func (t *Tracker) takeParse(body []byte, last bool) {
 			}
 		}
 	}
+	t.literals = t.literals || t.statement != "" && (!last || hasSensitiveLiteral.Match(body))
 	switch {
 	case !t.scan(body):
 	case len(t.naming) >= maxNames:
