@@ -84,3 +84,21 @@ The relay keeps its buffer, a standby's feed is not copied, and the early reader
 
 What is left is spread thin. In the primary's guard, reading the log for followers takes 14%, sockets 11%, writing the log 9%, copying 8%, collecting garbage 6% and encryption 5%. A load keeps about 0.3 of plain's rate on four full cores.
 Each replica writes every byte twice, to its log and to its server's WAL, and only a shared file would end that.
+
+## Where it ended
+
+| Share of plain at the port | Before | Confirmed, each sitting | Goal | On the lease, each sitting | Goal |
+| --- | --- | --- | --- | --- | --- |
+| reads | 0.18 | 0.48, 0.47, **0.27, 0.27** | 0.5 | 1.04, 0.69, **0.49, 0.57** | 0.8 |
+| TPC-B | 0.28 | 0.55, 0.45, **0.36, 0.47** | 0.55 | 0.60, 0.50, **0.51, 0.47** | 0.7 |
+| reads at 2 ms | | 0.09, **0.09** | | 0.51, **0.58** | 0.9 |
+| TPC-B at 2 ms | | 0.57, **0.50** | 0.5 | 0.69, **0.57** | 0.7 |
+
+The bold figures are from `cases/slow/postgres-throughput` on the final code, with four threads in pgbench. The others are from earlier builds, with two threads. I did not separate the two causes of the gap.
+The column for before is one sitting of that benchmark, and was not run in turn with the rest.
+The gateway kept 0.68 to 1.1 of the port's rate, except for reads on the lease, where it kept 0.43 to 0.56.
+With 2 ms between cells, and each `fdatasync` held 1 ms by strace, a lone insert took 0.76, 0.75 and 0.61 of plain's time. The goal was 0.85. strace's own stops make such a sync longer than 1 ms, which favours the shard.
+
+So on these cores most goals are missed. A confirmed read took 224 µs of CPU against plain's 78: 64 in the guard, 11 in its followers, and 72 more in the client and the server themselves. Less than three of the four cores were busy.
+My reading is that each process now sleeps between messages, and that waking an idle core is several times dearer on this machine than the roofline allows.
+In a profile of the primary's guard under TPC-B, clients' and backends' sockets took 33%, the commit gate's checks 11%, fetches 16%, the stream 6% and the early reader 5%.
