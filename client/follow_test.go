@@ -123,7 +123,7 @@ func TestManySilencesGoThroughAnAgentThoughAnotherIsFrozen(t *testing.T) {
 			f.old.DbAddr = f.frozenAgent().Addr
 		}
 		// The follower alone hears of the first few, and does nothing about them.
-		f.writeToAll(silentShards-mostSilentSearches-mostLostSearches, f.frozenAgent(), f.agent())
+		f.writeToAll(silentShards-mostSilentSearches, f.frozenAgent(), f.agent())
 		if rounds := int64(time.Since(began)/locateWait) + 1; f.searches.Load() > silentShards/2*rounds {
 			t.Errorf("the follower was asked %d times in %v", f.searches.Load(), time.Since(began))
 		}
