@@ -39,6 +39,7 @@ In the simulation, with the rule taken out (internal/lab/sim/machines_test.go):
 | The budget | a machine that is 20% idle takes 12 primaries within 0.7 s | 8 at most, from two agents |
 
 On real processes, 36 shards on three shared cores, one run: every replica of one host took 300 ms to sync. For 3 s of that nothing moved. For 15 s, its five primaries left as one drain.
+But in an outside check by a model, with 150 ms for 2 s, a host's primaries were moved as slow in 2 runs of 3. The likely cause is that followers report their syncs only every 2 s, so a shard's own test can come before the verdict.
 
 **No real hypervisor's steal has been tried**, and neither has the full fleet. The thresholds, 20% stolen and 10% idle, come from the runs above.
 
