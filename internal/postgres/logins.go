@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"cellmend/api"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/logins"
@@ -31,6 +33,7 @@ type loginSteps struct {
 	asking chan struct{}
 	// clients counts the sessions that have asked to log in and have yet to end, and gotIn the logins that have succeeded.
 	clients, gotIn atomic.Int64
+	searches       logins.Searches
 }
 
 func newLoginSteps(e *Engine) *loginSteps {
@@ -82,11 +85,39 @@ func (p timedPort) Admit(ctx context.Context, client front.Client) (gate front.G
 	p.e.logins.clients.Add(1)
 	context.AfterFunc(ctx, func() { p.e.logins.clients.Add(-1) }) // ctx ends with the session
 	feedPacer{p.e}.Hurry()
+	watched := new(searchGate)
 	if client.Gateway == nil { // a gateway follows the agents, and does not search
-		p.awaitTermChange(ctx)
+		p.slowSearch(ctx, client, watched)
 	}
-	err = p.e.logins.rules.Pass(func() error { gate, err = p.port.Admit(ctx, client); return err })
-	return gate, err
+	err = p.e.logins.rules.Pass(func() error { watched.Gate, err = p.port.Admit(ctx, client); return err })
+	return watched, err
+}
+
+// searchGate is a session's gate, which also notes whether the server has refused a statement that needs a primary.
+type searchGate struct {
+	front.Gate
+	turnedAway atomic.Bool
+}
+
+func (g *searchGate) Explain(said *pgproto3.ErrorResponse) bool {
+	// A standby gives the first for a write, and the second for a function that can't run in recovery.
+	const readOnly, wrongState = "25006", "55000"
+	if said.Code == readOnly || said.Code == wrongState {
+		g.turnedAway.Store(true)
+	}
+	return g.Gate.Explain(said)
+}
+
+// use says what a session that has ended was used for.
+func (g *searchGate) use(session *front.Session, leading bool) logins.Use {
+	const oneStatement = 3 // a driver prepares it, runs it, and says that it leaves
+	switch {
+	case session.Backend() == 0:
+		return logins.Unused
+	case leading && session.Requests() <= oneStatement, !leading && g.turnedAway.Load():
+		return logins.Search
+	}
+	return logins.Work
 }
 
 func (p timedPort) Defaults(ctx context.Context, client front.Client) (defaults front.Defaults, err error) {
@@ -95,8 +126,25 @@ func (p timedPort) Defaults(ctx context.Context, client front.Client) (defaults 
 }
 
 func (p timedPort) Dial(ctx context.Context) (conn net.Conn, err error) {
+	began := time.Now()
 	err = p.e.logins.process.Pass(func() error { conn, err = p.port.Dial(ctx); return err })
+	p.e.logins.searches.NoteStart(time.Since(began))
 	return conn, err
+}
+
+// slowSearch holds a login that is likely to be part of a search for the primary. Its two waits overlap.
+func (p timedPort) slowSearch(ctx context.Context, client front.Client, gate *searchGate) {
+	host, _, _ := net.SplitHostPort(client.Addr.String()) // all that have no host count as one
+	var leading bool
+	p.e.get(func() { leading = p.e.leading })
+	rest, end := p.e.logins.searches.Begin(logins.Caller{
+		Host: host, User: client.Parameters["user"], Application: client.Parameters["application_name"], OfStandby: !leading,
+	})
+	context.AfterFunc(ctx, func() { end(gate.use(client.Session, leading)) })
+	rested := time.Now().Add(rest)
+	if p.awaitTermChange(ctx); rest > 0 {
+		sched.Rest(ctx, time.Until(rested))
+	}
 }
 
 // awaitTermChange holds a login to a standby while its shard seems about to get a new primary. Clients that have lost

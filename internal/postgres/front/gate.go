@@ -42,9 +42,13 @@ type Gate interface {
 
 // Session is what a Gate may read of its session, from any goroutine.
 type Session struct {
-	backend atomic.Uint32
-	lone    atomic.Bool
+	backend  atomic.Uint32
+	lone     atomic.Bool
+	requests atomic.Uint64
 }
+
+// Requests counts the times that the client has sent something since its login, be it only to leave.
+func (s *Session) Requests() uint64 { return s.requests.Load() }
 
 // Backend is the server's process for the session, or 0 before the login has ended.
 func (s *Session) Backend() uint32 { return s.backend.Load() }

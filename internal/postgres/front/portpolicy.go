@@ -16,6 +16,9 @@ func (s *portSession) Request(request []byte) error {
 	s.judgeRequest(request)
 	s.answers.idle = false
 	s.state.lone.Store(false)
+	if s.login == nil {
+		s.state.requests.Add(1)
+	}
 	t := &s.answers.transaction
 	if len(s.held.bytes) == 0 && s.requests.answered(s.answers.readies) {
 		t.turn.begin(!t.outside)
