@@ -17,7 +17,12 @@ of a login could have a shard called down.
 The supplied HAProxy file ends a server's sessions when its check fails. For a primary that only takes no new client, that would end the work of those who are in, and keep out the
 operator who must drop a slot. So that 503 has words of its own, which the file accepts.
 
-**What is left.** An idle primary that is cut off from followers which are very short of processors is reported only after their slowed heartbeat, of up to 10 s.
+**Those five were not enough.** The recorder (PostgreSQL 18, `--at-once 3 --seed 421 --seconds 120`) showed nothing on four cores. On two, beside other tests, the old build broke
+MON-2 3 times and MON-8 21 times. With the five fixes it broke them 5 and 103 times. In the span that I traced, other clients' writes took 1 to 5 s and a new client's over 6 s, so
+no step stood still. Since then the start of a process counts as a step, and a new primary with clients waiting is not serving until one has got in.
+With that and [far cheaper failovers](../postgres-failover-time.md), one run on the two cores broke no rule. The fleet also crowds them much less now, so that run does not show which change did it.
+
+**What is left.** A shard whose logins and writes all crawl, but keep ending, is still called degraded, though a client with a short timeout gets nothing done. An idle primary that is cut off from followers which are very short of processors is reported only after their slowed heartbeat, of up to 10 s.
 A write that waits there is noticed sooner.
 
 ## The copy that was thrown away
