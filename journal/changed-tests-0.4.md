@@ -78,3 +78,45 @@ So the first shows only that a host refuses an old replica which answers in time
 | The last look at a primary of 0.3 | It is back, with `TestAPrimaryOfVersion03ThatMakesAnUnloggedTableJustBeforeItsFenceLeadsOn`. |
 
 Two more names are gone by renaming, those of the store's compressed map and of the gate for system calls.
+
+## The work on speed, machines, moves and MySQL, from 14e80d8d to 22f7e421
+
+A model that wrote none of that code read every change to an existing test, case, drill, mutant and rule of the checkers. No existing drill or case changed, and no test from before 14e80d8d lost an assertion.
+
+### Looser
+
+| What | Verdict |
+| --- | --- |
+| The drill's checker excuses a move whose cause is `machine-sick`. | Accepted. It needs 3 s of steal that the drill itself read from the kernel, and a destination that lost less. So a lab on one machine excuses nothing. It does not check that a cell drains one machine at a time. |
+| The simulation excuses a move off a machine that is being robbed, from 3 s after it first was. | Looser than it need be: a second robbery is excused from its start, and so is a move for any cause. Only the new faults reach it. |
+| `TestShippedDrillsReadAtEverySize` lets `postgres-fleet` last over 75 s. | Only that new drill, above its small size. |
+| `lab up` waits for as long as more replicas become ready. | A start that stands still fails as before. One that is only slow no longer does. |
+| `TestADeposedPrimaryGivesOnlyTheAnswersThatItsModeAllows`, which is new, lost its case of a temporary table. | That commit's record could hold the other cases' answers. Nothing has taken the case's place. |
+| `TestGuardsSessionsLeaveNoMarkInTheLogOrTheStatistics`, which is new, no longer fails on any mention of the guard's role. | Narrower: it looks for the guard's statements and connections, since its errors are kept on purpose. |
+| `TestManySilencesGoThroughAnAgentThoughAnotherIsFrozen`, which is new, asked for 64 of 100 writes for a while. | It asks for 96 again. |
+
+### Changes of measurement
+
+Figures from before and after these can't be compared as if the product alone had changed.
+
+| What | Effect |
+| --- | --- |
+| The clock of a wrong setting on PostgreSQL starts after the lab's login, as it did on simdb. | It still starts before the statement that makes the fault, so it is an upper bound. Each figure is shorter by a login. |
+| The lab finds a server's processes without reading all of `/proc`. | By its author's count, 65 ms or more leave each figure for a killed replica. |
+| A drill keeps the fleet off one core for each 16,000 writes a second. | The clients send more, and the fleet has fewer cores. `--client-cores 0` is as before. |
+| Writes that were due, and that the clients never sent, are counted as unsent. | They were in no count before. They are not among the failed writes, so read both. |
+
+### As strict, or stricter
+
+| Test | Change |
+| --- | --- |
+| `TestPrimaryAnswersNoRequestOnItsLeaseAlone` | Its deposed primary no longer has a follower that acknowledges, since a later commit now confirms a request. Its checks are the same. |
+| `TestSeedsThatOnceFailedWithEveryStoreLost` | It leaves out the new shortages, so that they do not change its scenarios. |
+| `TestLoginsDoNotQueueAheadOfTheGuardsOwnQuestions` | Each login has its own query, or they would share one answer and form no queue. |
+| `TestAPrimaryTakesOnlyWhatItCanAnswerSoon` | Its limit is now written as 1.5 s, which it was. |
+| `TestSchedulersShareOneConnection` | Stricter: its dial is slow. |
+| The tests of dropped file events, a busy event loop, the lease and the backlog | Moved or renamed with their code. |
+| The simulation's reads | Stricter: they are also judged where a later commit would confirm them. |
+| The recorder's `only_the_primary_acknowledges` | A gateway's session can now move, so the rule goes by the replica that a write's own answer names. For a gateway's write that names none, such as a bare `COMMIT`, it asks less: that the session's last known replica has led. `doctor.py` found that a first version asked nothing. |
+
+The other changes follow a new argument, a rename or a longer list of engines.

@@ -270,7 +270,7 @@ def empty_store(t):
     time.sleep(5)
 
 
-@fault("other", weight=2)
+@fault("other", ["simdb", "postgres"], weight=2)
 def lose_gateway(t):
     if t.site.engine == "simdb":
         return t.hold(some(0.5, 3), random.choice(["kill", "freeze", "partition"]), t.pick("gateway")["name"])
