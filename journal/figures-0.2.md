@@ -220,3 +220,19 @@ Version 0.1's medians, on a busy 32-core virtual machine with data on tmpfs.
 
 In three runs of 30 minutes, one of which killed only replicas, version 0.1's memory, disk and goroutines grew by under 5% from the middle third to the last.
 The drill allows 10%. Repair histories, audit trails and logs were still filling towards their limits.
+
+## The PostgreSQL port of 0.1
+
+**The relay and the port cost under 10% of the throughput for a single insert, which is the goal, and miss it for the other loads.**
+These are three runs of `--cases pgbench`, on one ext4 disk of a 32-core virtual machine that ran nothing else. Each run loads the two systems in turn, three times
+for 3 s, and gives the medians. The table has the middle run's transactions a second, latency, and the cores that the machine used. Clients are on loopback, with no TLS.
+
+| Load | Clients | cellmend 0.1 | Plain synchronous replication, under Patroni | Cost in each run |
+| --- | --- | --- | --- | --- |
+| one insert | 1 | 978 (1.02 ms, 1.5 cores) | 1,004 (1.00 ms, 1.4) | 7%, 5%, 3% |
+| one insert | 16 | 8,577 (1.87 ms, 4.8) | 9,434 (1.70 ms, 4.2) | 9%, 8%, 10% |
+| insert returning a `serial` | 16 | 7,895 (2.03 ms, 4.7) | 9,892 (1.62 ms, 4.3) | **20%, 19%, 21%** |
+| TPC-B-like | 1 | 458 (2.18 ms, 1.5) | 545 (1.83 ms, 1.2) | **14%, 16%, 23%** |
+| TPC-B-like | 16 | 3,959 (4.04 ms, 8.0) | 4,509 (3.55 ms, 6.4) | **12%, 14%, 14%** |
+| one skewed read | 1 | 5,076 (0.20 ms, 1.5) | 6,211 (0.16 ms, 1.1) | **18%, 18%, 20%** |
+| one skewed read | 16 | 67,126 (0.24 ms, 8.9) | 106,385 (0.15 ms, 9.6) | **36%, 37%, 35%** |

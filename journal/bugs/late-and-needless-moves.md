@@ -85,3 +85,13 @@ The goal of a million fresh seeds with none failing is not met, and no sweep of 
 ## Wrong guesses
 
 Having the agent remember for 5 s that links between followers had failed took those 13 needless moves only to 12, and was dropped.
+
+## Earlier sweeps
+
+| Check | Result |
+| --- | --- |
+| The simulation at `12cbd93`: 42,000 fresh seeds from 9036000 | **1 fails**, by a repair in `observe-only` just after every store went back. None breaks P1 to P5. |
+| The simulation at `ccd9f5d` and on the way to `12cbd93`: 36,000 fresh seeds from 9000000 | **4 fail.** Two are needless moves that 0.3 makes too, and are [still open](late-and-needless-moves.md#still-open). In two the simulated operator left out an `apply`, which is fixed. |
+| The simulation at `ead7246`: 25,839 fresh seeds | **2 fail**, and both are fixed: a needless move, and a breach of P2 that was [the judge's mistake](judge-misdates-a-stalled-start.md). |
+| The simulation at `8228ebb`: 35,000 fresh seeds from 890000001 | None fails, but that is too few to show a lower rate than the next row's. |
+| The simulation at `ff0c8c1`: 194,250 fresh seeds, about 38,850 from each of 840000001, 841000001 and so on to 844000001 | **6 fail**: 2 by P1, 3 by a late failover or swap, and 1 by a repair in `observe-only`. None breaks P2 to P5, or moves a primary needlessly. That repair and one late failover are fixed. [The journal](late-and-needless-moves.md#still-open) has the kinds that remain. |
