@@ -70,3 +70,7 @@ At an eighth of its size (412 packed shards, 375 failovers), the last shard wrot
 - While they only wait for the store, agents use 1.0 cores in place of 0.45. The profile has no one cause: watches, inspections and the consoles' digests take like parts.
 
 So four cores can't show whether the goals hold on 32.
+
+## On a quiet machine
+
+Version 0.3 and `c7c4fd3` ran the return beside silent machines in turn, on four cores. From the cut until the last replica was back took 13.1, 11.9 and 12.7 s, against 5.8, 5.4 and 6.2 s.

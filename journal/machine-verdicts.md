@@ -86,3 +86,8 @@ For 9030127 we first had an agent wait after it saw a member return. That left 1
 
 Primaries were once deposed 1.7 s after a long cut had healed. One drill with a cut of 60 s, and the global store frozen meanwhile, moved none.
 Others were moved as slow while 1,200 replicas started. The rule for starved machines is meant for that, but it was not reproduced.
+
+## An open regression
+
+On eight quiet cores `drills/sick-primary.yaml` passed three times of three with 0.3, and twice with `c7c4fd3`. The other run moved seven primaries of eight.
+It is not traced, and the verdicts are only a suspect. A blocked port was left after 2.8 s in each run, as with 0.3.

@@ -17,7 +17,21 @@ Three cells, a tmpfs, PostgreSQL 15, and clients that log in to every replica wh
 
 No run that ended lost a write or made a needless failover. At `d444523` a standby with a wrong setting followed again after 27 to 59 ms at the median. The write that shows it came over 30 s later.
 
-## Why
+## Forty shards
+
+Version 0.3 and `c7c4fd3` ran in turn on 32 cores, at 2,000 writes a second. Each run of 42 s had about 50 wrong settings and 15 killed standbys with the global store dead, 10 killed primaries, and a cut of 5 s.
+Every promise held, with no needless failover. The hypervisor withheld more time from 0.3's runs. Its figures also include the lab's own work, about 25 ms for a setting and 55 for a kill, so **the first two rows show no gain**.
+
+| ms | 0.3 | `c7c4fd3` |
+| --- | --- | --- |
+| wrong setting: median | 36.9; 35.2; 45.5 | 17.3; 17.4; 15.4 |
+| slowest | 54.8; 63.4; 133 | 25.5; 24.3; 21.9 |
+| standby killed: median | 437; 405; 438 | 161; 182; 154 |
+| primary killed: median | 349; 338; 348 | 156; 178; 159 |
+| slowest | 418; 383; 438 | 235; 242; 205 |
+| a cell cut off: slowest | 2,091; 2,357; 2,163 | 1,542; 1,491; 1,422 |
+
+## Why 200 collapse
 
 The load begins with about 1,800 logins, as pools fill. Those make requests late, each late request starts three more logins, and so the storm feeds itself.
 In a profile, 35% of the machine was the servers' time in the kernel, where mapping and unmapping pages led. The first guess, that the drill's one process was starved, was only a part: cores of its own did not end the storm.

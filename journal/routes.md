@@ -59,3 +59,8 @@ At first the bound followed the time of batches with under 1,024 requests ahead.
 The bound now follows batches with up to 4,096 ahead, and so can reach its 2 s there. That did not measurably lessen the refusals, which were 4% to 13% of the load afterwards, mostly the primaries'. We have not found out whether those are needed.
 
 **What is left.** While the cores are full, a killed primary's shard takes no write for 1.7 to 6.6 s at the median, against a goal of 0.4. Each step of its failover waits for a processor.
+
+## On a quiet machine
+
+Version 0.3 and `c7c4fd3` ran the overload in turn, on four cores. They acknowledged 2,987, 10,313 and 9,905 writes a second, against 23,984, 23,779 and 21,827.
+The median write took about 9 s, against 151, 150 and 196 ms. Only the newer drill gives its clients a core of their own, so that is part of the gain.
