@@ -79,6 +79,24 @@ const (
 	Fresh
 )
 
+// BulkStreams is how many connections the bulk lane has at most.
+const BulkStreams = 8
+
+// A Lane keeps the number of its stream above this many bits.
+const laneBits = 2
+
+// Stream returns one of the bulk lane's connections, of which Bulk itself is the first. Any other lane has only one.
+// A long link needs several, since the kernel keeps only a few megabytes of each under way, and a lost packet holds up only its own.
+func (l Lane) Stream(n int) Lane {
+	if !l.IsBulk() {
+		return l
+	}
+	return Bulk | Lane(n%BulkStreams)<<laneBits
+}
+
+// IsBulk reports whether it is any of those.
+func (l Lane) IsBulk() bool { return l&(1<<laneBits-1) == Bulk }
+
 // By returns the endpoint as reached by a lane.
 func (e Endpoint) By(lane Lane) Endpoint {
 	e.Lane = lane

@@ -32,7 +32,7 @@ type flaw struct {
 	freeAt map[connection]time.Duration
 }
 
-// connection is one direction of one lane between two nodes.
+// connection is one direction of one lane between two nodes. The bulk lane's streams share its speed.
 type connection struct {
 	from, to *node
 	lane     transport.Lane
@@ -71,7 +71,7 @@ func (n *network) hindrance(from, to *node, p transport.Packet) (extra time.Dura
 			extra += n.resending(w.loss, size)
 		}
 		if w.bytesPerSecond > 0 {
-			extra += w.sending(connection{from, to, p.Server.Lane}, size, n.fleet.world.Elapsed())
+			extra += w.sending(connection{from, to, p.Server.Lane.Stream(0)}, size, n.fleet.world.Elapsed())
 		}
 	}
 	return extra + distance, true

@@ -1,7 +1,7 @@
 // Package mtls is the real transport: requests and answers as frames on TCP
 // with mutual TLS.
 //
-// A process keeps one connection to each address that it calls, and a second
+// A process keeps one connection to each address that it calls, and a few more
 // for bulk data, whatever the number of calls, schedulers and endpoints. No sender
 // ever blocks on a socket, so a call ends on time even if its peer is frozen.
 package mtls

@@ -49,6 +49,18 @@ func TestAJammedBulkLaneHoldsUpNoPromptCall(t *testing.T) {
 	r.expect(r.ping(d, 5*time.Second), nil)
 }
 
+func TestEachBulkStreamHasAConnectionOfItsOwn(t *testing.T) {
+	r := newRig(t)
+	d := r.dialer(nil)
+	for n := range 2 * transport.BulkStreams {
+		r.expect(r.pingBy(d, transport.Bulk.Stream(n), patient), nil)
+		r.expect(r.pingBy(d, transport.Prompt.Stream(n), patient), nil)
+	}
+	if n := r.dials.Load(); n != transport.BulkStreams+1 {
+		t.Errorf("%d connections were made", n)
+	}
+}
+
 func TestAFreshCallWaitsForNoOldConnectionOrHandshake(t *testing.T) {
 	for _, connected := range []bool{true, false} {
 		r := newRig(t)

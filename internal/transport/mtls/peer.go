@@ -27,7 +27,15 @@ type route struct {
 	addr string
 	// holder is the name in the server's certificate.
 	holder string
-	bulk   bool
+	lane   transport.Lane
+}
+
+func routeTo(to transport.Endpoint) route {
+	r := route{addr: to.Addr, holder: cmp.Or(to.Host, to.Name)}
+	if to.Lane.IsBulk() {
+		r.lane = to.Lane
+	}
+	return r
 }
 
 // peer is a route. It exists while it has a current channel or a search for one.
@@ -88,7 +96,7 @@ func (d *Dialer) start(c *call, to transport.Endpoint) {
 		d.mu.Unlock()
 		return
 	}
-	p := d.peerAt(route{to.Addr, cmp.Or(to.Host, to.Name), to.Lane == transport.Bulk})
+	p := d.peerAt(routeTo(to))
 	ch, fresh := p.current, to.Lane == transport.Fresh
 	if ch != nil && (ch.stuck() || fresh && time.Since(ch.answeredAt) > freshFor) {
 		p.current = nil

@@ -21,6 +21,8 @@ type socket struct {
 	mu       sync.Mutex
 	backlog  []byte
 	draining bool
+	// filled is done when the connection is first given more than the kernel takes at once.
+	filled sync.Once
 }
 
 func newSocket(conn net.Conn) *socket { return &socket{Conn: quick.New(conn)} }
@@ -45,6 +47,7 @@ func (s *socket) Write(p []byte) (int, error) {
 
 // drain ends when the backlog is sent or the connection is closed.
 func (s *socket) drain() {
+	s.filled.Do(s.TolerateLoss)
 	for {
 		s.mu.Lock()
 		data := s.backlog

@@ -111,6 +111,12 @@ func wakeAt(fd uintptr, bytes int32) {
 	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&bytes)), unsafe.Sizeof(bytes), 0)
 }
 
+// TolerateLoss has the connection send by BBR, which goes by the link's measured rate. The usual CUBIC takes each lost
+// packet for a full link, and so leaves most of a long one unused. A kernel that does not offer BBR keeps its own choice.
+func (c *Conn) TolerateLoss() {
+	c.control(func(fd int) { _ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
+}
+
 // Stats asks the kernel about the connection. They are zero if it does not say.
 func (c *Conn) Stats() (stats Stats) {
 	c.control(func(fd int) {

@@ -19,5 +19,8 @@ func (*Conn) Readable() bool { return false }
 // Mute does nothing.
 func (*Conn) Mute() {}
 
+// TolerateLoss does nothing.
+func (*Conn) TolerateLoss() {}
+
 // Stats are not known.
 func (*Conn) Stats() Stats { return Stats{} }
