@@ -252,8 +252,10 @@ type Sighting struct {
 	// Absent if it has never answered.
 	Status *Status `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
 	// Why the latest request got no answer. If set, status is stale.
-	Unreachable   string `protobuf:"bytes,4,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
-	AgeMs         uint32 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	Unreachable string `protobuf:"bytes,4,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	AgeMs       uint32 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// From a follower: the age of the oldest entry that it is known to have yet to apply.
+	LagMs         uint32 `protobuf:"varint,40,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +321,13 @@ func (x *Sighting) GetUnreachable() string {
 func (x *Sighting) GetAgeMs() uint32 {
 	if x != nil {
 		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *Sighting) GetLagMs() uint32 {
+	if x != nil {
+		return x.LagMs
 	}
 	return 0
 }
@@ -934,13 +943,14 @@ const file_agent_proto_rawDesc = "" +
 	"\x05stuck\x18\n" +
 	" \x01(\bR\x05stuck\x12\x14\n" +
 	"\x05agent\x18\v \x01(\tR\x05agent\x12\x12\n" +
-	"\x04cell\x18\f \x01(\tR\x04cell\"\xb3\x01\n" +
+	"\x04cell\x18\f \x01(\tR\x04cell\"\xca\x01\n" +
 	"\bSighting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12+\n" +
 	"\x06status\x18\x03 \x01(\v2\x13.cellmend.v1.StatusR\x06status\x12 \n" +
 	"\vunreachable\x18\x04 \x01(\tR\vunreachable\x12\x15\n" +
-	"\x06age_ms\x18\x05 \x01(\rR\x05ageMs\"u\n" +
+	"\x06age_ms\x18\x05 \x01(\rR\x05ageMs\x12\x15\n" +
+	"\x06lag_ms\x18( \x01(\rR\x05lagMs\"u\n" +
 	"\vStoreHealth\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\"\n" +

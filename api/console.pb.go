@@ -383,9 +383,13 @@ type Glance struct {
 	// Its syncs take long.
 	SlowDisk bool `protobuf:"varint,20,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
 	// Absent unless it has a declaration.
-	Declared      *Declared `protobuf:"bytes,21,opt,name=declared,proto3" json:"declared,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Declared *Declared `protobuf:"bytes,21,opt,name=declared,proto3" json:"declared,omitempty"`
+	// As in its Sighting and its Status.
+	LagMs           uint32 `protobuf:"varint,40,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	DatabaseVersion string `protobuf:"bytes,41,opt,name=database_version,json=databaseVersion,proto3" json:"database_version,omitempty"`
+	PrimaryShutOut  bool   `protobuf:"varint,42,opt,name=primary_shut_out,json=primaryShutOut,proto3" json:"primary_shut_out,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Glance) Reset() {
@@ -479,6 +483,27 @@ func (x *Glance) GetDeclared() *Declared {
 		return x.Declared
 	}
 	return nil
+}
+
+func (x *Glance) GetLagMs() uint32 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *Glance) GetDatabaseVersion() string {
+	if x != nil {
+		return x.DatabaseVersion
+	}
+	return ""
+}
+
+func (x *Glance) GetPrimaryShutOut() bool {
+	if x != nil {
+		return x.PrimaryShutOut
+	}
+	return false
 }
 
 // Digest is a Survey cut down likewise.
@@ -3353,7 +3378,7 @@ const file_console_proto_rawDesc = "" +
 	"\x0fglobal_store_up\x18\x02 \x01(\bR\rglobalStoreUp\x12\"\n" +
 	"\rcell_store_up\x18\x03 \x01(\bR\vcellStoreUp\x12\x14\n" +
 	"\x05build\x18\x04 \x01(\tR\x05build\x12\x14\n" +
-	"\x05level\x18\x05 \x01(\rR\x05level\"\xa9\x02\n" +
+	"\x05level\x18\x05 \x01(\rR\x05level\"\x95\x03\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\tR\areplica\x12\x12\n" +
@@ -3363,7 +3388,10 @@ const file_console_proto_rawDesc = "" +
 	"\x06status\x18\x06 \x01(\v2\x13.cellmend.v1.StatusR\x06status\x12\x14\n" +
 	"\x05build\x18\a \x01(\tR\x05build\x12\x1b\n" +
 	"\tslow_disk\x18\x14 \x01(\bR\bslowDisk\x121\n" +
-	"\bdeclared\x18\x15 \x01(\v2\x15.cellmend.v1.DeclaredR\bdeclared\"\x8f\x05\n" +
+	"\bdeclared\x18\x15 \x01(\v2\x15.cellmend.v1.DeclaredR\bdeclared\x12\x15\n" +
+	"\x06lag_ms\x18( \x01(\rR\x05lagMs\x12)\n" +
+	"\x10database_version\x18) \x01(\tR\x0fdatabaseVersion\x12(\n" +
+	"\x10primary_shut_out\x18* \x01(\bR\x0eprimaryShutOut\"\x8f\x05\n" +
 	"\x06Digest\x12;\n" +
 	"\fglobal_store\x18\x01 \x01(\v2\x18.cellmend.v1.StoreHealthR\vglobalStore\x127\n" +
 	"\n" +

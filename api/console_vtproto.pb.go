@@ -72,6 +72,9 @@ func (m *Glance) CloneVT() *Glance {
 	r.Build = m.Build
 	r.SlowDisk = m.SlowDisk
 	r.Declared = m.Declared.CloneVT()
+	r.LagMs = m.LagMs
+	r.DatabaseVersion = m.DatabaseVersion
+	r.PrimaryShutOut = m.PrimaryShutOut
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1183,6 +1186,15 @@ func (this *Glance) EqualVT(that *Glance) bool {
 		return false
 	}
 	if !this.Declared.EqualVT(that.Declared) {
+		return false
+	}
+	if this.LagMs != that.LagMs {
+		return false
+	}
+	if this.DatabaseVersion != that.DatabaseVersion {
+		return false
+	}
+	if this.PrimaryShutOut != that.PrimaryShutOut {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2974,6 +2986,34 @@ func (m *Glance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PrimaryShutOut {
+		i--
+		if m.PrimaryShutOut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
+	if len(m.DatabaseVersion) > 0 {
+		i -= len(m.DatabaseVersion)
+		copy(dAtA[i:], m.DatabaseVersion)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DatabaseVersion)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.LagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Declared != nil {
 		size, err := m.Declared.MarshalToSizedBufferVT(dAtA[:i])
@@ -5808,6 +5848,16 @@ func (m *Glance) SizeVT() (n int) {
 		l = m.Declared.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LagMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagMs))
+	}
+	l = len(m.DatabaseVersion)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PrimaryShutOut {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7469,6 +7519,77 @@ func (m *Glance) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagMs", wireType)
+			}
+			m.LagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatabaseVersion", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DatabaseVersion = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryShutOut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrimaryShutOut = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

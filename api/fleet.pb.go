@@ -788,7 +788,9 @@ type Hold struct {
 	By          string `protobuf:"bytes,6,opt,name=by,proto3" json:"by,omitempty"`
 	SinceUnixMs int64  `protobuf:"varint,7,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
 	// 0: until released.
-	UntilUnixMs   int64 `protobuf:"varint,8,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	UntilUnixMs int64 `protobuf:"varint,8,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	// In a drain: how long each open transaction may still take when its primary moves. Zero means the default.
+	GraceMs       uint32 `protobuf:"varint,40,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,6 +877,13 @@ func (x *Hold) GetSinceUnixMs() int64 {
 func (x *Hold) GetUntilUnixMs() int64 {
 	if x != nil {
 		return x.UntilUnixMs
+	}
+	return 0
+}
+
+func (x *Hold) GetGraceMs() uint32 {
+	if x != nil {
+		return x.GraceMs
 	}
 	return 0
 }
@@ -1180,7 +1189,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04addr\x18\x03 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05build\x18\x04 \x01(\tR\x05build\x12\x16\n" +
 	"\x06awaits\x18\x05 \x03(\tR\x06awaits\x12\x14\n" +
-	"\x05level\x18\x14 \x01(\rR\x05level\"\xed\x01\n" +
+	"\x05level\x18\x14 \x01(\rR\x05level\"\x88\x02\n" +
 	"\x04Hold\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.cellmend.v1.HoldKindR\x04kind\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x18\n" +
@@ -1189,7 +1198,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x0e\n" +
 	"\x02by\x18\x06 \x01(\tR\x02by\x12\"\n" +
 	"\rsince_unix_ms\x18\a \x01(\x03R\vsinceUnixMs\x12\"\n" +
-	"\runtil_unix_ms\x18\b \x01(\x03R\vuntilUnixMs\"2\n" +
+	"\runtil_unix_ms\x18\b \x01(\x03R\vuntilUnixMs\x12\x19\n" +
+	"\bgrace_ms\x18( \x01(\rR\agraceMs\"2\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06micros\x18\x02 \x01(\x03R\x06micros\"\x82\x04\n" +

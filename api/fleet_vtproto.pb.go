@@ -191,6 +191,7 @@ func (m *Hold) CloneVT() *Hold {
 	r.By = m.By
 	r.SinceUnixMs = m.SinceUnixMs
 	r.UntilUnixMs = m.UntilUnixMs
+	r.GraceMs = m.GraceMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -548,6 +549,9 @@ func (this *Hold) EqualVT(that *Hold) bool {
 		return false
 	}
 	if this.UntilUnixMs != that.UntilUnixMs {
+		return false
+	}
+	if this.GraceMs != that.GraceMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1242,6 +1246,13 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GraceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GraceMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.UntilUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilUnixMs))
 		i--
@@ -1763,6 +1774,9 @@ func (m *Hold) SizeVT() (n int) {
 	}
 	if m.UntilUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilUnixMs))
+	}
+	if m.GraceMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GraceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3600,6 +3614,25 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UntilUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GraceMs", wireType)
+			}
+			m.GraceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GraceMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -701,9 +701,13 @@ type Status struct {
 	// What its database needs in order to start, and its machine has lost. Its data is sound, so only another machine cures that.
 	HostUnfit string `protobuf:"bytes,240,opt,name=host_unfit,json=hostUnfit,proto3" json:"host_unfit,omitempty"`
 	// Its engine lets transactions end before a planned move, if it is sent a QuiesceRequest.
-	Quiesces      bool `protobuf:"varint,260,opt,name=quiesces,proto3" json:"quiesces,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Quiesces bool `protobuf:"varint,260,opt,name=quiesces,proto3" json:"quiesces,omitempty"`
+	// From a follower: its primary has yet to say that it takes new clients, or has last said that it takes none. It does not raise the version.
+	PrimaryShutOut bool `protobuf:"varint,440,opt,name=primary_shut_out,json=primaryShutOut,proto3" json:"primary_shut_out,omitempty"`
+	// The version of its database server, as that states it. Empty if it has none, or none has run yet.
+	DatabaseVersion string `protobuf:"bytes,441,opt,name=database_version,json=databaseVersion,proto3" json:"database_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -1196,6 +1200,20 @@ func (x *Status) GetQuiesces() bool {
 		return x.Quiesces
 	}
 	return false
+}
+
+func (x *Status) GetPrimaryShutOut() bool {
+	if x != nil {
+		return x.PrimaryShutOut
+	}
+	return false
+}
+
+func (x *Status) GetDatabaseVersion() string {
+	if x != nil {
+		return x.DatabaseVersion
+	}
+	return ""
 }
 
 // Unshared is what a database keeps that its log does not carry, and that a move of the primary would leave behind.
@@ -2226,7 +2244,7 @@ const file_replica_proto_rawDesc = "" +
 	"\tbulk_load\x18\x16 \x01(\bR\bbulkLoad\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc9\x12\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa0\x13\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12,\n" +
 	"\x06member\x18\xe6\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x17\n" +
@@ -2302,7 +2320,9 @@ const file_replica_proto_rawDesc = "" +
 	"\vout_of_room\x18\xd3\x01 \x01(\tR\toutOfRoom\x12\x1e\n" +
 	"\n" +
 	"host_unfit\x18\xf0\x01 \x01(\tR\thostUnfit\x12\x1b\n" +
-	"\bquiesces\x18\x84\x02 \x01(\bR\bquiescesJ\x04\bn\x10o\"@\n" +
+	"\bquiesces\x18\x84\x02 \x01(\bR\bquiesces\x12)\n" +
+	"\x10primary_shut_out\x18\xb8\x03 \x01(\bR\x0eprimaryShutOut\x12*\n" +
+	"\x10database_version\x18\xb9\x03 \x01(\tR\x0fdatabaseVersionJ\x04\bn\x10o\"@\n" +
 	"\bUnshared\x12\x12\n" +
 	"\x04loss\x18\x01 \x01(\tR\x04loss\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettingsJ\x04\b\x03\x10\x04\"\x86\x01\n" +

@@ -178,6 +178,8 @@ func (m *Status) CloneVT() *Status {
 	r.OutOfRoom = m.OutOfRoom
 	r.HostUnfit = m.HostUnfit
 	r.Quiesces = m.Quiesces
+	r.PrimaryShutOut = m.PrimaryShutOut
+	r.DatabaseVersion = m.DatabaseVersion
 	if rhs := m.Followers; rhs != nil {
 		tmpContainer := make([]*Follower, len(rhs))
 		for k, v := range rhs {
@@ -887,6 +889,12 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.PrimaryPortFailing != that.PrimaryPortFailing {
+		return false
+	}
+	if this.PrimaryShutOut != that.PrimaryShutOut {
+		return false
+	}
+	if this.DatabaseVersion != that.DatabaseVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1638,6 +1646,27 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DatabaseVersion) > 0 {
+		i -= len(m.DatabaseVersion)
+		copy(dAtA[i:], m.DatabaseVersion)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DatabaseVersion)))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.PrimaryShutOut {
+		i--
+		if m.PrimaryShutOut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.PrimaryPortFailing {
 		i--
@@ -3536,6 +3565,13 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.PrimaryPortFailing {
 		n += 3
+	}
+	if m.PrimaryShutOut {
+		n += 3
+	}
+	l = len(m.DatabaseVersion)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6239,6 +6275,58 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PrimaryPortFailing = bool(v != 0)
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryShutOut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrimaryShutOut = bool(v != 0)
+		case 441:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatabaseVersion", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DatabaseVersion = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -916,7 +916,9 @@ type Batch struct {
 	// If set, the follower can't count until the Bench of that number is recalled, or the term changes.
 	StrandedBy uint64 `protobuf:"varint,21,opt,name=stranded_by,json=strandedBy,proto3" json:"stranded_by,omitempty"`
 	// The identity of each cell's store as the sender knows it, if that is news. A later primary may need that of a member which it never hears.
-	CellStores    map[string]uint64 `protobuf:"bytes,22,rep,name=cell_stores,json=cellStores,proto3" json:"cell_stores,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	CellStores map[string]uint64 `protobuf:"bytes,22,rep,name=cell_stores,json=cellStores,proto3" json:"cell_stores,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The sender takes no new client, or has yet to show that it does.
+	ShutOut       bool `protobuf:"varint,40,opt,name=shut_out,json=shutOut,proto3" json:"shut_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1089,6 +1091,13 @@ func (x *Batch) GetCellStores() map[string]uint64 {
 		return x.CellStores
 	}
 	return nil
+}
+
+func (x *Batch) GetShutOut() bool {
+	if x != nil {
+		return x.ShutOut
+	}
+	return false
 }
 
 // CopyRequest asks for one piece of a whole copy, and is answered with a Piece.
@@ -1419,7 +1428,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04want\x18\x04 \x01(\v2\x11.cellmend.v1.WantR\x04want\"5\n" +
 	"\x06Fenced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xb6\x06\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xd1\x06\n" +
 	"\x05Batch\x12(\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x12.cellmend.v1.ChunkR\x05chunk\x12'\n" +
 	"\x03end\x18\x02 \x01(\v2\x15.cellmend.v1.PositionR\x03end\x12\x1a\n" +
@@ -1447,7 +1456,8 @@ const file_replication_proto_rawDesc = "" +
 	"\vstranded_by\x18\x15 \x01(\x04R\n" +
 	"strandedBy\x12C\n" +
 	"\vcell_stores\x18\x16 \x03(\v2\".cellmend.v1.Batch.CellStoresEntryR\n" +
-	"cellStores\x1a=\n" +
+	"cellStores\x12\x19\n" +
+	"\bshut_out\x18( \x01(\bR\ashutOut\x1a=\n" +
 	"\x0fCellStoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x85\x02\n" +

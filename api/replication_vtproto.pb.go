@@ -263,6 +263,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.CutOff = m.CutOff
 	r.Bench = m.Bench.CloneVT()
 	r.StrandedBy = m.StrandedBy
+	r.ShutOut = m.ShutOut
 	if rhs := m.Terms; rhs != nil {
 		tmpContainer := make([]*Position, len(rhs))
 		for k, v := range rhs {
@@ -819,6 +820,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ShutOut != that.ShutOut {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1721,6 +1725,18 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShutOut {
+		i--
+		if m.ShutOut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.CellStores) > 0 {
 		for k := range m.CellStores {
 			v := m.CellStores[k]
@@ -2527,6 +2543,9 @@ func (m *Batch) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + 8
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.ShutOut {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5145,6 +5164,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CellStores[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShutOut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShutOut = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
