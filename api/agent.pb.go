@@ -123,9 +123,11 @@ type Fault struct {
 	WaitsFor string `protobuf:"bytes,8,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
 	Attempts uint32 `protobuf:"varint,9,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	// Its remedy keeps failing.
-	Stuck         bool   `protobuf:"varint,10,opt,name=stuck,proto3" json:"stuck,omitempty"`
-	Agent         string `protobuf:"bytes,11,opt,name=agent,proto3" json:"agent,omitempty"`
-	Cell          string `protobuf:"bytes,12,opt,name=cell,proto3" json:"cell,omitempty"`
+	Stuck bool   `protobuf:"varint,10,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Agent string `protobuf:"bytes,11,opt,name=agent,proto3" json:"agent,omitempty"`
+	Cell  string `protobuf:"bytes,12,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Present while the replica takes a whole copy.
+	Copy          *CopyProgress `protobuf:"bytes,31,opt,name=copy,proto3" json:"copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +244,13 @@ func (x *Fault) GetCell() string {
 		return x.Cell
 	}
 	return ""
+}
+
+func (x *Fault) GetCopy() *CopyProgress {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
 }
 
 // Sighting is the latest that an agent has heard of a replica.
@@ -929,7 +938,8 @@ var File_agent_proto protoreflect.FileDescriptor
 
 const file_agent_proto_rawDesc = "" +
 	"\n" +
-	"\vagent.proto\x12\vcellmend.v1\x1a\vfleet.proto\x1a\rmachine.proto\x1a\rreplica.proto\x1a\vshard.proto\"\xd5\x02\n" +
+	"\vagent.proto\x12\vcellmend.v1\x1a\n" +
+	"copy.proto\x1a\vfleet.proto\x1a\rmachine.proto\x1a\rreplica.proto\x1a\vshard.proto\"\x84\x03\n" +
 	"\x05Fault\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x05scope\x18\x02 \x01(\x0e2\x12.cellmend.v1.ScopeR\x05scope\x12\x14\n" +
@@ -943,7 +953,8 @@ const file_agent_proto_rawDesc = "" +
 	"\x05stuck\x18\n" +
 	" \x01(\bR\x05stuck\x12\x14\n" +
 	"\x05agent\x18\v \x01(\tR\x05agent\x12\x12\n" +
-	"\x04cell\x18\f \x01(\tR\x04cell\"\xca\x01\n" +
+	"\x04cell\x18\f \x01(\tR\x04cell\x12-\n" +
+	"\x04copy\x18\x1f \x01(\v2\x19.cellmend.v1.CopyProgressR\x04copy\"\xca\x01\n" +
 	"\bSighting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12+\n" +
@@ -1041,39 +1052,41 @@ var file_agent_proto_goTypes = []any{
 	(*PresenceRequest)(nil), // 9: cellmend.v1.PresenceRequest
 	(*Presence)(nil),        // 10: cellmend.v1.Presence
 	(Scope)(0),              // 11: cellmend.v1.Scope
-	(*Member)(nil),          // 12: cellmend.v1.Member
-	(*Status)(nil),          // 13: cellmend.v1.Status
-	(*Agent)(nil),           // 14: cellmend.v1.Agent
-	(*Machine)(nil),         // 15: cellmend.v1.Machine
-	(*Record)(nil),          // 16: cellmend.v1.Record
-	(*Spec)(nil),            // 17: cellmend.v1.Spec
-	(*Identity)(nil),        // 18: cellmend.v1.Identity
-	(*Mark)(nil),            // 19: cellmend.v1.Mark
+	(*CopyProgress)(nil),    // 12: cellmend.v1.CopyProgress
+	(*Member)(nil),          // 13: cellmend.v1.Member
+	(*Status)(nil),          // 14: cellmend.v1.Status
+	(*Agent)(nil),           // 15: cellmend.v1.Agent
+	(*Machine)(nil),         // 16: cellmend.v1.Machine
+	(*Record)(nil),          // 17: cellmend.v1.Record
+	(*Spec)(nil),            // 18: cellmend.v1.Spec
+	(*Identity)(nil),        // 19: cellmend.v1.Identity
+	(*Mark)(nil),            // 20: cellmend.v1.Mark
 }
 var file_agent_proto_depIdxs = []int32{
 	11, // 0: cellmend.v1.Fault.scope:type_name -> cellmend.v1.Scope
 	0,  // 1: cellmend.v1.Fault.wait:type_name -> cellmend.v1.Wait
-	12, // 2: cellmend.v1.Sighting.member:type_name -> cellmend.v1.Member
-	13, // 3: cellmend.v1.Sighting.status:type_name -> cellmend.v1.Status
-	14, // 4: cellmend.v1.Survey.agent:type_name -> cellmend.v1.Agent
-	3,  // 5: cellmend.v1.Survey.global_store:type_name -> cellmend.v1.StoreHealth
-	3,  // 6: cellmend.v1.Survey.cell_store:type_name -> cellmend.v1.StoreHealth
-	2,  // 7: cellmend.v1.Survey.replicas:type_name -> cellmend.v1.Sighting
-	1,  // 8: cellmend.v1.Survey.faults:type_name -> cellmend.v1.Fault
-	15, // 9: cellmend.v1.Survey.machines:type_name -> cellmend.v1.Machine
-	16, // 10: cellmend.v1.Inspection.record:type_name -> cellmend.v1.Record
-	17, // 11: cellmend.v1.Inspection.spec:type_name -> cellmend.v1.Spec
-	2,  // 12: cellmend.v1.Inspection.replicas:type_name -> cellmend.v1.Sighting
-	1,  // 13: cellmend.v1.Inspection.fault:type_name -> cellmend.v1.Fault
-	16, // 14: cellmend.v1.Route.record:type_name -> cellmend.v1.Record
-	7,  // 15: cellmend.v1.Routes.routes:type_name -> cellmend.v1.Route
-	18, // 16: cellmend.v1.PresenceRequest.quiet:type_name -> cellmend.v1.Identity
-	19, // 17: cellmend.v1.Presence.marks:type_name -> cellmend.v1.Mark
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 2: cellmend.v1.Fault.copy:type_name -> cellmend.v1.CopyProgress
+	13, // 3: cellmend.v1.Sighting.member:type_name -> cellmend.v1.Member
+	14, // 4: cellmend.v1.Sighting.status:type_name -> cellmend.v1.Status
+	15, // 5: cellmend.v1.Survey.agent:type_name -> cellmend.v1.Agent
+	3,  // 6: cellmend.v1.Survey.global_store:type_name -> cellmend.v1.StoreHealth
+	3,  // 7: cellmend.v1.Survey.cell_store:type_name -> cellmend.v1.StoreHealth
+	2,  // 8: cellmend.v1.Survey.replicas:type_name -> cellmend.v1.Sighting
+	1,  // 9: cellmend.v1.Survey.faults:type_name -> cellmend.v1.Fault
+	16, // 10: cellmend.v1.Survey.machines:type_name -> cellmend.v1.Machine
+	17, // 11: cellmend.v1.Inspection.record:type_name -> cellmend.v1.Record
+	18, // 12: cellmend.v1.Inspection.spec:type_name -> cellmend.v1.Spec
+	2,  // 13: cellmend.v1.Inspection.replicas:type_name -> cellmend.v1.Sighting
+	1,  // 14: cellmend.v1.Inspection.fault:type_name -> cellmend.v1.Fault
+	17, // 15: cellmend.v1.Route.record:type_name -> cellmend.v1.Record
+	7,  // 16: cellmend.v1.Routes.routes:type_name -> cellmend.v1.Route
+	19, // 17: cellmend.v1.PresenceRequest.quiet:type_name -> cellmend.v1.Identity
+	20, // 18: cellmend.v1.Presence.marks:type_name -> cellmend.v1.Mark
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }
@@ -1081,6 +1094,7 @@ func file_agent_proto_init() {
 	if File_agent_proto != nil {
 		return
 	}
+	file_copy_proto_init()
 	file_fleet_proto_init()
 	file_machine_proto_init()
 	file_replica_proto_init()

@@ -543,7 +543,9 @@ type TicketRequest struct {
 	// How long the host may hold the request until it calls the ticket.
 	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// The work is over, or no longer wanted.
-	Done          bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
+	Done bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
+	// For a copy: how many of the shard's replicas have all of its data, or 0 if that is not known. The fewest go first.
+	SoundReplicas uint32 `protobuf:"varint,31,opt,name=sound_replicas,json=soundReplicas,proto3" json:"sound_replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,6 +613,13 @@ func (x *TicketRequest) GetDone() bool {
 		return x.Done
 	}
 	return false
+}
+
+func (x *TicketRequest) GetSoundReplicas() uint32 {
+	if x != nil {
+		return x.SoundReplicas
+	}
+	return 0
 }
 
 type Ticket struct {
@@ -743,13 +752,14 @@ const file_host_proto_rawDesc = "" +
 	"\fStartRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04kill\x18\x02 \x01(\bR\x04kill\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\x89\x01\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\xb0\x01\n" +
 	"\rTicketRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12%\n" +
 	"\x04work\x18\x03 \x01(\x0e2\x11.cellmend.v1.WorkR\x04work\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x12\n" +
-	"\x04done\x18\x05 \x01(\bR\x04done\" \n" +
+	"\x04done\x18\x05 \x01(\bR\x04done\x12%\n" +
+	"\x0esound_replicas\x18\x1f \x01(\rR\rsoundReplicas\" \n" +
 	"\x06Ticket\x12\x16\n" +
 	"\x06called\x18\x01 \x01(\bR\x06called\"<\n" +
 	"\rRetireRequest\x12+\n" +

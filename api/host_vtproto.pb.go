@@ -165,6 +165,7 @@ func (m *TicketRequest) CloneVT() *TicketRequest {
 	r.Work = m.Work
 	r.WaitMs = m.WaitMs
 	r.Done = m.Done
+	r.SoundReplicas = m.SoundReplicas
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -410,6 +411,9 @@ func (this *TicketRequest) EqualVT(that *TicketRequest) bool {
 		return false
 	}
 	if this.Done != that.Done {
+		return false
+	}
+	if this.SoundReplicas != that.SoundReplicas {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -908,6 +912,13 @@ func (m *TicketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SoundReplicas != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SoundReplicas))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Done {
 		i--
 		if m.Done {
@@ -1201,6 +1212,9 @@ func (m *TicketRequest) SizeVT() (n int) {
 	}
 	if m.Done {
 		n += 2
+	}
+	if m.SoundReplicas != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SoundReplicas))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2327,6 +2341,25 @@ func (m *TicketRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Done = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SoundReplicas", wireType)
+			}
+			m.SoundReplicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SoundReplicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -706,8 +706,10 @@ type Status struct {
 	PrimaryShutOut bool `protobuf:"varint,440,opt,name=primary_shut_out,json=primaryShutOut,proto3" json:"primary_shut_out,omitempty"`
 	// The version of its database server, as that states it. Empty if it has none, or none has run yet.
 	DatabaseVersion string `protobuf:"bytes,441,opt,name=database_version,json=databaseVersion,proto3" json:"database_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Present while it takes a whole copy. It does not raise the version.
+	Copy          *CopyProgress `protobuf:"bytes,310,opt,name=copy,proto3" json:"copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -1216,6 +1218,13 @@ func (x *Status) GetDatabaseVersion() string {
 	return ""
 }
 
+func (x *Status) GetCopy() *CopyProgress {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
 // Unshared is what a database keeps that its log does not carry, and that a move of the primary would leave behind.
 type Unshared struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1669,7 +1678,9 @@ type MendRequest struct {
 	Change *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
 	// If set, the replica first replaces its data with a copy of this peer's. It
 	// answers once the reseed has begun, under a new boot id, and follows after.
-	ReseedFrom    *Member `protobuf:"bytes,2,opt,name=reseed_from,json=reseedFrom,proto3" json:"reseed_from,omitempty"`
+	ReseedFrom *Member `protobuf:"bytes,2,opt,name=reseed_from,json=reseedFrom,proto3" json:"reseed_from,omitempty"`
+	// With reseed_from: ShareRequest.sound_replicas.
+	SoundReplicas uint32 `protobuf:"varint,31,opt,name=sound_replicas,json=soundReplicas,proto3" json:"sound_replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1716,6 +1727,13 @@ func (x *MendRequest) GetReseedFrom() *Member {
 		return x.ReseedFrom
 	}
 	return nil
+}
+
+func (x *MendRequest) GetSoundReplicas() uint32 {
+	if x != nil {
+		return x.SoundReplicas
+	}
+	return 0
 }
 
 // FenceRequest stops a replica serving and following, and is answered with a
@@ -2221,7 +2239,8 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\"\x97\x01\n" +
+	"\rreplica.proto\x12\vcellmend.v1\x1a\n" +
+	"copy.proto\x1a\x11declaration.proto\x1a\vshard.proto\"\x97\x01\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05fetch\x18\x01 \x01(\bR\x05fetch\x12\x14\n" +
 	"\x05apply\x18\x02 \x01(\bR\x05apply\x12\x10\n" +
@@ -2244,7 +2263,7 @@ const file_replica_proto_rawDesc = "" +
 	"\tbulk_load\x18\x16 \x01(\bR\bbulkLoad\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa0\x13\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd0\x13\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12,\n" +
 	"\x06member\x18\xe6\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x17\n" +
@@ -2322,7 +2341,8 @@ const file_replica_proto_rawDesc = "" +
 	"host_unfit\x18\xf0\x01 \x01(\tR\thostUnfit\x12\x1b\n" +
 	"\bquiesces\x18\x84\x02 \x01(\bR\bquiesces\x12)\n" +
 	"\x10primary_shut_out\x18\xb8\x03 \x01(\bR\x0eprimaryShutOut\x12*\n" +
-	"\x10database_version\x18\xb9\x03 \x01(\tR\x0fdatabaseVersionJ\x04\bn\x10o\"@\n" +
+	"\x10database_version\x18\xb9\x03 \x01(\tR\x0fdatabaseVersion\x12.\n" +
+	"\x04copy\x18\xb6\x02 \x01(\v2\x19.cellmend.v1.CopyProgressR\x04copyJ\x04\bn\x10o\"@\n" +
 	"\bUnshared\x12\x12\n" +
 	"\x04loss\x18\x01 \x01(\tR\x04loss\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettingsJ\x04\b\x03\x10\x04\"\x86\x01\n" +
@@ -2359,11 +2379,12 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"cell_store\x18\x17 \x01(\x06R\tcellStore\x12+\n" +
 	"\x06recall\x18\x18 \x01(\v2\x13.cellmend.v1.RecallR\x06recall\x12\x1a\n" +
-	"\bunshared\x18\x1e \x01(\bR\bunshared\"p\n" +
+	"\bunshared\x18\x1e \x01(\bR\bunshared\"\x97\x01\n" +
 	"\vMendRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x124\n" +
 	"\vreseed_from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\n" +
-	"reseedFrom\"\x98\x01\n" +
+	"reseedFrom\x12%\n" +
+	"\x0esound_replicas\x18\x1f \x01(\rR\rsoundReplicas\"\x98\x01\n" +
 	"\fFenceRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\bR\x04keep\x12\x1c\n" +
@@ -2480,8 +2501,9 @@ var file_replica_proto_goTypes = []any{
 	(*Record)(nil),        // 24: cellmend.v1.Record
 	(*Position)(nil),      // 25: cellmend.v1.Position
 	(*Declared)(nil),      // 26: cellmend.v1.Declared
-	(*Change)(nil),        // 27: cellmend.v1.Change
-	(*Refusal)(nil),       // 28: cellmend.v1.Refusal
+	(*CopyProgress)(nil),  // 27: cellmend.v1.CopyProgress
+	(*Change)(nil),        // 28: cellmend.v1.Change
+	(*Refusal)(nil),       // 29: cellmend.v1.Refusal
 }
 var file_replica_proto_depIdxs = []int32{
 	5,  // 0: cellmend.v1.Vitals.links:type_name -> cellmend.v1.Link
@@ -2503,30 +2525,31 @@ var file_replica_proto_depIdxs = []int32{
 	10, // 16: cellmend.v1.Status.bench:type_name -> cellmend.v1.Bench
 	11, // 17: cellmend.v1.Status.recall:type_name -> cellmend.v1.Recall
 	9,  // 18: cellmend.v1.Status.unshared:type_name -> cellmend.v1.Unshared
-	23, // 19: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
-	25, // 20: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
-	22, // 21: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
-	12, // 22: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
-	11, // 23: cellmend.v1.StatusRequest.recall:type_name -> cellmend.v1.Recall
-	27, // 24: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
-	21, // 25: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
-	27, // 26: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
-	21, // 27: cellmend.v1.FenceRequest.peers:type_name -> cellmend.v1.Member
-	27, // 28: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
-	21, // 29: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
-	25, // 30: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
-	22, // 31: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
-	24, // 32: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
-	25, // 33: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
-	3,  // 34: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
-	22, // 35: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
-	23, // 36: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
-	28, // 37: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	27, // 19: cellmend.v1.Status.copy:type_name -> cellmend.v1.CopyProgress
+	23, // 20: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
+	25, // 21: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
+	22, // 22: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
+	12, // 23: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
+	11, // 24: cellmend.v1.StatusRequest.recall:type_name -> cellmend.v1.Recall
+	28, // 25: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
+	21, // 26: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
+	28, // 27: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
+	21, // 28: cellmend.v1.FenceRequest.peers:type_name -> cellmend.v1.Member
+	28, // 29: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
+	21, // 30: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
+	25, // 31: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
+	22, // 32: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
+	24, // 33: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
+	25, // 34: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
+	3,  // 35: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
+	22, // 36: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
+	23, // 37: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
+	29, // 38: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -2534,6 +2557,7 @@ func file_replica_proto_init() {
 	if File_replica_proto != nil {
 		return
 	}
+	file_copy_proto_init()
 	file_declaration_proto_init()
 	file_shard_proto_init()
 	type x struct{}

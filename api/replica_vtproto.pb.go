@@ -180,6 +180,7 @@ func (m *Status) CloneVT() *Status {
 	r.Quiesces = m.Quiesces
 	r.PrimaryShutOut = m.PrimaryShutOut
 	r.DatabaseVersion = m.DatabaseVersion
+	r.Copy = m.Copy.CloneVT()
 	if rhs := m.Followers; rhs != nil {
 		tmpContainer := make([]*Follower, len(rhs))
 		for k, v := range rhs {
@@ -354,6 +355,7 @@ func (m *MendRequest) CloneVT() *MendRequest {
 	r := new(MendRequest)
 	r.Change = m.Change.CloneVT()
 	r.ReseedFrom = m.ReseedFrom.CloneVT()
+	r.SoundReplicas = m.SoundReplicas
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -891,6 +893,9 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.PrimaryPortFailing != that.PrimaryPortFailing {
 		return false
 	}
+	if !this.Copy.EqualVT(that.Copy) {
+		return false
+	}
 	if this.PrimaryShutOut != that.PrimaryShutOut {
 		return false
 	}
@@ -1116,6 +1121,9 @@ func (this *MendRequest) EqualVT(that *MendRequest) bool {
 		return false
 	}
 	if !this.ReseedFrom.EqualVT(that.ReseedFrom) {
+		return false
+	}
+	if this.SoundReplicas != that.SoundReplicas {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1667,6 +1675,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1b
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.Copy != nil {
+		size, err := m.Copy.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.PrimaryPortFailing {
 		i--
@@ -2738,6 +2758,13 @@ func (m *MendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SoundReplicas != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SoundReplicas))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.ReseedFrom != nil {
 		size, err := m.ReseedFrom.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3566,6 +3593,10 @@ func (m *Status) SizeVT() (n int) {
 	if m.PrimaryPortFailing {
 		n += 3
 	}
+	if m.Copy != nil {
+		l = m.Copy.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.PrimaryShutOut {
 		n += 3
 	}
@@ -3742,6 +3773,9 @@ func (m *MendRequest) SizeVT() (n int) {
 	if m.ReseedFrom != nil {
 		l = m.ReseedFrom.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SoundReplicas != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SoundReplicas))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6275,6 +6309,42 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PrimaryPortFailing = bool(v != 0)
+		case 310:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Copy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Copy == nil {
+				m.Copy = &CopyProgress{}
+			}
+			if err := m.Copy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 440:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryShutOut", wireType)
@@ -7383,6 +7453,25 @@ func (m *MendRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SoundReplicas", wireType)
+			}
+			m.SoundReplicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SoundReplicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1113,8 +1113,10 @@ type CopyRequest struct {
 	Source *Fenced `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
 	Want   *Want   `protobuf:"bytes,5,opt,name=want,proto3" json:"want,omitempty"`
 	// The asker would refuse a copy that ends below at_least, or in a term above its own.
-	AtLeast       *Position `protobuf:"bytes,6,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
-	Term          uint64    `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	AtLeast *Position `protobuf:"bytes,6,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	Term    uint64    `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	// Each piece is to be a page of the copy's list of files. 0.3 neither sends this nor reads it, and its pieces are one stream of bytes.
+	List          *ListWant `protobuf:"bytes,8,opt,name=list,proto3" json:"list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1198,14 +1200,23 @@ func (x *CopyRequest) GetTerm() uint64 {
 	return 0
 }
 
+func (x *CopyRequest) GetList() *ListWant {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
 // Piece is part of a whole copy, opaque to the guard.
 type Piece struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	Last  bool                   `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// Present if this is only part of the piece.
-	Part          *Part  `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`
-	HeldMicros    uint32 `protobuf:"varint,4,opt,name=held_micros,json=heldMicros,proto3" json:"held_micros,omitempty"`
+	Part       *Part  `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`
+	HeldMicros uint32 `protobuf:"varint,4,opt,name=held_micros,json=heldMicros,proto3" json:"held_micros,omitempty"`
+	// In place of data, if the request had a ListWant.
+	Page          *ListPage `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1268,6 +1279,311 @@ func (x *Piece) GetHeldMicros() uint32 {
 	return 0
 }
 
+func (x *Piece) GetPage() *ListPage {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+// BlocksRequest asks for a run of a copy's blocks, and is answered with Blocks. The source reads them anew each time.
+type BlocksRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	CopyId uint64                 `protobuf:"fixed64,2,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
+	Source *Fenced                `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	First  uint64                 `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
+	Count  uint32                 `protobuf:"varint,5,opt,name=count,proto3" json:"count,omitempty"`
+	// The hashes of the blocks that the asker has in their places, 16 bytes each. Empty if it has none.
+	Hashes []byte `protobuf:"bytes,6,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	// The answer covers fewer blocks, but at least one, if its data would be longer than this.
+	MaxBytes      uint32 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	Compress      bool   `protobuf:"varint,8,opt,name=compress,proto3" json:"compress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlocksRequest) Reset() {
+	*x = BlocksRequest{}
+	mi := &file_replication_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlocksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlocksRequest) ProtoMessage() {}
+
+func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlocksRequest.ProtoReflect.Descriptor instead.
+func (*BlocksRequest) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BlocksRequest) GetTarget() *Identity {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *BlocksRequest) GetCopyId() uint64 {
+	if x != nil {
+		return x.CopyId
+	}
+	return 0
+}
+
+func (x *BlocksRequest) GetSource() *Fenced {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *BlocksRequest) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *BlocksRequest) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *BlocksRequest) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *BlocksRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *BlocksRequest) GetCompress() bool {
+	if x != nil {
+		return x.Compress
+	}
+	return false
+}
+
+type Blocks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One byte for each block: 0 if it is in data, 1 if the asker has it, and 2 if it is all zeros.
+	Kinds []byte `protobuf:"bytes,1,opt,name=kinds,proto3" json:"kinds,omitempty"`
+	Data  []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// The data is one Zstandard frame.
+	Compressed bool `protobuf:"varint,3,opt,name=compressed,proto3" json:"compressed,omitempty"`
+	// The hash of all these blocks, as the source read them.
+	Hash       []byte `protobuf:"bytes,4,opt,name=hash,proto3" json:"hash,omitempty"`
+	HeldMicros uint32 `protobuf:"varint,5,opt,name=held_micros,json=heldMicros,proto3" json:"held_micros,omitempty"`
+	// The source's commits or syncs are much slower than before the copy.
+	Strained      bool `protobuf:"varint,6,opt,name=strained,proto3" json:"strained,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Blocks) Reset() {
+	*x = Blocks{}
+	mi := &file_replication_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Blocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Blocks) ProtoMessage() {}
+
+func (x *Blocks) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Blocks.ProtoReflect.Descriptor instead.
+func (*Blocks) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Blocks) GetKinds() []byte {
+	if x != nil {
+		return x.Kinds
+	}
+	return nil
+}
+
+func (x *Blocks) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Blocks) GetCompressed() bool {
+	if x != nil {
+		return x.Compressed
+	}
+	return false
+}
+
+func (x *Blocks) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *Blocks) GetHeldMicros() uint32 {
+	if x != nil {
+		return x.HeldMicros
+	}
+	return 0
+}
+
+func (x *Blocks) GetStrained() bool {
+	if x != nil {
+		return x.Strained
+	}
+	return false
+}
+
+// KeepLogRequest asks a primary to keep its log for a few seconds more, for a replica that is putting a whole copy in place.
+// It is answered with Empty.
+type KeepLogRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepLogRequest) Reset() {
+	*x = KeepLogRequest{}
+	mi := &file_replication_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepLogRequest) ProtoMessage() {}
+
+func (x *KeepLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepLogRequest.ProtoReflect.Descriptor instead.
+func (*KeepLogRequest) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *KeepLogRequest) GetTarget() *Identity {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *KeepLogRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+// EndCopyRequest says that the asker needs no more of a copy. It is answered with Empty.
+type EndCopyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	CopyId        uint64                 `protobuf:"fixed64,2,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndCopyRequest) Reset() {
+	*x = EndCopyRequest{}
+	mi := &file_replication_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndCopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndCopyRequest) ProtoMessage() {}
+
+func (x *EndCopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndCopyRequest.ProtoReflect.Descriptor instead.
+func (*EndCopyRequest) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *EndCopyRequest) GetTarget() *Identity {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *EndCopyRequest) GetCopyId() uint64 {
+	if x != nil {
+		return x.CopyId
+	}
+	return 0
+}
+
 // GuardState is the guard's file in the data directory.
 type GuardState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1283,7 +1599,7 @@ type GuardState struct {
 
 func (x *GuardState) Reset() {
 	*x = GuardState{}
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1611,7 @@ func (x *GuardState) String() string {
 func (*GuardState) ProtoMessage() {}
 
 func (x *GuardState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1624,7 @@ func (x *GuardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuardState.ProtoReflect.Descriptor instead.
 func (*GuardState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{12}
+	return file_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GuardState) GetPromise() *Promise {
@@ -1343,7 +1659,8 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\vcellmend.v1\x1a\rreplica.proto\x1a\vshard.proto\"\x8e\x03\n" +
+	"\x11replication.proto\x12\vcellmend.v1\x1a\n" +
+	"copy.proto\x1a\rreplica.proto\x1a\vshard.proto\"\x8e\x03\n" +
 	"\x0eConfirmRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x12\n" +
@@ -1460,7 +1777,7 @@ const file_replication_proto_rawDesc = "" +
 	"\bshut_out\x18( \x01(\bR\ashutOut\x1a=\n" +
 	"\x0fCellStoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x85\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xb0\x02\n" +
 	"\vCopyRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x06R\x06copyId\x12\x14\n" +
@@ -1468,13 +1785,40 @@ const file_replication_proto_rawDesc = "" +
 	"\x06source\x18\x04 \x01(\v2\x13.cellmend.v1.FencedR\x06source\x12%\n" +
 	"\x04want\x18\x05 \x01(\v2\x11.cellmend.v1.WantR\x04want\x120\n" +
 	"\bat_least\x18\x06 \x01(\v2\x15.cellmend.v1.PositionR\aatLeast\x12\x12\n" +
-	"\x04term\x18\a \x01(\x04R\x04term\"w\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\x12)\n" +
+	"\x04list\x18\b \x01(\v2\x15.cellmend.v1.ListWantR\x04list\"\xa2\x01\n" +
 	"\x05Piece\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\x12%\n" +
 	"\x04part\x18\x03 \x01(\v2\x11.cellmend.v1.PartR\x04part\x12\x1f\n" +
 	"\vheld_micros\x18\x04 \x01(\rR\n" +
-	"heldMicros\"\x98\x01\n" +
+	"heldMicros\x12)\n" +
+	"\x04page\x18\x05 \x01(\v2\x15.cellmend.v1.ListPageR\x04page\"\x81\x02\n" +
+	"\rBlocksRequest\x12-\n" +
+	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
+	"\acopy_id\x18\x02 \x01(\x06R\x06copyId\x12+\n" +
+	"\x06source\x18\x03 \x01(\v2\x13.cellmend.v1.FencedR\x06source\x12\x14\n" +
+	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x14\n" +
+	"\x05count\x18\x05 \x01(\rR\x05count\x12\x16\n" +
+	"\x06hashes\x18\x06 \x01(\fR\x06hashes\x12\x1b\n" +
+	"\tmax_bytes\x18\a \x01(\rR\bmaxBytes\x12\x1a\n" +
+	"\bcompress\x18\b \x01(\bR\bcompress\"\xa3\x01\n" +
+	"\x06Blocks\x12\x14\n" +
+	"\x05kinds\x18\x01 \x01(\fR\x05kinds\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1e\n" +
+	"\n" +
+	"compressed\x18\x03 \x01(\bR\n" +
+	"compressed\x12\x12\n" +
+	"\x04hash\x18\x04 \x01(\fR\x04hash\x12\x1f\n" +
+	"\vheld_micros\x18\x05 \x01(\rR\n" +
+	"heldMicros\x12\x1a\n" +
+	"\bstrained\x18\x06 \x01(\bR\bstrained\"U\n" +
+	"\x0eKeepLogRequest\x12-\n" +
+	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"X\n" +
+	"\x0eEndCopyRequest\x12-\n" +
+	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
+	"\acopy_id\x18\x02 \x01(\x06R\x06copyId\"\x98\x01\n" +
 	"\n" +
 	"GuardState\x12.\n" +
 	"\apromise\x18\x01 \x01(\v2\x14.cellmend.v1.PromiseR\apromise\x12\x1b\n" +
@@ -1494,7 +1838,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 	return file_replication_proto_rawDescData
 }
 
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_replication_proto_goTypes = []any{
 	(*ConfirmRequest)(nil), // 0: cellmend.v1.ConfirmRequest
 	(*Vote)(nil),           // 1: cellmend.v1.Vote
@@ -1508,57 +1852,69 @@ var file_replication_proto_goTypes = []any{
 	(*Batch)(nil),          // 9: cellmend.v1.Batch
 	(*CopyRequest)(nil),    // 10: cellmend.v1.CopyRequest
 	(*Piece)(nil),          // 11: cellmend.v1.Piece
-	(*GuardState)(nil),     // 12: cellmend.v1.GuardState
-	nil,                    // 13: cellmend.v1.Batch.CellStoresEntry
-	(*Identity)(nil),       // 14: cellmend.v1.Identity
-	(*Record)(nil),         // 15: cellmend.v1.Record
-	(*Mark)(nil),           // 16: cellmend.v1.Mark
-	(Flow)(0),              // 17: cellmend.v1.Flow
-	(*Member)(nil),         // 18: cellmend.v1.Member
-	(*Position)(nil),       // 19: cellmend.v1.Position
-	(*Chunk)(nil),          // 20: cellmend.v1.Chunk
-	(*Bench)(nil),          // 21: cellmend.v1.Bench
-	(*Promise)(nil),        // 22: cellmend.v1.Promise
+	(*BlocksRequest)(nil),  // 12: cellmend.v1.BlocksRequest
+	(*Blocks)(nil),         // 13: cellmend.v1.Blocks
+	(*KeepLogRequest)(nil), // 14: cellmend.v1.KeepLogRequest
+	(*EndCopyRequest)(nil), // 15: cellmend.v1.EndCopyRequest
+	(*GuardState)(nil),     // 16: cellmend.v1.GuardState
+	nil,                    // 17: cellmend.v1.Batch.CellStoresEntry
+	(*Identity)(nil),       // 18: cellmend.v1.Identity
+	(*Record)(nil),         // 19: cellmend.v1.Record
+	(*Mark)(nil),           // 20: cellmend.v1.Mark
+	(Flow)(0),              // 21: cellmend.v1.Flow
+	(*Member)(nil),         // 22: cellmend.v1.Member
+	(*Position)(nil),       // 23: cellmend.v1.Position
+	(*Chunk)(nil),          // 24: cellmend.v1.Chunk
+	(*Bench)(nil),          // 25: cellmend.v1.Bench
+	(*ListWant)(nil),       // 26: cellmend.v1.ListWant
+	(*ListPage)(nil),       // 27: cellmend.v1.ListPage
+	(*Promise)(nil),        // 28: cellmend.v1.Promise
 }
 var file_replication_proto_depIdxs = []int32{
-	14, // 0: cellmend.v1.ConfirmRequest.target:type_name -> cellmend.v1.Identity
-	15, // 1: cellmend.v1.ConfirmRequest.record:type_name -> cellmend.v1.Record
-	16, // 2: cellmend.v1.ConfirmRequest.heard:type_name -> cellmend.v1.Mark
-	15, // 3: cellmend.v1.Vote.record:type_name -> cellmend.v1.Record
-	16, // 4: cellmend.v1.Vote.heard:type_name -> cellmend.v1.Mark
+	18, // 0: cellmend.v1.ConfirmRequest.target:type_name -> cellmend.v1.Identity
+	19, // 1: cellmend.v1.ConfirmRequest.record:type_name -> cellmend.v1.Record
+	20, // 2: cellmend.v1.ConfirmRequest.heard:type_name -> cellmend.v1.Mark
+	19, // 3: cellmend.v1.Vote.record:type_name -> cellmend.v1.Record
+	20, // 4: cellmend.v1.Vote.heard:type_name -> cellmend.v1.Mark
 	2,  // 5: cellmend.v1.Vote.trouble:type_name -> cellmend.v1.Trouble
-	17, // 6: cellmend.v1.Trouble.flow:type_name -> cellmend.v1.Flow
+	21, // 6: cellmend.v1.Trouble.flow:type_name -> cellmend.v1.Flow
 	4,  // 7: cellmend.v1.Want.have:type_name -> cellmend.v1.Part
-	14, // 8: cellmend.v1.FetchRequest.target:type_name -> cellmend.v1.Identity
-	18, // 9: cellmend.v1.FetchRequest.from:type_name -> cellmend.v1.Member
-	19, // 10: cellmend.v1.FetchRequest.position:type_name -> cellmend.v1.Position
+	18, // 8: cellmend.v1.FetchRequest.target:type_name -> cellmend.v1.Identity
+	22, // 9: cellmend.v1.FetchRequest.from:type_name -> cellmend.v1.Member
+	23, // 10: cellmend.v1.FetchRequest.position:type_name -> cellmend.v1.Position
 	3,  // 11: cellmend.v1.FetchRequest.want:type_name -> cellmend.v1.Want
 	5,  // 12: cellmend.v1.FetchRequest.stamp:type_name -> cellmend.v1.Stamp
-	14, // 13: cellmend.v1.PullRequest.target:type_name -> cellmend.v1.Identity
+	18, // 13: cellmend.v1.PullRequest.target:type_name -> cellmend.v1.Identity
 	8,  // 14: cellmend.v1.PullRequest.source:type_name -> cellmend.v1.Fenced
-	19, // 15: cellmend.v1.PullRequest.position:type_name -> cellmend.v1.Position
+	23, // 15: cellmend.v1.PullRequest.position:type_name -> cellmend.v1.Position
 	3,  // 16: cellmend.v1.PullRequest.want:type_name -> cellmend.v1.Want
-	20, // 17: cellmend.v1.Batch.chunk:type_name -> cellmend.v1.Chunk
-	19, // 18: cellmend.v1.Batch.end:type_name -> cellmend.v1.Position
-	19, // 19: cellmend.v1.Batch.terms:type_name -> cellmend.v1.Position
-	15, // 20: cellmend.v1.Batch.record:type_name -> cellmend.v1.Record
+	24, // 17: cellmend.v1.Batch.chunk:type_name -> cellmend.v1.Chunk
+	23, // 18: cellmend.v1.Batch.end:type_name -> cellmend.v1.Position
+	23, // 19: cellmend.v1.Batch.terms:type_name -> cellmend.v1.Position
+	19, // 20: cellmend.v1.Batch.record:type_name -> cellmend.v1.Record
 	4,  // 21: cellmend.v1.Batch.part:type_name -> cellmend.v1.Part
 	2,  // 22: cellmend.v1.Batch.trouble:type_name -> cellmend.v1.Trouble
 	5,  // 23: cellmend.v1.Batch.stamp:type_name -> cellmend.v1.Stamp
-	16, // 24: cellmend.v1.Batch.heard:type_name -> cellmend.v1.Mark
-	21, // 25: cellmend.v1.Batch.bench:type_name -> cellmend.v1.Bench
-	13, // 26: cellmend.v1.Batch.cell_stores:type_name -> cellmend.v1.Batch.CellStoresEntry
-	14, // 27: cellmend.v1.CopyRequest.target:type_name -> cellmend.v1.Identity
+	20, // 24: cellmend.v1.Batch.heard:type_name -> cellmend.v1.Mark
+	25, // 25: cellmend.v1.Batch.bench:type_name -> cellmend.v1.Bench
+	17, // 26: cellmend.v1.Batch.cell_stores:type_name -> cellmend.v1.Batch.CellStoresEntry
+	18, // 27: cellmend.v1.CopyRequest.target:type_name -> cellmend.v1.Identity
 	8,  // 28: cellmend.v1.CopyRequest.source:type_name -> cellmend.v1.Fenced
 	3,  // 29: cellmend.v1.CopyRequest.want:type_name -> cellmend.v1.Want
-	19, // 30: cellmend.v1.CopyRequest.at_least:type_name -> cellmend.v1.Position
-	4,  // 31: cellmend.v1.Piece.part:type_name -> cellmend.v1.Part
-	22, // 32: cellmend.v1.GuardState.promise:type_name -> cellmend.v1.Promise
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	23, // 30: cellmend.v1.CopyRequest.at_least:type_name -> cellmend.v1.Position
+	26, // 31: cellmend.v1.CopyRequest.list:type_name -> cellmend.v1.ListWant
+	4,  // 32: cellmend.v1.Piece.part:type_name -> cellmend.v1.Part
+	27, // 33: cellmend.v1.Piece.page:type_name -> cellmend.v1.ListPage
+	18, // 34: cellmend.v1.BlocksRequest.target:type_name -> cellmend.v1.Identity
+	8,  // 35: cellmend.v1.BlocksRequest.source:type_name -> cellmend.v1.Fenced
+	18, // 36: cellmend.v1.KeepLogRequest.target:type_name -> cellmend.v1.Identity
+	18, // 37: cellmend.v1.EndCopyRequest.target:type_name -> cellmend.v1.Identity
+	28, // 38: cellmend.v1.GuardState.promise:type_name -> cellmend.v1.Promise
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -1566,6 +1922,7 @@ func file_replication_proto_init() {
 	if File_replication_proto != nil {
 		return
 	}
+	file_copy_proto_init()
 	file_replica_proto_init()
 	file_shard_proto_init()
 	type x struct{}
@@ -1574,7 +1931,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,6 +54,7 @@ func (c *Config) check(source *Source) error {
 		k.fail("cells", "a fleet needs at least one cell")
 	}
 	k.store("global-store", c.Global)
+	k.copyLimits(c)
 	for i, member := range c.Global.Members {
 		if _, err := c.Cell(member.Cell); member.Cell != "" && err != nil {
 			k.fail(fmt.Sprintf("global-store.members[%d].cell", i), "%v", err)

@@ -25,6 +25,8 @@ type Config struct {
 	Engines  map[string]Engine `yaml:"engines,omitempty"`
 	Webhooks []Webhook         `yaml:"webhooks,omitempty"`
 	Gateways []Gateway         `yaml:"gateways,omitempty"`
+	// CopyLimits are read by the hosts.
+	CopyLimits CopyLimits `yaml:"copy-limits,omitempty"`
 }
 
 // Cell is a failure domain with a store of its own.
