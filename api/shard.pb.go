@@ -25,8 +25,9 @@ const (
 type Durability int32
 
 const (
-	Durability_DURABILITY_CROSS_CELL Durability = 0
-	Durability_DURABILITY_ANY        Durability = 1
+	Durability_DURABILITY_CROSS_CELL   Durability = 0
+	Durability_DURABILITY_ANY          Durability = 1
+	Durability_DURABILITY_CROSS_REGION Durability = 2
 )
 
 // Enum value maps for Durability.
@@ -34,10 +35,12 @@ var (
 	Durability_name = map[int32]string{
 		0: "DURABILITY_CROSS_CELL",
 		1: "DURABILITY_ANY",
+		2: "DURABILITY_CROSS_REGION",
 	}
 	Durability_value = map[string]int32{
-		"DURABILITY_CROSS_CELL": 0,
-		"DURABILITY_ANY":        1,
+		"DURABILITY_CROSS_CELL":   0,
+		"DURABILITY_ANY":          1,
+		"DURABILITY_CROSS_REGION": 2,
 	}
 )
 
@@ -346,10 +349,12 @@ func (x *Member) GetDbAddr() string {
 
 // Policy defines a write quorum: the primary and k eligible followers.
 type Policy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Durability    Durability             `protobuf:"varint,1,opt,name=durability,proto3,enum=cellmend.v1.Durability" json:"durability,omitempty"`
-	K             uint32                 `protobuf:"varint,2,opt,name=k,proto3" json:"k,omitempty"`
-	Reads         Reads                  `protobuf:"varint,3,opt,name=reads,proto3,enum=cellmend.v1.Reads" json:"reads,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Durability Durability             `protobuf:"varint,1,opt,name=durability,proto3,enum=cellmend.v1.Durability" json:"durability,omitempty"`
+	K          uint32                 `protobuf:"varint,2,opt,name=k,proto3" json:"k,omitempty"`
+	Reads      Reads                  `protobuf:"varint,3,opt,name=reads,proto3,enum=cellmend.v1.Reads" json:"reads,omitempty"`
+	// The fleet's regions, if its cells name any.
+	Regions       []*Region `protobuf:"bytes,10,rep,name=regions,proto3" json:"regions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,6 +410,66 @@ func (x *Policy) GetReads() Reads {
 	return Reads_READS_CONFIRMED
 }
 
+func (x *Policy) GetRegions() []*Region {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+// Region is some cells that are near each other, and may be lost together.
+type Region struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Cells         []string               `protobuf:"bytes,2,rep,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Region) Reset() {
+	*x = Region{}
+	mi := &file_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Region) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Region) ProtoMessage() {}
+
+func (x *Region) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Region.ProtoReflect.Descriptor instead.
+func (*Region) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Region) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Region) GetCells() []string {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
 // Boot is one run of a replica's process.
 type Boot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -416,7 +481,7 @@ type Boot struct {
 
 func (x *Boot) Reset() {
 	*x = Boot{}
-	mi := &file_shard_proto_msgTypes[3]
+	mi := &file_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +493,7 @@ func (x *Boot) String() string {
 func (*Boot) ProtoMessage() {}
 
 func (x *Boot) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[3]
+	mi := &file_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +506,7 @@ func (x *Boot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boot.ProtoReflect.Descriptor instead.
 func (*Boot) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{3}
+	return file_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Boot) GetReplica() string {
@@ -476,7 +541,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +553,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +566,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{4}
+	return file_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Origin) GetId() uint64 {
@@ -572,14 +637,18 @@ type Record struct {
 	// Replicas serve only the hosts that the shard is placed on. Each record inherits it, or takes it from the spec.
 	HostsChecked bool `protobuf:"varint,40,opt,name=hosts_checked,json=hostsChecked,proto3" json:"hosts_checked,omitempty"`
 	// The latest replicas to have lost their places in the cohort, oldest first. One returns only if it is placed again, for a later generation.
-	Former        []string `protobuf:"bytes,41,rep,name=former,proto3" json:"former,omitempty"`
+	Former []string `protobuf:"bytes,41,rep,name=former,proto3" json:"former,omitempty"`
+	// Present from the promotion of a site until the shard moves back. Each record in between inherits it.
+	Site *Site `protobuf:"bytes,50,opt,name=site,proto3" json:"site,omitempty"`
+	// The latest promotions, oldest first. Each record inherits them.
+	Forks         []*Fork `protobuf:"bytes,51,rep,name=forks,proto3" json:"forks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +660,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +673,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{5}
+	return file_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Record) GetShard() string {
@@ -712,6 +781,137 @@ func (x *Record) GetFormer() []string {
 	return nil
 }
 
+func (x *Record) GetSite() *Site {
+	if x != nil {
+		return x.Site
+	}
+	return nil
+}
+
+func (x *Record) GetForks() []*Fork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
+// Site is the region that an operator has promoted. Its replicas are the whole cohort.
+type Site struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region *Region                `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	// The cohort and policy that the shard had before. Those members observe meanwhile.
+	Home          []*Member `protobuf:"bytes,2,rep,name=home,proto3" json:"home,omitempty"`
+	HomePolicy    *Policy   `protobuf:"bytes,3,opt,name=home_policy,json=homePolicy,proto3" json:"home_policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Site) Reset() {
+	*x = Site{}
+	mi := &file_shard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Site) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Site) ProtoMessage() {}
+
+func (x *Site) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Site.ProtoReflect.Descriptor instead.
+func (*Site) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Site) GetRegion() *Region {
+	if x != nil {
+		return x.Region
+	}
+	return nil
+}
+
+func (x *Site) GetHome() []*Member {
+	if x != nil {
+		return x.Home
+	}
+	return nil
+}
+
+func (x *Site) GetHomePolicy() *Policy {
+	if x != nil {
+		return x.HomePolicy
+	}
+	return nil
+}
+
+// Fork is where a promotion left the history that the lost region had.
+type Fork struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The promotion's term.
+	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// The end of the log that it went on from.
+	From          *Position `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fork) Reset() {
+	*x = Fork{}
+	mi := &file_shard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fork) ProtoMessage() {}
+
+func (x *Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Fork) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Fork) GetFrom() *Position {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
 // Heir is a replica that has taken the place of one that `never-promote` names, and so may not lead either.
 type Heir struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -723,7 +923,7 @@ type Heir struct {
 
 func (x *Heir) Reset() {
 	*x = Heir{}
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +935,7 @@ func (x *Heir) String() string {
 func (*Heir) ProtoMessage() {}
 
 func (x *Heir) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +948,7 @@ func (x *Heir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heir.ProtoReflect.Descriptor instead.
 func (*Heir) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{6}
+	return file_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Heir) GetReplica() string {
@@ -778,7 +978,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +990,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +1003,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Token) GetTerm() uint64 {
@@ -838,7 +1038,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +1050,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +1063,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{8}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -897,7 +1097,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1109,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1122,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Change) GetTarget() *Identity {
@@ -974,7 +1174,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1186,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1199,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Promise) GetIdentity() *Identity {
@@ -1041,7 +1241,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1253,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1266,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Refusal) GetCode() Code {
@@ -1092,7 +1292,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1304,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1317,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 var File_shard_proto protoreflect.FileDescriptor
@@ -1135,13 +1335,18 @@ const file_shard_proto_rawDesc = "" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x12\n" +
 	"\x04addr\x18\x04 \x01(\tR\x04addr\x12\x17\n" +
-	"\adb_addr\x18\x05 \x01(\tR\x06dbAddr\"y\n" +
+	"\adb_addr\x18\x05 \x01(\tR\x06dbAddr\"\xa8\x01\n" +
 	"\x06Policy\x127\n" +
 	"\n" +
 	"durability\x18\x01 \x01(\x0e2\x17.cellmend.v1.DurabilityR\n" +
 	"durability\x12\f\n" +
 	"\x01k\x18\x02 \x01(\rR\x01k\x12(\n" +
-	"\x05reads\x18\x03 \x01(\x0e2\x12.cellmend.v1.ReadsR\x05reads\"9\n" +
+	"\x05reads\x18\x03 \x01(\x0e2\x12.cellmend.v1.ReadsR\x05reads\x12-\n" +
+	"\aregions\x18\n" +
+	" \x03(\v2\x13.cellmend.v1.RegionR\aregions\"2\n" +
+	"\x06Region\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05cells\x18\x02 \x03(\tR\x05cells\"9\n" +
 	"\x04Boot\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\x86\x01\n" +
@@ -1151,7 +1356,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12\x16\n" +
 	"\x06engine\x18\x04 \x01(\tR\x06engine\x12\x12\n" +
 	"\x04slot\x18\x05 \x01(\rR\x04slot\x12\x14\n" +
-	"\x05slots\x18\x06 \x01(\rR\x05slots\"\xf6\x03\n" +
+	"\x05slots\x18\x06 \x01(\rR\x05slots\"\xc6\x04\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -1170,7 +1375,17 @@ const file_shard_proto_rawDesc = "" +
 	"\x06origin\x18\x14 \x01(\v2\x13.cellmend.v1.OriginR\x06origin\x12'\n" +
 	"\x05heirs\x18\x15 \x03(\v2\x11.cellmend.v1.HeirR\x05heirs\x12#\n" +
 	"\rhosts_checked\x18( \x01(\bR\fhostsChecked\x12\x16\n" +
-	"\x06former\x18) \x03(\tR\x06former\"0\n" +
+	"\x06former\x18) \x03(\tR\x06former\x12%\n" +
+	"\x04site\x182 \x01(\v2\x11.cellmend.v1.SiteR\x04site\x12'\n" +
+	"\x05forks\x183 \x03(\v2\x11.cellmend.v1.ForkR\x05forks\"\x92\x01\n" +
+	"\x04Site\x12+\n" +
+	"\x06region\x18\x01 \x01(\v2\x13.cellmend.v1.RegionR\x06region\x12'\n" +
+	"\x04home\x18\x02 \x03(\v2\x13.cellmend.v1.MemberR\x04home\x124\n" +
+	"\vhome_policy\x18\x03 \x01(\v2\x13.cellmend.v1.PolicyR\n" +
+	"homePolicy\"E\n" +
+	"\x04Fork\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
+	"\x04from\x18\x02 \x01(\v2\x15.cellmend.v1.PositionR\x04from\"0\n" +
 	"\x04Heir\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x0e\n" +
 	"\x02of\x18\x02 \x01(\tR\x02of\"E\n" +
@@ -1196,11 +1411,12 @@ const file_shard_proto_rawDesc = "" +
 	"\aRefusal\x12%\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x11.cellmend.v1.CodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\a\n" +
-	"\x05Empty*;\n" +
+	"\x05Empty*X\n" +
 	"\n" +
 	"Durability\x12\x19\n" +
 	"\x15DURABILITY_CROSS_CELL\x10\x00\x12\x12\n" +
-	"\x0eDURABILITY_ANY\x10\x01*-\n" +
+	"\x0eDURABILITY_ANY\x10\x01\x12\x1b\n" +
+	"\x17DURABILITY_CROSS_REGION\x10\x02*-\n" +
 	"\x05Reads\x12\x13\n" +
 	"\x0fREADS_CONFIRMED\x10\x00\x12\x0f\n" +
 	"\vREADS_LEASE\x10\x01*\xff\x01\n" +
@@ -1232,7 +1448,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_shard_proto_goTypes = []any{
 	(Durability)(0),     // 0: cellmend.v1.Durability
 	(Reads)(0),          // 1: cellmend.v1.Reads
@@ -1240,39 +1456,49 @@ var file_shard_proto_goTypes = []any{
 	(*Identity)(nil),    // 3: cellmend.v1.Identity
 	(*Member)(nil),      // 4: cellmend.v1.Member
 	(*Policy)(nil),      // 5: cellmend.v1.Policy
-	(*Boot)(nil),        // 6: cellmend.v1.Boot
-	(*Origin)(nil),      // 7: cellmend.v1.Origin
-	(*Record)(nil),      // 8: cellmend.v1.Record
-	(*Heir)(nil),        // 9: cellmend.v1.Heir
-	(*Token)(nil),       // 10: cellmend.v1.Token
-	(*Position)(nil),    // 11: cellmend.v1.Position
-	(*Change)(nil),      // 12: cellmend.v1.Change
-	(*Promise)(nil),     // 13: cellmend.v1.Promise
-	(*Refusal)(nil),     // 14: cellmend.v1.Refusal
-	(*Empty)(nil),       // 15: cellmend.v1.Empty
-	(*Declaration)(nil), // 16: cellmend.v1.Declaration
+	(*Region)(nil),      // 6: cellmend.v1.Region
+	(*Boot)(nil),        // 7: cellmend.v1.Boot
+	(*Origin)(nil),      // 8: cellmend.v1.Origin
+	(*Record)(nil),      // 9: cellmend.v1.Record
+	(*Site)(nil),        // 10: cellmend.v1.Site
+	(*Fork)(nil),        // 11: cellmend.v1.Fork
+	(*Heir)(nil),        // 12: cellmend.v1.Heir
+	(*Token)(nil),       // 13: cellmend.v1.Token
+	(*Position)(nil),    // 14: cellmend.v1.Position
+	(*Change)(nil),      // 15: cellmend.v1.Change
+	(*Promise)(nil),     // 16: cellmend.v1.Promise
+	(*Refusal)(nil),     // 17: cellmend.v1.Refusal
+	(*Empty)(nil),       // 18: cellmend.v1.Empty
+	(*Declaration)(nil), // 19: cellmend.v1.Declaration
 }
 var file_shard_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Policy.durability:type_name -> cellmend.v1.Durability
 	1,  // 1: cellmend.v1.Policy.reads:type_name -> cellmend.v1.Reads
-	4,  // 2: cellmend.v1.Record.cohort:type_name -> cellmend.v1.Member
-	5,  // 3: cellmend.v1.Record.policy:type_name -> cellmend.v1.Policy
-	6,  // 4: cellmend.v1.Record.synced:type_name -> cellmend.v1.Boot
-	7,  // 5: cellmend.v1.Record.origin:type_name -> cellmend.v1.Origin
-	9,  // 6: cellmend.v1.Record.heirs:type_name -> cellmend.v1.Heir
-	3,  // 7: cellmend.v1.Change.target:type_name -> cellmend.v1.Identity
-	10, // 8: cellmend.v1.Change.token:type_name -> cellmend.v1.Token
-	8,  // 9: cellmend.v1.Change.record:type_name -> cellmend.v1.Record
-	16, // 10: cellmend.v1.Change.declaration:type_name -> cellmend.v1.Declaration
-	3,  // 11: cellmend.v1.Promise.identity:type_name -> cellmend.v1.Identity
-	10, // 12: cellmend.v1.Promise.token:type_name -> cellmend.v1.Token
-	8,  // 13: cellmend.v1.Promise.record:type_name -> cellmend.v1.Record
-	2,  // 14: cellmend.v1.Refusal.code:type_name -> cellmend.v1.Code
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 2: cellmend.v1.Policy.regions:type_name -> cellmend.v1.Region
+	4,  // 3: cellmend.v1.Record.cohort:type_name -> cellmend.v1.Member
+	5,  // 4: cellmend.v1.Record.policy:type_name -> cellmend.v1.Policy
+	7,  // 5: cellmend.v1.Record.synced:type_name -> cellmend.v1.Boot
+	8,  // 6: cellmend.v1.Record.origin:type_name -> cellmend.v1.Origin
+	12, // 7: cellmend.v1.Record.heirs:type_name -> cellmend.v1.Heir
+	10, // 8: cellmend.v1.Record.site:type_name -> cellmend.v1.Site
+	11, // 9: cellmend.v1.Record.forks:type_name -> cellmend.v1.Fork
+	6,  // 10: cellmend.v1.Site.region:type_name -> cellmend.v1.Region
+	4,  // 11: cellmend.v1.Site.home:type_name -> cellmend.v1.Member
+	5,  // 12: cellmend.v1.Site.home_policy:type_name -> cellmend.v1.Policy
+	14, // 13: cellmend.v1.Fork.from:type_name -> cellmend.v1.Position
+	3,  // 14: cellmend.v1.Change.target:type_name -> cellmend.v1.Identity
+	13, // 15: cellmend.v1.Change.token:type_name -> cellmend.v1.Token
+	9,  // 16: cellmend.v1.Change.record:type_name -> cellmend.v1.Record
+	19, // 17: cellmend.v1.Change.declaration:type_name -> cellmend.v1.Declaration
+	3,  // 18: cellmend.v1.Promise.identity:type_name -> cellmend.v1.Identity
+	13, // 19: cellmend.v1.Promise.token:type_name -> cellmend.v1.Token
+	9,  // 20: cellmend.v1.Promise.record:type_name -> cellmend.v1.Record
+	2,  // 21: cellmend.v1.Refusal.code:type_name -> cellmend.v1.Code
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -1287,7 +1513,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,7 +31,9 @@ type Config struct {
 
 // Cell is a failure domain with a store of its own.
 type Cell struct {
-	Name   string  `yaml:"name"`
+	Name string `yaml:"name"`
+	// Region groups the cells that are near each other, and may be lost together. Every cell has one, or none does.
+	Region string  `yaml:"region,omitempty"`
 	Store  Store   `yaml:"store"`
 	Agents []Agent `yaml:"agents"`
 	Hosts  []Host  `yaml:"hosts"`

@@ -79,6 +79,9 @@ func (c *Config) normalize(dir string) {
 			paths = append(paths, &e.CAFile, &e.CertFile, &e.KeyFile)
 		}
 	}
+	for i := range c.Cells {
+		names = append(names, &c.Cells[i].Region)
+	}
 	for i := range c.Gateways {
 		names = append(names, &c.Gateways[i].Name, &c.Gateways[i].Cell)
 	}

@@ -46,7 +46,13 @@ type Group struct {
 	// Placement gives the cohort by cell, in place of Cohort and Cells.
 	Placement map[string]int `yaml:"placement,omitempty"`
 	Observers map[string]int `yaml:"observers,omitempty"`
-	// Policy is cross-cell or any. With any, a follower in the primary's own cell can acknowledge, which saves a write the round
+	// Regions are where the cohort is, in place of Cells. The default is PrimaryRegions, unless the policy is cross-region.
+	Regions []config.Word `yaml:"regions,omitempty"`
+	// PrimaryRegions are where a primary may be. The default is wherever the cohort is.
+	PrimaryRegions []config.Word `yaml:"primary-regions,omitempty"`
+	// Sites gives observers by region. They are spread evenly over its cells.
+	Sites map[string]int `yaml:"sites,omitempty"`
+	// Policy is cross-cell, cross-region or any. With any, a follower in the primary's own cell can acknowledge, which saves a write the round
 	// trip between cells. It is not the default, since losing that cell then stops the shard until a waiver gives up writes.
 	// Choose it for a fleet of one cell. It is a matter of safety, so no journal entry times it; docs/protocol.md has the rule.
 	Policy      config.Word   `yaml:"policy,omitempty"`
@@ -128,7 +134,9 @@ func (g Group) check(cfg *config.Config) (string, error) {
 	if key, err := g.checkCells(cfg); err != nil {
 		return key, err
 	}
-	_, knownPolicy := g.policy()
+	if key, err := g.checkRegions(cfg); err != nil {
+		return key, err
+	}
 	_, knownMode := g.mode()
 	_, knownEngine := cfg.Engines[g.engine()]
 	switch size := g.Size(); {
@@ -142,8 +150,8 @@ func (g Group) check(cfg *config.Config) (string, error) {
 		return "cohort", fmt.Errorf("a cohort has %d to %d replicas, not %d", MinCohort, MaxCohort, size)
 	case size <= g.k():
 		return "k", fmt.Errorf("k is %d, and a cohort of %d has only %d followers", g.k(), size, size-1)
-	case !knownPolicy:
-		return "policy", fmt.Errorf("the policy is cross-cell or any, not %q", g.Policy)
+	case g.durability() < 0:
+		return "policy", fmt.Errorf("the policy is cross-region, cross-cell or any, not %q", g.Policy)
 	case g.reads() < 0:
 		return "reads", fmt.Errorf("reads is confirmed or lease, not %q", g.Reads)
 	case !knownMode:
@@ -196,8 +204,11 @@ func (g Group) checkCells(cfg *config.Config) (string, error) {
 
 // checkQuorum refuses a cohort in which no primary could have k followers in other cells.
 func (g Group) checkQuorum(cfg *config.Config) (string, error) {
-	if policy, _ := g.policy(); policy.GetDurability() == api.Durability_DURABILITY_ANY {
+	if g.durability() == api.Durability_DURABILITY_ANY {
 		return "", nil
+	}
+	if g.spansRegions() {
+		return "policy", g.checkSpan(cfg)
 	}
 	smallest := max(1, g.Size()/len(g.cells(cfg)))
 	if len(g.Placement) > 0 {
@@ -232,7 +243,7 @@ func (g Group) Size() int {
 func (g Group) cells(cfg *config.Config) []string {
 	var cells []string
 	for _, cell := range cfg.Cells {
-		anywhere := len(g.Placement) == 0 && len(g.Cells) == 0
+		anywhere := len(g.Placement) == 0 && len(g.Cells) == 0 && allows(g.cohortRegions(), cell.Region)
 		if anywhere || g.Placement[cell.Name] > 0 || slices.Contains(g.Cells, config.Word(cell.Name)) {
 			cells = append(cells, cell.Name)
 		}
@@ -240,9 +251,13 @@ func (g Group) cells(cfg *config.Config) []string {
 	return cells
 }
 
-func (g Group) policy() (*api.Policy, bool) {
-	i := slices.Index([]config.Word{"cross-cell", "any"}, cmp.Or(g.Policy, "cross-cell"))
-	return &api.Policy{Durability: api.Durability(i), K: uint32(g.k()), Reads: g.reads()}, i >= 0
+func (g Group) policy(cfg *config.Config) *api.Policy {
+	return &api.Policy{Durability: g.durability(), K: uint32(g.k()), Reads: g.reads(), Regions: cfg.Regions()}
+}
+
+// durability is negative for a word that it does not know.
+func (g Group) durability() api.Durability {
+	return api.Durability(slices.Index([]config.Word{"cross-cell", "any", "cross-region"}, cmp.Or(g.Policy, "cross-cell")))
 }
 
 // reads is negative for a word that it does not know.

@@ -84,6 +84,7 @@ type planner struct {
 	epoch    uint64
 	// checksHosts is set if a new shard is to serve only the hosts that it is placed on.
 	checksHosts bool
+	outdated    []string
 	// recovering is set if the stores have lost a spec.
 	recovering bool
 	removals   []string
@@ -96,7 +97,7 @@ func Make(cfg *config.Config, file File, state State) (*Plan, error) {
 		cfg: cfg, specs: map[string]*api.Spec{}, records: map[string]*api.Record{},
 		replicas: map[string][]*api.Registration{}, load: newLoad(cfg, file, state), lost: map[string]bool{}, epoch: state.Epoch,
 	}
-	p.checksHosts = state.checksHosts()
+	p.checksHosts, p.outdated = state.checksHosts(), state.Outdated
 	for _, id := range state.Lost {
 		p.lost[id] = true
 	}

@@ -29,6 +29,9 @@ type draft struct {
 func (p *planner) shard(g Group, number int) (Shard, error) {
 	name := ShardName(number)
 	d := &draft{planner: p, group: g, stored: p.specs[name], current: p.records[name]}
+	if len(p.outdated) > 0 && len(p.cfg.Regions()) > 0 {
+		return Shard{}, fmt.Errorf("%s runs a release that knows no regions: finish the upgrade before the cells name theirs", p.outdated[0])
+	}
 	if d.stored.GetEngine() != g.engine() {
 		return Shard{}, fmt.Errorf("its engine is %s, which can't be changed", d.stored.GetEngine())
 	}
@@ -38,12 +41,11 @@ func (p *planner) shard(g Group, number int) (Shard, error) {
 		d.current = &api.Record{Primary: d.current.GetPrimary(), Cohort: d.stored.GetCohort(), Policy: d.stored.GetPolicy()}
 	}
 	d.was, d.block = d.stored, cmp.Or(p.cfg.Kind(g.engine()).Name, g.engine())
-	policy, _ := g.policy()
 	mode, _ := g.mode()
 	d.Spec = &api.Spec{
 		Shard: name, Group: string(g.Name), Revision: d.stored.GetRevision(), Generation: generation,
 		Slot: d.stored.GetSlot(), Slots: d.stored.GetSlots(), OriginId: d.stored.GetOriginId(),
-		Policy: policy, PreferredCells: texts(g.PreferCells), NeverPromote: texts(g.NeverPromote),
+		Policy: g.policy(p.cfg), PreferredCells: texts(g.PreferCells), NeverPromote: g.neverPromote(p.cfg),
 		Mode: mode, ReplaceAfterMs: uint32(g.ReplaceAfter.D().Milliseconds()), Engine: g.engine(),
 	}
 	d.record = p.records[name]
@@ -107,17 +109,20 @@ func (d *draft) registered(id string) *api.Registration {
 	return nil
 }
 
-// spread says how many of the cohort go in each cell. What does not divide
-// evenly goes where it already is, or else to the emptiest cells.
+// spread says how many of the cohort go in each cell.
 func (d *draft) spread(number int) map[string]int {
 	if len(d.group.Placement) > 0 {
 		return d.group.Placement
 	}
-	cells := d.group.cells(d.cfg)
-	each, extra := d.group.Size()/len(cells), d.group.Size()%len(cells)
-	members, counts := map[string]int{}, map[string]int{}
+	return d.spreadOver(d.group.cells(d.cfg), d.group.Size(), number, false)
+}
+
+// spreadOver divides members, or observers, among some cells. What does not
+// divide evenly goes where it already is, or else to the emptiest cells.
+func (d *draft) spreadOver(cells []string, size, number int, observers bool) map[string]int {
+	each, members := size/len(cells), map[string]int{}
 	for _, r := range d.free {
-		if !r.GetObserver() {
+		if r.GetObserver() == observers {
 			members[r.GetMember().GetCell()]++
 		}
 	}
@@ -133,16 +138,11 @@ func (d *draft) spread(number int) map[string]int {
 			shard.Prefer(slices.Contains(preferred, a), slices.Contains(preferred, b)),
 			cmp.Compare(x.perHost(x.replicas), y.perHost(y.replicas)))
 	})
-	for i, cell := range cells {
-		if counts[cell] = each; i < extra {
-			counts[cell]++
-		}
-	}
-	return counts
+	return d.group.deal(d.cfg, cells, size)
 }
 
 func (d *draft) fill(number int) error {
-	for i, counts := range []map[string]int{d.spread(number), d.group.Observers} {
+	for i, counts := range []map[string]int{d.spread(number), d.observers(number)} {
 		for _, cell := range d.cfg.Cells {
 			for range counts[cell.Name] {
 				member, err := d.take(cell.Name, i == 1)
@@ -254,6 +254,7 @@ func (d *draft) compare() {
 	note("cohort", len(now.GetCohort()) == len(d.current.GetCohort()) && !slices.ContainsFunc(now.GetCohort(), func(m *api.Member) bool { return !stays(m) }))
 	policy, current := now.GetPolicy(), d.current.GetPolicy()
 	note("policy", policy.GetDurability() == current.GetDurability() && policy.GetK() == current.GetK())
+	note("regions", slices.EqualFunc(policy.GetRegions(), current.GetRegions(), (*api.Region).EqualVT))
 	note("reads", policy.GetReads() == current.GetReads())
 	// Agents keep a replica that was placed for a generation until a record has that one.
 	var leftover uint64

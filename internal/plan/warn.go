@@ -8,6 +8,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/config"
 	"cellmend/internal/repair"
+	"cellmend/internal/shard"
 )
 
 // risk is a single failure that stops a shard.
@@ -75,9 +76,16 @@ func shape(spec *api.Spec) string {
 
 func risks(spec *api.Spec) []risk {
 	var all []risk
+	region := func(m *api.Member) string { return "region " + shard.RegionOf(spec.GetPolicy(), m.GetCell()) }
 	for _, m := range spec.GetCohort() {
-		for _, loss := range []struct{ what, name string }{{"cell " + m.GetCell(), m.GetCell()}, {"one host in cell " + m.GetCell(), m.GetHost()}} {
-			lost := func(m *api.Member) bool { return m.GetCell() == loss.name || m.GetHost() == loss.name }
+		losses := []struct{ what, name string }{{"cell " + m.GetCell(), m.GetCell()}, {"one host in cell " + m.GetCell(), m.GetHost()}}
+		if spec.GetPolicy().GetDurability() == api.Durability_DURABILITY_CROSS_REGION {
+			losses = append(losses, struct{ what, name string }{region(m), region(m)})
+		}
+		for _, loss := range losses {
+			lost := func(m *api.Member) bool {
+				return m.GetCell() == loss.name || m.GetHost() == loss.name || region(m) == loss.name
+			}
 			for _, primary := range candidates(spec) {
 				known := slices.ContainsFunc(all, func(r risk) bool { return r.what == loss.what })
 				if !known && repair.Prospects(ledBy(spec, primary), spec, nil, lost) == repair.Stops {

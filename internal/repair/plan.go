@@ -309,6 +309,9 @@ func (p *Plan) Suffice(answers Answers) bool {
 	if o == nil || o.WholeCopy || o.Team.Reason != "" && p.Record != nil {
 		return false
 	}
+	if p.mayYetStay(o, answers) {
+		return false
+	}
 	return shard.HasQuorum(o.record(), func(id string) bool {
 		return answers.has(id) && sound(answers[id]) && !severed(p.Record, answers, id, o.Primary)
 	})

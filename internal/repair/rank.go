@@ -14,7 +14,7 @@ import (
 const slowSyncMicros = 100_000
 
 // lightDrawbacks is how many of rank's drawbacks, counted from the last, don't make a member unfit to lead.
-const lightDrawbacks = 9
+const lightDrawbacks = 10
 
 // candidate is a member that might lead.
 type candidate struct {
@@ -57,6 +57,7 @@ func (p Planner) rank(plan *Plan, team *Team, keeps bool) []candidate {
 			{Holding(p.Holds, plan.Shard, m) != nil, "it is held"},
 			{inService && slices.Contains(p.Tried, m.GetId()), "it has lately failed to"},
 			{inService && (a.GetNeedsReseed() || position(a) == shard.Position{}), "it needs a whole copy"},
+			{plan.leavesRegion(m), "it is in another region"},
 			{inService && !current(a), "it may be behind"},
 			{len(a.GetSlots()) < mostSlots, p.Kind.LacksSlot()},
 			{p.Spec.GetTrial().GetTrialOn() == m.GetId(), "it is trying settings that have not been applied"},

@@ -37,10 +37,9 @@ func K(r *api.Record) int { return int(r.GetPolicy().GetK()) }
 // Eligible returns the followers that can be in a write quorum of the record.
 func Eligible(r *api.Record) []*api.Member {
 	primary := Primary(r)
-	anyCell := r.GetPolicy().GetDurability() == api.Durability_DURABILITY_ANY
 	var eligible []*api.Member
 	for _, m := range r.GetCohort() {
-		if m != primary && (anyCell || m.GetCell() != primary.GetCell()) {
+		if m != primary && apart(r.GetPolicy(), primary, m) {
 			eligible = append(eligible, m)
 		}
 	}
