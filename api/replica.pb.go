@@ -361,9 +361,11 @@ type Link struct {
 	// One that is overdue counts for as long as it has taken so far.
 	RoundTripMicros uint32 `protobuf:"varint,2,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
 	// The latest attempt at a new connection to the peer's database port succeeded.
-	PortOpen      bool `protobuf:"varint,3,opt,name=port_open,json=portOpen,proto3" json:"port_open,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PortOpen bool `protobuf:"varint,3,opt,name=port_open,json=portOpen,proto3" json:"port_open,omitempty"`
+	// From a primary that takes a bulk load: a recent round trip while it sent no entries to anyone, or 0.
+	QuietRoundTripMicros uint32 `protobuf:"varint,50,opt,name=quiet_round_trip_micros,json=quietRoundTripMicros,proto3" json:"quiet_round_trip_micros,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Link) Reset() {
@@ -417,6 +419,13 @@ func (x *Link) GetPortOpen() bool {
 	return false
 }
 
+func (x *Link) GetQuietRoundTripMicros() uint32 {
+	if x != nil {
+		return x.QuietRoundTripMicros
+	}
+	return 0
+}
+
 // Vitals are a replica's measurements. They move without raising its version.
 type Vitals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -434,7 +443,12 @@ type Vitals struct {
 	// How much its own waits for a processor have added to its timers. Its answers may be as much later.
 	SlackMs uint32 `protobuf:"varint,21,opt,name=slack_ms,json=slackMs,proto3" json:"slack_ms,omitempty"`
 	// From a primary: a bulk load is on its way to the followers, which inflates its round trips.
-	BulkLoad      bool `protobuf:"varint,22,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
+	BulkLoad bool `protobuf:"varint,22,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
+	// From a follower: about how many bytes of its primary's log it lacks, and the age of the oldest of them.
+	LagBytes  uint64 `protobuf:"varint,50,opt,name=lag_bytes,json=lagBytes,proto3" json:"lag_bytes,omitempty"`
+	LagMicros uint64 `protobuf:"varint,51,opt,name=lag_micros,json=lagMicros,proto3" json:"lag_micros,omitempty"`
+	// From a follower: the replica of its own site from which it takes the log, unless it takes that from the primary.
+	Feeder        string `protobuf:"bytes,52,opt,name=feeder,proto3" json:"feeder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +530,27 @@ func (x *Vitals) GetBulkLoad() bool {
 		return x.BulkLoad
 	}
 	return false
+}
+
+func (x *Vitals) GetLagBytes() uint64 {
+	if x != nil {
+		return x.LagBytes
+	}
+	return 0
+}
+
+func (x *Vitals) GetLagMicros() uint64 {
+	if x != nil {
+		return x.LagMicros
+	}
+	return 0
+}
+
+func (x *Vitals) GetFeeder() string {
+	if x != nil {
+		return x.Feeder
+	}
+	return ""
 }
 
 // Follower is a replica as the primary that it follows sees it.
@@ -2247,11 +2282,12 @@ const file_replica_proto_rawDesc = "" +
 	"\x03ack\x18\x03 \x01(\bR\x03ack\x12\x1b\n" +
 	"\tread_only\x18\x04 \x01(\bR\breadOnly\x12\x16\n" +
 	"\x06source\x18\x05 \x01(\tR\x06source\x12\x18\n" +
-	"\adrifted\x18\x06 \x03(\tR\adrifted\"c\n" +
+	"\adrifted\x18\x06 \x03(\tR\adrifted\"\x9a\x01\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12*\n" +
 	"\x11round_trip_micros\x18\x02 \x01(\rR\x0froundTripMicros\x12\x1b\n" +
-	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\xf0\x01\n" +
+	"\tport_open\x18\x03 \x01(\bR\bportOpen\x125\n" +
+	"\x17quiet_round_trip_micros\x182 \x01(\rR\x14quietRoundTripMicros\"\xc4\x02\n" +
 	"\x06Vitals\x12\x1f\n" +
 	"\vsync_micros\x18\x01 \x01(\rR\n" +
 	"syncMicros\x12#\n" +
@@ -2260,7 +2296,11 @@ const file_replica_proto_rawDesc = "" +
 	"\x05links\x18\x04 \x03(\v2\x11.cellmend.v1.LinkR\x05links\x12\x18\n" +
 	"\acrowded\x18\x14 \x01(\bR\acrowded\x12\x19\n" +
 	"\bslack_ms\x18\x15 \x01(\rR\aslackMs\x12\x1b\n" +
-	"\tbulk_load\x18\x16 \x01(\bR\bbulkLoad\"M\n" +
+	"\tbulk_load\x18\x16 \x01(\bR\bbulkLoad\x12\x1b\n" +
+	"\tlag_bytes\x182 \x01(\x04R\blagBytes\x12\x1d\n" +
+	"\n" +
+	"lag_micros\x183 \x01(\x04R\tlagMicros\x12\x16\n" +
+	"\x06feeder\x184 \x01(\tR\x06feeder\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd0\x13\n" +

@@ -54,6 +54,7 @@ func (m *Link) CloneVT() *Link {
 	r.Peer = m.Peer
 	r.RoundTripMicros = m.RoundTripMicros
 	r.PortOpen = m.PortOpen
+	r.QuietRoundTripMicros = m.QuietRoundTripMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -76,6 +77,9 @@ func (m *Vitals) CloneVT() *Vitals {
 	r.Crowded = m.Crowded
 	r.SlackMs = m.SlackMs
 	r.BulkLoad = m.BulkLoad
+	r.LagBytes = m.LagBytes
+	r.LagMicros = m.LagMicros
+	r.Feeder = m.Feeder
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -560,6 +564,9 @@ func (this *Link) EqualVT(that *Link) bool {
 	if this.PortOpen != that.PortOpen {
 		return false
 	}
+	if this.QuietRoundTripMicros != that.QuietRoundTripMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -609,6 +616,15 @@ func (this *Vitals) EqualVT(that *Vitals) bool {
 		return false
 	}
 	if this.BulkLoad != that.BulkLoad {
+		return false
+	}
+	if this.LagBytes != that.LagBytes {
+		return false
+	}
+	if this.LagMicros != that.LagMicros {
+		return false
+	}
+	if this.Feeder != that.Feeder {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1461,6 +1477,13 @@ func (m *Link) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QuietRoundTripMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuietRoundTripMicros))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.PortOpen {
 		i--
 		if m.PortOpen {
@@ -1515,6 +1538,29 @@ func (m *Vitals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Feeder) > 0 {
+		i -= len(m.Feeder)
+		copy(dAtA[i:], m.Feeder)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Feeder)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa2
+	}
+	if m.LagMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMicros))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.LagBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.BulkLoad {
 		i--
@@ -3294,6 +3340,9 @@ func (m *Link) SizeVT() (n int) {
 	if m.PortOpen {
 		n += 2
 	}
+	if m.QuietRoundTripMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuietRoundTripMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3327,6 +3376,16 @@ func (m *Vitals) SizeVT() (n int) {
 	}
 	if m.BulkLoad {
 		n += 3
+	}
+	if m.LagBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagBytes))
+	}
+	if m.LagMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagMicros))
+	}
+	l = len(m.Feeder)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4247,6 +4306,25 @@ func (m *Link) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PortOpen = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuietRoundTripMicros", wireType)
+			}
+			m.QuietRoundTripMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuietRoundTripMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4448,6 +4526,76 @@ func (m *Vitals) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BulkLoad = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagBytes", wireType)
+			}
+			m.LagBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagMicros", wireType)
+			}
+			m.LagMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 52:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Feeder", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Feeder = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

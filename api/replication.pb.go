@@ -581,7 +581,12 @@ type FetchRequest struct {
 	// How far its database's readers are behind position, if its engine is one whose commits can wait for that.
 	Unapplied uint64 `protobuf:"varint,30,opt,name=unapplied,proto3" json:"unapplied,omitempty"`
 	// The index at which its disk would be full, if its engine is one that keeps room. 0 says nothing.
-	RoomUntil     uint64 `protobuf:"varint,40,opt,name=room_until,json=roomUntil,proto3" json:"room_until,omitempty"`
+	RoomUntil uint64 `protobuf:"varint,40,opt,name=room_until,json=roomUntil,proto3" json:"room_until,omitempty"`
+	// Set if other fetches are under way: the number of the Stamp of the last answer to a fetch that was alone. This one
+	// asks for what comes after the latest answer since then, in place of what comes after position.
+	Continues uint64 `protobuf:"varint,50,opt,name=continues,proto3" json:"continues,omitempty"`
+	// With continues: how many fetches take turns.
+	Depth         uint32 `protobuf:"varint,51,opt,name=depth,proto3" json:"depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,6 +761,20 @@ func (x *FetchRequest) GetRoomUntil() uint64 {
 	return 0
 }
 
+func (x *FetchRequest) GetContinues() uint64 {
+	if x != nil {
+		return x.Continues
+	}
+	return 0
+}
+
+func (x *FetchRequest) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
 // PullRequest asks a fenced replica for entries, and is answered with a Batch.
 type PullRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -917,6 +936,8 @@ type Batch struct {
 	StrandedBy uint64 `protobuf:"varint,21,opt,name=stranded_by,json=strandedBy,proto3" json:"stranded_by,omitempty"`
 	// The identity of each cell's store as the sender knows it, if that is news. A later primary may need that of a member which it never hears.
 	CellStores map[string]uint64 `protobuf:"bytes,22,rep,name=cell_stores,json=cellStores,proto3" json:"cell_stores,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The nonce of the Stamp before this answer's. A primary of 0.3 gives none, and takes one fetch at a time.
+	Follows uint64 `protobuf:"fixed64,50,opt,name=follows,proto3" json:"follows,omitempty"`
 	// The sender takes no new client, or has yet to show that it does.
 	ShutOut       bool `protobuf:"varint,40,opt,name=shut_out,json=shutOut,proto3" json:"shut_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1091,6 +1112,13 @@ func (x *Batch) GetCellStores() map[string]uint64 {
 		return x.CellStores
 	}
 	return nil
+}
+
+func (x *Batch) GetFollows() uint64 {
+	if x != nil {
+		return x.Follows
+	}
+	return 0
 }
 
 func (x *Batch) GetShutOut() bool {
@@ -1709,7 +1737,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\"5\n" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xa7\x05\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xdb\x05\n" +
 	"\fFetchRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x04from\x12\x12\n" +
@@ -1737,7 +1765,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x0erecalled_bench\x18\x16 \x01(\x04R\rrecalledBench\x12\x1c\n" +
 	"\tunapplied\x18\x1e \x01(\x04R\tunapplied\x12\x1d\n" +
 	"\n" +
-	"room_until\x18( \x01(\x04R\troomUntil\"\xc3\x01\n" +
+	"room_until\x18( \x01(\x04R\troomUntil\x12\x1c\n" +
+	"\tcontinues\x182 \x01(\x04R\tcontinues\x12\x14\n" +
+	"\x05depth\x183 \x01(\rR\x05depth\"\xc3\x01\n" +
 	"\vPullRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12+\n" +
 	"\x06source\x18\x02 \x01(\v2\x13.cellmend.v1.FencedR\x06source\x121\n" +
@@ -1745,7 +1775,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04want\x18\x04 \x01(\v2\x11.cellmend.v1.WantR\x04want\"5\n" +
 	"\x06Fenced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xd1\x06\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xeb\x06\n" +
 	"\x05Batch\x12(\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x12.cellmend.v1.ChunkR\x05chunk\x12'\n" +
 	"\x03end\x18\x02 \x01(\v2\x15.cellmend.v1.PositionR\x03end\x12\x1a\n" +
@@ -1773,7 +1803,8 @@ const file_replication_proto_rawDesc = "" +
 	"\vstranded_by\x18\x15 \x01(\x04R\n" +
 	"strandedBy\x12C\n" +
 	"\vcell_stores\x18\x16 \x03(\v2\".cellmend.v1.Batch.CellStoresEntryR\n" +
-	"cellStores\x12\x19\n" +
+	"cellStores\x12\x18\n" +
+	"\afollows\x182 \x01(\x06R\afollows\x12\x19\n" +
 	"\bshut_out\x18( \x01(\bR\ashutOut\x1a=\n" +
 	"\x0fCellStoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -192,6 +192,8 @@ func (m *FetchRequest) CloneVT() *FetchRequest {
 	r.RecalledBench = m.RecalledBench
 	r.Unapplied = m.Unapplied
 	r.RoomUntil = m.RoomUntil
+	r.Continues = m.Continues
+	r.Depth = m.Depth
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -263,6 +265,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.CutOff = m.CutOff
 	r.Bench = m.Bench.CloneVT()
 	r.StrandedBy = m.StrandedBy
+	r.Follows = m.Follows
 	r.ShutOut = m.ShutOut
 	if rhs := m.Terms; rhs != nil {
 		tmpContainer := make([]*Position, len(rhs))
@@ -758,6 +761,12 @@ func (this *FetchRequest) EqualVT(that *FetchRequest) bool {
 	if this.RoomUntil != that.RoomUntil {
 		return false
 	}
+	if this.Continues != that.Continues {
+		return false
+	}
+	if this.Depth != that.Depth {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -922,6 +931,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		}
 	}
 	if this.ShutOut != that.ShutOut {
+		return false
+	}
+	if this.Follows != that.Follows {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1647,6 +1659,20 @@ func (m *FetchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Depth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Depth))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.Continues != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Continues))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.RoomUntil != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoomUntil))
 		i--
@@ -1948,6 +1974,14 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Follows != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Follows))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.ShutOut {
 		i--
@@ -2925,6 +2959,12 @@ func (m *FetchRequest) SizeVT() (n int) {
 	if m.RoomUntil != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoomUntil))
 	}
+	if m.Continues != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Continues))
+	}
+	if m.Depth != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Depth))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3057,6 +3097,9 @@ func (m *Batch) SizeVT() (n int) {
 	}
 	if m.ShutOut {
 		n += 3
+	}
+	if m.Follows != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4840,6 +4883,44 @@ func (m *FetchRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Continues", wireType)
+			}
+			m.Continues = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Continues |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Depth", wireType)
+			}
+			m.Depth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Depth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5805,6 +5886,16 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShutOut = bool(v != 0)
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Follows", wireType)
+			}
+			m.Follows = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Follows = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
