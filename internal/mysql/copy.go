@@ -70,7 +70,7 @@ func (c *outgoing) fill(ctx context.Context, w *copies.Writer) error {
 }
 
 // snapshot returns a new directory with files from which a server can start.
-func (c *outgoing) snapshot(ctx context.Context) (string, error) {
+func (c *outgoing) snapshot(ctx context.Context) (_ string, err error) {
 	e := c.e
 	needed := server.Size(e.home.Path(home.CurrentData)) + leastFree
 	if free, err := disk.FreeSpace(e.home.Path()); err == nil && free < needed {
@@ -80,7 +80,7 @@ func (c *outgoing) snapshot(ctx context.Context) (string, error) {
 		return "", err
 	}
 	var r *run
-	err := e.await(ctx, func() bool {
+	err = e.await(ctx, func() bool {
 		if r = e.run; e.stop.fault != nil {
 			e.files.reading++
 		}
@@ -93,8 +93,9 @@ func (c *outgoing) snapshot(ctx context.Context) (string, error) {
 	copyFiles := func() error { return os.CopyFS(still, os.DirFS(e.home.Path(home.CurrentData))) }
 	if r == nil {
 		defer e.set(func() { e.files.reading-- })
-		return still, copyFiles()
+		return still, errors.Join(copyFiles(), e.verifyFiles(ctx, nil))
 	}
+	defer func() { err = errors.Join(err, e.verifyFiles(ctx, r)) }()
 	cloned := filepath.Join(c.dir, "cloned")
 	if err := c.clone(ctx, r, cloned); !errors.Is(err, errNoQuorum) {
 		return cloned, err

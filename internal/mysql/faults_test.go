@@ -1,7 +1,6 @@
 package mysql
 
 import (
-	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
@@ -122,31 +121,6 @@ func TestLostFilesAreDamage(t *testing.T) {
 			p.reseed("damaged")
 		})
 	}
-}
-
-func TestOneOldTableFileIsDamage(t *testing.T) {
-	p := newPair(t)
-	n, flush := p.follower, []string{"flush local tables d.t for export", "unlock tables"}
-	path := n.home.Path(home.CurrentData, "d", "t.ibd")
-	n.meddle(flush...)
-	old, err := os.ReadFile(path)
-	must(t, err)
-	p.primary.write("insert into d.t values (2, 2)")
-	p.settle()
-	n.meddle(flush...)
-	await(t, "the changed page is marked", func() bool {
-		var marks map[string]struct{ Page, Change uint64 }
-		must(t, n.note(home.Marks).Load(&marks))
-		mark := marks["d/t.ibd"]
-		return mark.Change > binary.BigEndian.Uint64(old[mark.Page<<14+16:])
-	})
-	p.unlink()
-	n.halt()
-	must(t, os.WriteFile(path, old, 0o600))
-	n.start()
-	p.link()
-	p.reseed("d/t.ibd is older")
-	p.primary.expect(rows, "1 2")
 }
 
 func TestALostLogIsDamage(t *testing.T) {

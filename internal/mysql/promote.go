@@ -35,6 +35,9 @@ func (w *watcher) promote(ctx context.Context) error {
 }
 
 func (w *watcher) beginIntake(ctx context.Context) error {
+	if err := w.marks.Verify(); err != nil {
+		return err
+	}
 	in := &intake{run: w.run, permit: make(chan uint64, 1), unsynced: newBell()}
 	name, err := w.process.Show(ctx, "server_uuid")
 	if err != nil {

@@ -101,7 +101,11 @@ func (r *run) followAndWatch() (err error) {
 	// No step of this waits for a client or a quorum, so only a server that hangs takes so long.
 	ctx, cancel := context.WithTimeout(r.ctx, r.e.t.Start())
 	defer cancel()
-	if err := r.marks.Recovered(); err != nil {
+	openFiles, err := r.process.OpenFiles(ctx)
+	if err != nil {
+		return err
+	}
+	if err := r.marks.Recovered(pages.Server{PID: r.process.PID(), OpenFiles: openFiles}); err != nil {
 		return err
 	}
 	if r.reached, r.source, err = replay.Attach(ctx, r.process, r.log); err != nil {
@@ -112,6 +116,7 @@ func (r *run) followAndWatch() (err error) {
 	r.helpers.Go(r.keepTrimming)
 	r.helpers.Go(r.keepAuditing)
 	r.helpers.Go(r.keepMarking)
+	r.helpers.Go(r.keepVerifying)
 	r.marksDue.ring()
 	r.trimDue.ring()
 	return (&watcher{run: r}).watch()

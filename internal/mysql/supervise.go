@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 
 	"cellmend/api"
@@ -55,12 +56,13 @@ func (e *Engine) supervise(log *txlog.Log) {
 
 // runServer returns once the server has gone, with how far it had got in the log.
 func (e *Engine) runServer(ctx context.Context, log *txlog.Log) (reached uint64, why error) {
-	marks, err := pages.Open(e.home.Path(home.CurrentData), e.note(home.Marks))
-	if err == nil && !e.damageAccepted() {
-		err = marks.Check()
-	}
+	marks, err := pages.Open(ctx, e.home.Path(home.CurrentData), e.note(home.Marks))
 	if err != nil {
 		return 0, err
+	}
+	defer marks.Close()
+	if err := marks.Watch(); err != nil {
+		e.opts.Log.Warn("the server's files can't be watched, and are polled: raise fs.inotify.max_user_instances", "error", err)
 	}
 	process, err := e.startServer(ctx)
 	if err != nil && ctx.Err() == nil && e.settings.StartFailed(err) {
@@ -93,6 +95,15 @@ func (e *Engine) startServer(ctx context.Context) (*server.Process, error) {
 		return nil, err
 	}
 	return process, nil
+}
+
+// verifyFiles fails if any of the server's files has been put back. With no run, the caller must keep a server from starting.
+func (e *Engine) verifyFiles(ctx context.Context, r *run) error {
+	if r != nil {
+		return r.marks.Verify()
+	}
+	_, err := pages.Open(ctx, e.home.Path(home.CurrentData), e.note(home.Marks))
+	return err
 }
 
 // noteStop decides what the end of a run means.
@@ -148,6 +159,6 @@ func (e *Engine) AcceptDamage() error {
 	}
 	return e.change("accepting the damage", func() error {
 		e.set(func() { e.files.accepted = true })
-		return e.setDamage("")
+		return errors.Join(os.RemoveAll(e.home.Path(home.Marks)), e.setDamage(""))
 	})
 }

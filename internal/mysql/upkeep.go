@@ -115,14 +115,28 @@ func (r *run) keepMarking() {
 		for quiet, rest := 0, markEvery; quiet < quietRounds && sched.Rest(r.ctx, rest); quiet++ {
 			began := time.Now()
 			busy, err := r.marks.Round()
-			if err != nil && r.ctx.Err() == nil {
-				r.e.opts.Log.Warn("the tables' files could not be marked", "error", err)
-			}
+			r.noteMarking(err)
 			// With very many tables a round takes long, and gets only a small share of the time.
 			if rest = max(markEvery, markShare*time.Since(began)); busy {
 				quiet = 0
 			}
 		}
+	}
+}
+
+// keepVerifying looks at each file that comes, goes or is closed by a writer.
+func (r *run) keepVerifying() {
+	for due := true; due; due = r.marks.AwaitNews(r.ctx) {
+		r.noteMarking(r.marks.Verify())
+		r.noteMarking(r.marks.MarkNew())
+	}
+}
+
+func (r *run) noteMarking(err error) {
+	if errors.Is(err, server.ErrDamaged) {
+		r.end(err)
+	} else if err != nil && r.ctx.Err() == nil {
+		r.e.opts.Log.Warn("the tables' files could not be marked", "error", err)
 	}
 }
 

@@ -9,7 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"cellmend/internal/disk"
 	"cellmend/internal/mysql/home"
+	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/replay"
 	"cellmend/internal/mysql/server"
 	"cellmend/internal/mysql/stream"
@@ -32,6 +34,12 @@ func checkSound(from home.Dir) error {
 func (m Mover) Release(ctx context.Context, from home.Dir, owner, to string) error {
 	if err := checkSound(from); err != nil {
 		return err
+	}
+	turns := sched.NewReal()
+	defer turns.Stop()
+	marks := home.Note{Sched: turns, Disk: disk.NewOS(turns), Path: from.Path(home.Marks)}
+	if _, err := pages.Open(ctx, from.Path(home.CurrentData), marks); err != nil {
+		return fmt.Errorf("use another replica, since %w", err)
 	}
 	log, err := txlog.Open(from.Path(home.CurrentLog), txlog.Options{Owner: owner})
 	if err != nil {

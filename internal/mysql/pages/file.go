@@ -5,7 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,9 +20,29 @@ const (
 	headerBytes                          = flagsAt + 4
 )
 
+func glob(dir, pattern string) []string {
+	names, _ := fs.Glob(os.DirFS(dir), pattern) // An odd name only matches nothing.
+	return names
+}
+
+// systemFile has the tablespace whose id is 0.
+const systemFile = "ibdata1"
+
+func isTablespace(name string) bool {
+	kind := filepath.Ext(name)
+	return slices.Contains([]string{".ibd", ".ibu"}, kind) || name == systemFile || kind == "" && strings.HasPrefix(name, "undo_0")
+}
+
+// tablespaces returns the paths, within a data directory, of the files that hold its tables and its undo logs.
+func tablespaces(data string) []string {
+	return slices.DeleteFunc(append(glob(data, "*"), glob(data, "*/*.ibd")...), func(name string) bool { return !isTablespace(name) })
+}
+
 // tablespace is an open file of InnoDB's. Its id is 0 until its first page has been written.
 type tablespace struct {
 	*os.File
+	info             fs.FileInfo
+	identity         identity
 	id               uint32
 	pageBytes, pages int64
 }
@@ -32,7 +56,9 @@ func openTablespace(path string) (*tablespace, error) {
 	t := &tablespace{File: file}
 	header, err := t.header(0)
 	info, unknown := file.Stat()
-	if err = errors.Join(err, unknown); err != nil {
+	identity, unnamed := identify(file)
+	t.info, t.identity = info, identity
+	if err = errors.Join(err, unknown, unnamed); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	// The flags give the size of a compressed page, or else of a whole one, as a power of two.
@@ -42,6 +68,8 @@ func openTablespace(path string) (*tablespace, error) {
 	t.pages = info.Size() / t.pageBytes
 	return t, nil
 }
+
+func (t *tablespace) begun(name string) bool { return t.id != 0 || name == systemFile }
 
 // header is zeros beyond the file's end.
 func (t *tablespace) header(page int64) (header [headerBytes]byte, err error) {

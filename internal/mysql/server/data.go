@@ -23,6 +23,12 @@ func Size(dir string) (total uint64) {
 	return total
 }
 
+// OpenFiles returns how many of its tablespaces the server keeps open at most.
+func (s *Session) OpenFiles(ctx context.Context) (limit int, err error) {
+	err = s.db.QueryRowContext(ctx, "select @@global.innodb_open_files").Scan(&limit)
+	return limit, err
+}
+
 // RemoveStraySchemas deletes the empty directories of databases that do not exist. A server that undoes a CREATE DATABASE
 // may leave one, and then fails to apply that statement again.
 func (p *Process) RemoveStraySchemas(ctx context.Context) error {
@@ -73,7 +79,7 @@ func (s *Session) Clone(ctx context.Context, dir string) error {
 
 // CopyStopped copies the data directory of a server that has been killed.
 func CopyStopped(ctx context.Context, data, to string) error {
-	lock, err := lockData(ctx, data)
+	lock, err := LockData(ctx, data)
 	if err != nil {
 		return err
 	}

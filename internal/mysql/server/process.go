@@ -64,7 +64,7 @@ func (p Program) Start(ctx context.Context, opts StartOptions) (*Process, error)
 	if err := p.Supported(); err != nil {
 		return nil, err
 	}
-	lock, err := lockData(ctx, opts.Data)
+	lock, err := LockData(ctx, opts.Data)
 	if err != nil {
 		return nil, err
 	}
@@ -109,8 +109,8 @@ func (p Program) Start(ctx context.Context, opts StartOptions) (*Process, error)
 
 var errShutDown = errors.New("it was shut down")
 
-// lockData waits until no earlier server has the directory. A server inherits the lock, and one whose guard was killed may still be dying.
-func lockData(ctx context.Context, data string) (*os.File, error) {
+// LockData waits until no earlier server has the directory. A server inherits the lock, and one whose guard was killed may still be dying.
+func LockData(ctx context.Context, data string) (*os.File, error) {
 	const patience = 10 * time.Second
 	dir, err := os.Open(data)
 	if errors.Is(err, os.ErrNotExist) {

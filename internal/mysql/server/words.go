@@ -74,8 +74,8 @@ const (
 	// expectedCodes come with every start: its steps, and that it has no UUID, TLS or keys, and is given accounts and a source.
 	expectedCodes = "MY-011069 MY-011070 MY-015015 MY-015590 MY-010075 MY-013576 MY-013577 MY-013595 MY-010069 MY-010284 " +
 		"MY-011810 MY-010235 MY-010897 MY-014002"
-	// damageCodes are those of a missing tablespace, and of a page or a header that fails its check.
-	damageCodes = "MY-012351 MY-011906"
+	// damageCodes are those of a missing tablespace, of a page or a header that fails its check, and of a page that is newer than the redo log.
+	damageCodes = "MY-012351 MY-011906 MY-011971"
 )
 
 // explain adds the server's own errors to the reason that it ended.

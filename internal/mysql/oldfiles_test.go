@@ -1,0 +1,109 @@
+package mysql
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"cellmend/internal/engine"
+	"cellmend/internal/mysql/home"
+)
+
+// checkpoint returns once the server's recovery would repeat nothing that it has committed.
+func (n *node) checkpoint() {
+	n.t.Helper()
+	position := func(name string) int {
+		number, err := strconv.Atoi(strings.Fields(n.ask("show global status like 'Innodb_redo_log_" + name + "_lsn'"))[1])
+		must(n.t, err)
+		return number
+	}
+	n.meddle("flush local binary logs", "set global innodb_max_dirty_pages_pct_lwm = 0, global innodb_max_dirty_pages_pct = 0")
+	await(n.t, "the server has made a checkpoint", func() bool { return position("checkpoint") >= position("current") })
+}
+
+func shell(t *testing.T, script, old, file string) {
+	t.Helper()
+	cmd := exec.Command("sh", "-ec", script)
+	cmd.Env = append(os.Environ(), "old="+old, "file="+file)
+	if said, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v: %s", script, err, said)
+	}
+}
+
+// outdate copies one of the follower's files, and then has the row 2 written and flushed.
+func (p *pair) outdate(name string) (old, file string) {
+	p.t.Helper()
+	old, file = filepath.Join(p.t.TempDir(), "old"), p.follower.home.Path(home.CurrentData, name)
+	p.follower.checkpoint()
+	shell(p.t, `cp -r "$file" "$old"`, old, file)
+	p.primary.write("insert into d.t values (2, 2)")
+	p.settle()
+	p.follower.checkpoint()
+	return old, file
+}
+
+func TestAFileThatIsPutBackIsDamage(t *testing.T) {
+	t.Parallel()
+	const overwrite, replace = `cp "$old" "$file"`, `rm -r "$file"; sleep 0.1; cp -a "$old" "$file"`
+	const inPlace = `dd if="$old" of="$file" bs=1M conv=notrunc`
+	for name, test := range map[string]struct {
+		file, script string
+		running      bool
+	}{
+		"overwritten while stopped": {"d/t.ibd", overwrite, false},
+		"overwritten while running": {"d/t.ibd", overwrite, true},
+		"in place while stopped":    {"d/t.ibd", inPlace, false},
+		"in place while running":    {"d/t.ibd", inPlace, true},
+		"database while running":    {"d", replace, true},
+		"dictionary while stopped":  {"mysql.ibd", replace, false},
+		"redo log while stopped":    {"#innodb_redo", replace, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			old, file := p.outdate(test.file)
+			if test.running {
+				shell(t, test.script, old, file)
+			} else {
+				p.unlink()
+				p.follower.halt()
+				shell(t, test.script, old, file)
+				p.follower.start()
+				p.link()
+			}
+			p.reseed("damaged")
+			p.primary.expect(rows, "1 2")
+		})
+	}
+}
+
+func TestAFileFromBeforeATableWasRebuiltIsDamage(t *testing.T) {
+	p := newPair(t)
+	old, file := p.outdate("d/t.ibd")
+	p.primary.write("alter table d.t force")
+	p.settle()
+	p.follower.checkpoint()
+	shell(t, `cp "$old" "$file"`, old, file)
+	p.reseed("damaged")
+	p.primary.expect(rows, "1 2")
+}
+
+func TestFilesThatAreMovedOrChangeOwnerAreSound(t *testing.T) {
+	p := newPair(t)
+	n := p.follower
+	for _, script := range []string{`chown -R "$(id -u)" "$file"`, `mv "$file" "$old"; cp -r "$old" "$file"`, `chmod -R go= "$file"`} {
+		p.primary.write("update d.t set v = v + 1")
+		p.settle()
+		n.checkpoint()
+		p.unlink()
+		n.halt()
+		shell(t, script, filepath.Join(t.TempDir(), "old"), n.home.Path())
+		n.start()
+		p.link()
+		if p.expectAlike(); n.State().Why(engine.Damaged) != "" {
+			t.Fatalf("after %s it has %v", script, n.State().Conditions)
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package pages
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"cellmend/internal/sched"
+)
+
+// watch hears when a tablespace's file comes, goes, or is closed by a writer. It does not hear writes, so a busy server costs it nothing.
+type watch struct {
+	data      string
+	events    *os.File
+	raw       syscall.RawConn
+	listening sync.WaitGroup
+
+	mu     sync.Mutex
+	buffer []byte
+	dirs   map[int]string
+	// making has the files that may still be open for their making, after which the server closes them once.
+	making map[string]bool
+	heard  news
+}
+
+// news is what has happened to the files.
+type news struct {
+	// closed has those that a writer has closed, and renamed those that have come or gone.
+	closed, renamed map[string]bool
+	// partial says that something may have been missed.
+	partial bool
+}
+
+func noNews() news { return news{closed: map[string]bool{}, renamed: map[string]bool{}} }
+
+// newWatch takes one inotify instance, and signals wake after each event that matters.
+func newWatch(data string, wake chan struct{}) (*watch, error) {
+	events, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("inotify_init1", err)
+	}
+	w := &watch{data: data, events: os.NewFile(uintptr(events), "inotify"), buffer: make([]byte, 4<<10)}
+	w.dirs, w.making, w.heard = map[int]string{}, map[string]bool{}, noNews()
+	w.raw, _ = w.events.SyscallConn() // It is open.
+	w.addDirs(events)
+	clear(w.making)
+	w.listening.Go(func() {
+		_ = w.raw.Read(func(uintptr) bool { // It ends at close.
+			if w.drain(events) {
+				sched.Nudge(wake)
+			}
+			return false
+		})
+	})
+	return w, nil
+}
+
+func (w *watch) close() {
+	_ = w.events.Close() // It is only read.
+	w.listening.Wait()
+}
+
+// addDirs watches the data directory, and those of its databases. The caller holds mu.
+func (w *watch) addDirs(events int) {
+	const mask = unix.IN_CLOSE_WRITE | unix.IN_CREATE | unix.IN_DELETE | unix.IN_MOVE | unix.IN_ONLYDIR | unix.IN_EXCL_UNLINK
+	for _, dir := range append([]string{"."}, glob(w.data, "[^#]*")...) {
+		switch number, err := unix.InotifyAddWatch(events, filepath.Join(w.data, dir), mask); {
+		case errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ENOENT):
+		case err != nil:
+			w.heard.partial = true
+		case w.dirs[number] != dir:
+			w.dirs[number] = dir
+			for _, name := range glob(w.data, filepath.Join(dir, "*.ibd")) {
+				w.making[name] = true
+			}
+		}
+	}
+}
+
+// drain reports whether there is news.
+func (w *watch) drain(events int) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for {
+		n, err := unix.Read(events, w.buffer)
+		if err != nil {
+			return w.heard.partial || len(w.heard.closed)+len(w.heard.renamed) > 0
+		}
+		for rest, native := w.buffer[:n], binary.NativeEndian; len(rest) >= unix.SizeofInotifyEvent; {
+			number, mask, end := int(int32(native.Uint32(rest))), native.Uint32(rest[4:]), unix.SizeofInotifyEvent+native.Uint32(rest[12:])
+			name := filepath.Join(w.dirs[number], strings.TrimRight(string(rest[unix.SizeofInotifyEvent:end]), "\x00"))
+			switch rest = rest[end:]; {
+			case mask&unix.IN_IGNORED != 0:
+				delete(w.dirs, number)
+			case mask&(unix.IN_Q_OVERFLOW|unix.IN_ISDIR) != 0:
+				w.addDirs(events)
+				w.heard.partial = true
+			case isTablespace(name):
+				w.note(name, mask)
+			}
+		}
+	}
+}
+
+func (w *watch) note(name string, mask uint32) {
+	if mask&unix.IN_CLOSE_WRITE != 0 && !w.making[name] {
+		w.heard.closed[name] = true
+		return
+	}
+	w.heard.renamed[name] = true
+	if delete(w.making, name); mask&unix.IN_CREATE != 0 {
+		w.making[name] = true
+	}
+}
+
+// consult shows a function all that has happened before the call. A nil watch has missed it all.
+func (w *watch) consult(use func(*news)) {
+	if w == nil {
+		use(&news{partial: true})
+		return
+	}
+	_ = w.raw.Control(func(events uintptr) { w.drain(int(events)) }) // One that is closed has no more.
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	use(&w.heard)
+}
+
+// overlook does some work that closes a file, without taking that for anyone else's doing.
+func (w *watch) overlook(name string, work func()) {
+	var making bool
+	w.consult(func(*news) { making = w != nil && w.making[name] })
+	work()
+	w.consult(func(heard *news) {
+		if delete(heard.closed, name); making || heard.renamed[name] {
+			w.making[name] = true
+		}
+	})
+}
