@@ -586,7 +586,9 @@ type FetchRequest struct {
 	// asks for what comes after the latest answer since then, in place of what comes after position.
 	Continues uint64 `protobuf:"varint,50,opt,name=continues,proto3" json:"continues,omitempty"`
 	// With continues: how many fetches take turns.
-	Depth         uint32 `protobuf:"varint,51,opt,name=depth,proto3" json:"depth,omitempty"`
+	Depth uint32 `protobuf:"varint,51,opt,name=depth,proto3" json:"depth,omitempty"`
+	// Present if the follower is at a far site, and can take the log from a neighbour there, or give it to one.
+	Feeding       *Feeding `protobuf:"bytes,52,opt,name=feeding,proto3" json:"feeding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +777,162 @@ func (x *FetchRequest) GetDepth() uint32 {
 	return 0
 }
 
+func (x *FetchRequest) GetFeeding() *Feeding {
+	if x != nil {
+		return x.Feeding
+	}
+	return nil
+}
+
+// Feeding is where a far follower takes the log from.
+type Feeding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The neighbour that it takes entries from. It then wants none from the primary.
+	Feeder string `protobuf:"bytes,1,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	// A neighbour that has lately failed it.
+	Shuns         string `protobuf:"bytes,2,opt,name=shuns,proto3" json:"shuns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Feeding) Reset() {
+	*x = Feeding{}
+	mi := &file_replication_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Feeding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Feeding) ProtoMessage() {}
+
+func (x *Feeding) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Feeding.ProtoReflect.Descriptor instead.
+func (*Feeding) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Feeding) GetFeeder() string {
+	if x != nil {
+		return x.Feeder
+	}
+	return ""
+}
+
+func (x *Feeding) GetShuns() string {
+	if x != nil {
+		return x.Shuns
+	}
+	return ""
+}
+
+// FeedRequest asks a follower at the same site for the entries that it has from its primary. It is
+// answered with a Batch once there are any, or a higher commit index, or after wait_ms.
+type FeedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	From          string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Position      *Position              `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
+	Want          *Want                  `protobuf:"bytes,5,opt,name=want,proto3" json:"want,omitempty"`
+	Commit        uint64                 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
+	WaitMs        uint32                 `protobuf:"varint,7,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedRequest) Reset() {
+	*x = FeedRequest{}
+	mi := &file_replication_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRequest) ProtoMessage() {}
+
+func (x *FeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
+func (*FeedRequest) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FeedRequest) GetTarget() *Identity {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *FeedRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *FeedRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *FeedRequest) GetWant() *Want {
+	if x != nil {
+		return x.Want
+	}
+	return nil
+}
+
+func (x *FeedRequest) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
 // PullRequest asks a fenced replica for entries, and is answered with a Batch.
 type PullRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -788,7 +946,7 @@ type PullRequest struct {
 
 func (x *PullRequest) Reset() {
 	*x = PullRequest{}
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +958,7 @@ func (x *PullRequest) String() string {
 func (*PullRequest) ProtoMessage() {}
 
 func (x *PullRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +971,7 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
 func (*PullRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{7}
+	return file_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PullRequest) GetTarget() *Identity {
@@ -855,7 +1013,7 @@ type Fenced struct {
 
 func (x *Fenced) Reset() {
 	*x = Fenced{}
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +1025,7 @@ func (x *Fenced) String() string {
 func (*Fenced) ProtoMessage() {}
 
 func (x *Fenced) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1038,7 @@ func (x *Fenced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fenced.ProtoReflect.Descriptor instead.
 func (*Fenced) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{8}
+	return file_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fenced) GetTerm() uint64 {
@@ -938,6 +1096,8 @@ type Batch struct {
 	CellStores map[string]uint64 `protobuf:"bytes,22,rep,name=cell_stores,json=cellStores,proto3" json:"cell_stores,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The nonce of the Stamp before this answer's. A primary of 0.3 gives none, and takes one fetch at a time.
 	Follows uint64 `protobuf:"fixed64,50,opt,name=follows,proto3" json:"follows,omitempty"`
+	// The neighbour from which a far follower is to take entries. The batch then has none.
+	Feeder *Member `protobuf:"bytes,51,opt,name=feeder,proto3" json:"feeder,omitempty"`
 	// The sender takes no new client, or has yet to show that it does.
 	ShutOut       bool `protobuf:"varint,40,opt,name=shut_out,json=shutOut,proto3" json:"shut_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -946,7 +1106,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1118,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1131,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{9}
+	return file_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Batch) GetChunk() *Chunk {
@@ -1121,6 +1281,13 @@ func (x *Batch) GetFollows() uint64 {
 	return 0
 }
 
+func (x *Batch) GetFeeder() *Member {
+	if x != nil {
+		return x.Feeder
+	}
+	return nil
+}
+
 func (x *Batch) GetShutOut() bool {
 	if x != nil {
 		return x.ShutOut
@@ -1151,7 +1318,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1330,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1343,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{10}
+	return file_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CopyRequest) GetTarget() *Identity {
@@ -1251,7 +1418,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1430,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1443,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{11}
+	return file_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Piece) GetData() []byte {
@@ -1333,7 +1500,7 @@ type BlocksRequest struct {
 
 func (x *BlocksRequest) Reset() {
 	*x = BlocksRequest{}
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1512,7 @@ func (x *BlocksRequest) String() string {
 func (*BlocksRequest) ProtoMessage() {}
 
 func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1525,7 @@ func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlocksRequest.ProtoReflect.Descriptor instead.
 func (*BlocksRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{12}
+	return file_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BlocksRequest) GetTarget() *Identity {
@@ -1435,7 +1602,7 @@ type Blocks struct {
 
 func (x *Blocks) Reset() {
 	*x = Blocks{}
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1614,7 @@ func (x *Blocks) String() string {
 func (*Blocks) ProtoMessage() {}
 
 func (x *Blocks) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1627,7 @@ func (x *Blocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocks.ProtoReflect.Descriptor instead.
 func (*Blocks) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{13}
+	return file_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Blocks) GetKinds() []byte {
@@ -1517,7 +1684,7 @@ type KeepLogRequest struct {
 
 func (x *KeepLogRequest) Reset() {
 	*x = KeepLogRequest{}
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1696,7 @@ func (x *KeepLogRequest) String() string {
 func (*KeepLogRequest) ProtoMessage() {}
 
 func (x *KeepLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1709,7 @@ func (x *KeepLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepLogRequest.ProtoReflect.Descriptor instead.
 func (*KeepLogRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{14}
+	return file_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeepLogRequest) GetTarget() *Identity {
@@ -1570,7 +1737,7 @@ type EndCopyRequest struct {
 
 func (x *EndCopyRequest) Reset() {
 	*x = EndCopyRequest{}
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1749,7 @@ func (x *EndCopyRequest) String() string {
 func (*EndCopyRequest) ProtoMessage() {}
 
 func (x *EndCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1762,7 @@ func (x *EndCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCopyRequest.ProtoReflect.Descriptor instead.
 func (*EndCopyRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{15}
+	return file_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EndCopyRequest) GetTarget() *Identity {
@@ -1627,7 +1794,7 @@ type GuardState struct {
 
 func (x *GuardState) Reset() {
 	*x = GuardState{}
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1806,7 @@ func (x *GuardState) String() string {
 func (*GuardState) ProtoMessage() {}
 
 func (x *GuardState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1819,7 @@ func (x *GuardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuardState.ProtoReflect.Descriptor instead.
 func (*GuardState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{16}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GuardState) GetPromise() *Promise {
@@ -1737,7 +1904,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\"5\n" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xdb\x05\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x8b\x06\n" +
 	"\fFetchRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x04from\x12\x12\n" +
@@ -1767,7 +1934,19 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"room_until\x18( \x01(\x04R\troomUntil\x12\x1c\n" +
 	"\tcontinues\x182 \x01(\x04R\tcontinues\x12\x14\n" +
-	"\x05depth\x183 \x01(\rR\x05depth\"\xc3\x01\n" +
+	"\x05depth\x183 \x01(\rR\x05depth\x12.\n" +
+	"\afeeding\x184 \x01(\v2\x14.cellmend.v1.FeedingR\afeeding\"7\n" +
+	"\aFeeding\x12\x16\n" +
+	"\x06feeder\x18\x01 \x01(\tR\x06feeder\x12\x14\n" +
+	"\x05shuns\x18\x02 \x01(\tR\x05shuns\"\xef\x01\n" +
+	"\vFeedRequest\x12-\n" +
+	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x121\n" +
+	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\x12%\n" +
+	"\x04want\x18\x05 \x01(\v2\x11.cellmend.v1.WantR\x04want\x12\x16\n" +
+	"\x06commit\x18\x06 \x01(\x04R\x06commit\x12\x17\n" +
+	"\await_ms\x18\a \x01(\rR\x06waitMs\"\xc3\x01\n" +
 	"\vPullRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12+\n" +
 	"\x06source\x18\x02 \x01(\v2\x13.cellmend.v1.FencedR\x06source\x121\n" +
@@ -1775,7 +1954,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04want\x18\x04 \x01(\v2\x11.cellmend.v1.WantR\x04want\"5\n" +
 	"\x06Fenced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xeb\x06\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\x98\a\n" +
 	"\x05Batch\x12(\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x12.cellmend.v1.ChunkR\x05chunk\x12'\n" +
 	"\x03end\x18\x02 \x01(\v2\x15.cellmend.v1.PositionR\x03end\x12\x1a\n" +
@@ -1804,7 +1983,8 @@ const file_replication_proto_rawDesc = "" +
 	"strandedBy\x12C\n" +
 	"\vcell_stores\x18\x16 \x03(\v2\".cellmend.v1.Batch.CellStoresEntryR\n" +
 	"cellStores\x12\x18\n" +
-	"\afollows\x182 \x01(\x06R\afollows\x12\x19\n" +
+	"\afollows\x182 \x01(\x06R\afollows\x12+\n" +
+	"\x06feeder\x183 \x01(\v2\x13.cellmend.v1.MemberR\x06feeder\x12\x19\n" +
 	"\bshut_out\x18( \x01(\bR\ashutOut\x1a=\n" +
 	"\x0fCellStoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1869,7 +2049,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 	return file_replication_proto_rawDescData
 }
 
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_replication_proto_goTypes = []any{
 	(*ConfirmRequest)(nil), // 0: cellmend.v1.ConfirmRequest
 	(*Vote)(nil),           // 1: cellmend.v1.Vote
@@ -1878,74 +2058,81 @@ var file_replication_proto_goTypes = []any{
 	(*Part)(nil),           // 4: cellmend.v1.Part
 	(*Stamp)(nil),          // 5: cellmend.v1.Stamp
 	(*FetchRequest)(nil),   // 6: cellmend.v1.FetchRequest
-	(*PullRequest)(nil),    // 7: cellmend.v1.PullRequest
-	(*Fenced)(nil),         // 8: cellmend.v1.Fenced
-	(*Batch)(nil),          // 9: cellmend.v1.Batch
-	(*CopyRequest)(nil),    // 10: cellmend.v1.CopyRequest
-	(*Piece)(nil),          // 11: cellmend.v1.Piece
-	(*BlocksRequest)(nil),  // 12: cellmend.v1.BlocksRequest
-	(*Blocks)(nil),         // 13: cellmend.v1.Blocks
-	(*KeepLogRequest)(nil), // 14: cellmend.v1.KeepLogRequest
-	(*EndCopyRequest)(nil), // 15: cellmend.v1.EndCopyRequest
-	(*GuardState)(nil),     // 16: cellmend.v1.GuardState
-	nil,                    // 17: cellmend.v1.Batch.CellStoresEntry
-	(*Identity)(nil),       // 18: cellmend.v1.Identity
-	(*Record)(nil),         // 19: cellmend.v1.Record
-	(*Mark)(nil),           // 20: cellmend.v1.Mark
-	(Flow)(0),              // 21: cellmend.v1.Flow
-	(*Member)(nil),         // 22: cellmend.v1.Member
-	(*Position)(nil),       // 23: cellmend.v1.Position
-	(*Chunk)(nil),          // 24: cellmend.v1.Chunk
-	(*Bench)(nil),          // 25: cellmend.v1.Bench
-	(*ListWant)(nil),       // 26: cellmend.v1.ListWant
-	(*ListPage)(nil),       // 27: cellmend.v1.ListPage
-	(*Promise)(nil),        // 28: cellmend.v1.Promise
+	(*Feeding)(nil),        // 7: cellmend.v1.Feeding
+	(*FeedRequest)(nil),    // 8: cellmend.v1.FeedRequest
+	(*PullRequest)(nil),    // 9: cellmend.v1.PullRequest
+	(*Fenced)(nil),         // 10: cellmend.v1.Fenced
+	(*Batch)(nil),          // 11: cellmend.v1.Batch
+	(*CopyRequest)(nil),    // 12: cellmend.v1.CopyRequest
+	(*Piece)(nil),          // 13: cellmend.v1.Piece
+	(*BlocksRequest)(nil),  // 14: cellmend.v1.BlocksRequest
+	(*Blocks)(nil),         // 15: cellmend.v1.Blocks
+	(*KeepLogRequest)(nil), // 16: cellmend.v1.KeepLogRequest
+	(*EndCopyRequest)(nil), // 17: cellmend.v1.EndCopyRequest
+	(*GuardState)(nil),     // 18: cellmend.v1.GuardState
+	nil,                    // 19: cellmend.v1.Batch.CellStoresEntry
+	(*Identity)(nil),       // 20: cellmend.v1.Identity
+	(*Record)(nil),         // 21: cellmend.v1.Record
+	(*Mark)(nil),           // 22: cellmend.v1.Mark
+	(Flow)(0),              // 23: cellmend.v1.Flow
+	(*Member)(nil),         // 24: cellmend.v1.Member
+	(*Position)(nil),       // 25: cellmend.v1.Position
+	(*Chunk)(nil),          // 26: cellmend.v1.Chunk
+	(*Bench)(nil),          // 27: cellmend.v1.Bench
+	(*ListWant)(nil),       // 28: cellmend.v1.ListWant
+	(*ListPage)(nil),       // 29: cellmend.v1.ListPage
+	(*Promise)(nil),        // 30: cellmend.v1.Promise
 }
 var file_replication_proto_depIdxs = []int32{
-	18, // 0: cellmend.v1.ConfirmRequest.target:type_name -> cellmend.v1.Identity
-	19, // 1: cellmend.v1.ConfirmRequest.record:type_name -> cellmend.v1.Record
-	20, // 2: cellmend.v1.ConfirmRequest.heard:type_name -> cellmend.v1.Mark
-	19, // 3: cellmend.v1.Vote.record:type_name -> cellmend.v1.Record
-	20, // 4: cellmend.v1.Vote.heard:type_name -> cellmend.v1.Mark
+	20, // 0: cellmend.v1.ConfirmRequest.target:type_name -> cellmend.v1.Identity
+	21, // 1: cellmend.v1.ConfirmRequest.record:type_name -> cellmend.v1.Record
+	22, // 2: cellmend.v1.ConfirmRequest.heard:type_name -> cellmend.v1.Mark
+	21, // 3: cellmend.v1.Vote.record:type_name -> cellmend.v1.Record
+	22, // 4: cellmend.v1.Vote.heard:type_name -> cellmend.v1.Mark
 	2,  // 5: cellmend.v1.Vote.trouble:type_name -> cellmend.v1.Trouble
-	21, // 6: cellmend.v1.Trouble.flow:type_name -> cellmend.v1.Flow
+	23, // 6: cellmend.v1.Trouble.flow:type_name -> cellmend.v1.Flow
 	4,  // 7: cellmend.v1.Want.have:type_name -> cellmend.v1.Part
-	18, // 8: cellmend.v1.FetchRequest.target:type_name -> cellmend.v1.Identity
-	22, // 9: cellmend.v1.FetchRequest.from:type_name -> cellmend.v1.Member
-	23, // 10: cellmend.v1.FetchRequest.position:type_name -> cellmend.v1.Position
+	20, // 8: cellmend.v1.FetchRequest.target:type_name -> cellmend.v1.Identity
+	24, // 9: cellmend.v1.FetchRequest.from:type_name -> cellmend.v1.Member
+	25, // 10: cellmend.v1.FetchRequest.position:type_name -> cellmend.v1.Position
 	3,  // 11: cellmend.v1.FetchRequest.want:type_name -> cellmend.v1.Want
 	5,  // 12: cellmend.v1.FetchRequest.stamp:type_name -> cellmend.v1.Stamp
-	18, // 13: cellmend.v1.PullRequest.target:type_name -> cellmend.v1.Identity
-	8,  // 14: cellmend.v1.PullRequest.source:type_name -> cellmend.v1.Fenced
-	23, // 15: cellmend.v1.PullRequest.position:type_name -> cellmend.v1.Position
-	3,  // 16: cellmend.v1.PullRequest.want:type_name -> cellmend.v1.Want
-	24, // 17: cellmend.v1.Batch.chunk:type_name -> cellmend.v1.Chunk
-	23, // 18: cellmend.v1.Batch.end:type_name -> cellmend.v1.Position
-	23, // 19: cellmend.v1.Batch.terms:type_name -> cellmend.v1.Position
-	19, // 20: cellmend.v1.Batch.record:type_name -> cellmend.v1.Record
-	4,  // 21: cellmend.v1.Batch.part:type_name -> cellmend.v1.Part
-	2,  // 22: cellmend.v1.Batch.trouble:type_name -> cellmend.v1.Trouble
-	5,  // 23: cellmend.v1.Batch.stamp:type_name -> cellmend.v1.Stamp
-	20, // 24: cellmend.v1.Batch.heard:type_name -> cellmend.v1.Mark
-	25, // 25: cellmend.v1.Batch.bench:type_name -> cellmend.v1.Bench
-	17, // 26: cellmend.v1.Batch.cell_stores:type_name -> cellmend.v1.Batch.CellStoresEntry
-	18, // 27: cellmend.v1.CopyRequest.target:type_name -> cellmend.v1.Identity
-	8,  // 28: cellmend.v1.CopyRequest.source:type_name -> cellmend.v1.Fenced
-	3,  // 29: cellmend.v1.CopyRequest.want:type_name -> cellmend.v1.Want
-	23, // 30: cellmend.v1.CopyRequest.at_least:type_name -> cellmend.v1.Position
-	26, // 31: cellmend.v1.CopyRequest.list:type_name -> cellmend.v1.ListWant
-	4,  // 32: cellmend.v1.Piece.part:type_name -> cellmend.v1.Part
-	27, // 33: cellmend.v1.Piece.page:type_name -> cellmend.v1.ListPage
-	18, // 34: cellmend.v1.BlocksRequest.target:type_name -> cellmend.v1.Identity
-	8,  // 35: cellmend.v1.BlocksRequest.source:type_name -> cellmend.v1.Fenced
-	18, // 36: cellmend.v1.KeepLogRequest.target:type_name -> cellmend.v1.Identity
-	18, // 37: cellmend.v1.EndCopyRequest.target:type_name -> cellmend.v1.Identity
-	28, // 38: cellmend.v1.GuardState.promise:type_name -> cellmend.v1.Promise
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	7,  // 13: cellmend.v1.FetchRequest.feeding:type_name -> cellmend.v1.Feeding
+	20, // 14: cellmend.v1.FeedRequest.target:type_name -> cellmend.v1.Identity
+	25, // 15: cellmend.v1.FeedRequest.position:type_name -> cellmend.v1.Position
+	3,  // 16: cellmend.v1.FeedRequest.want:type_name -> cellmend.v1.Want
+	20, // 17: cellmend.v1.PullRequest.target:type_name -> cellmend.v1.Identity
+	10, // 18: cellmend.v1.PullRequest.source:type_name -> cellmend.v1.Fenced
+	25, // 19: cellmend.v1.PullRequest.position:type_name -> cellmend.v1.Position
+	3,  // 20: cellmend.v1.PullRequest.want:type_name -> cellmend.v1.Want
+	26, // 21: cellmend.v1.Batch.chunk:type_name -> cellmend.v1.Chunk
+	25, // 22: cellmend.v1.Batch.end:type_name -> cellmend.v1.Position
+	25, // 23: cellmend.v1.Batch.terms:type_name -> cellmend.v1.Position
+	21, // 24: cellmend.v1.Batch.record:type_name -> cellmend.v1.Record
+	4,  // 25: cellmend.v1.Batch.part:type_name -> cellmend.v1.Part
+	2,  // 26: cellmend.v1.Batch.trouble:type_name -> cellmend.v1.Trouble
+	5,  // 27: cellmend.v1.Batch.stamp:type_name -> cellmend.v1.Stamp
+	22, // 28: cellmend.v1.Batch.heard:type_name -> cellmend.v1.Mark
+	27, // 29: cellmend.v1.Batch.bench:type_name -> cellmend.v1.Bench
+	19, // 30: cellmend.v1.Batch.cell_stores:type_name -> cellmend.v1.Batch.CellStoresEntry
+	24, // 31: cellmend.v1.Batch.feeder:type_name -> cellmend.v1.Member
+	20, // 32: cellmend.v1.CopyRequest.target:type_name -> cellmend.v1.Identity
+	10, // 33: cellmend.v1.CopyRequest.source:type_name -> cellmend.v1.Fenced
+	3,  // 34: cellmend.v1.CopyRequest.want:type_name -> cellmend.v1.Want
+	25, // 35: cellmend.v1.CopyRequest.at_least:type_name -> cellmend.v1.Position
+	28, // 36: cellmend.v1.CopyRequest.list:type_name -> cellmend.v1.ListWant
+	4,  // 37: cellmend.v1.Piece.part:type_name -> cellmend.v1.Part
+	29, // 38: cellmend.v1.Piece.page:type_name -> cellmend.v1.ListPage
+	20, // 39: cellmend.v1.BlocksRequest.target:type_name -> cellmend.v1.Identity
+	10, // 40: cellmend.v1.BlocksRequest.source:type_name -> cellmend.v1.Fenced
+	20, // 41: cellmend.v1.KeepLogRequest.target:type_name -> cellmend.v1.Identity
+	20, // 42: cellmend.v1.EndCopyRequest.target:type_name -> cellmend.v1.Identity
+	30, // 43: cellmend.v1.GuardState.promise:type_name -> cellmend.v1.Promise
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -1962,7 +2149,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
