@@ -384,6 +384,8 @@ type Glance struct {
 	SlowDisk bool `protobuf:"varint,20,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
 	// Absent unless it has a declaration.
 	Declared *Declared `protobuf:"bytes,21,opt,name=declared,proto3" json:"declared,omitempty"`
+	// Absent unless it has anything to say of them.
+	Backups *Backups `protobuf:"bytes,44,opt,name=backups,proto3" json:"backups,omitempty"`
 	// As in its Sighting and its Status.
 	LagMs           uint32 `protobuf:"varint,40,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	DatabaseVersion string `protobuf:"bytes,41,opt,name=database_version,json=databaseVersion,proto3" json:"database_version,omitempty"`
@@ -481,6 +483,13 @@ func (x *Glance) GetSlowDisk() bool {
 func (x *Glance) GetDeclared() *Declared {
 	if x != nil {
 		return x.Declared
+	}
+	return nil
+}
+
+func (x *Glance) GetBackups() *Backups {
+	if x != nil {
+		return x.Backups
 	}
 	return nil
 }
@@ -1501,8 +1510,10 @@ type GroupLine struct {
 	Mode           Mode                   `protobuf:"varint,3,opt,name=mode,proto3,enum=cellmend.v1.Mode" json:"mode,omitempty"`
 	Policy         *Policy                `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
 	PreferredCells []string               `protobuf:"bytes,5,rep,name=preferred_cells,json=preferredCells,proto3" json:"preferred_cells,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent unless one of its replicas has anything to say of them.
+	Backups       *GroupBackups `protobuf:"bytes,44,opt,name=backups,proto3" json:"backups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupLine) Reset() {
@@ -1570,6 +1581,101 @@ func (x *GroupLine) GetPreferredCells() []string {
 	return nil
 }
 
+func (x *GroupLine) GetBackups() *GroupBackups {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
+// GroupBackups sums up what a group's replicas say of their backups.
+type GroupBackups struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shards whose primaries say that they take backups.
+	Shards uint32 `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
+	// When the oldest of their last good backups began, leaving out the shards that have none.
+	OldestGoodUnixMs int64 `protobuf:"varint,2,opt,name=oldest_good_unix_ms,json=oldestGoodUnixMs,proto3" json:"oldest_good_unix_ms,omitempty"`
+	// The rest name shards. One that has no good backup is overdue.
+	Overdue       []string `protobuf:"bytes,3,rep,name=overdue,proto3" json:"overdue,omitempty"`
+	Failing       []string `protobuf:"bytes,4,rep,name=failing,proto3" json:"failing,omitempty"`
+	KeepOldData   []string `protobuf:"bytes,5,rep,name=keep_old_data,json=keepOldData,proto3" json:"keep_old_data,omitempty"`
+	Prepared      []string `protobuf:"bytes,6,rep,name=prepared,proto3" json:"prepared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupBackups) Reset() {
+	*x = GroupBackups{}
+	mi := &file_console_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupBackups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupBackups) ProtoMessage() {}
+
+func (x *GroupBackups) ProtoReflect() protoreflect.Message {
+	mi := &file_console_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupBackups.ProtoReflect.Descriptor instead.
+func (*GroupBackups) Descriptor() ([]byte, []int) {
+	return file_console_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GroupBackups) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *GroupBackups) GetOldestGoodUnixMs() int64 {
+	if x != nil {
+		return x.OldestGoodUnixMs
+	}
+	return 0
+}
+
+func (x *GroupBackups) GetOverdue() []string {
+	if x != nil {
+		return x.Overdue
+	}
+	return nil
+}
+
+func (x *GroupBackups) GetFailing() []string {
+	if x != nil {
+		return x.Failing
+	}
+	return nil
+}
+
+func (x *GroupBackups) GetKeepOldData() []string {
+	if x != nil {
+		return x.KeepOldData
+	}
+	return nil
+}
+
+func (x *GroupBackups) GetPrepared() []string {
+	if x != nil {
+		return x.Prepared
+	}
+	return nil
+}
+
 // OpenFault is a fault as all the agents that see it agree on it.
 type OpenFault struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1584,7 +1690,7 @@ type OpenFault struct {
 
 func (x *OpenFault) Reset() {
 	*x = OpenFault{}
-	mi := &file_console_proto_msgTypes[16]
+	mi := &file_console_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1702,7 @@ func (x *OpenFault) String() string {
 func (*OpenFault) ProtoMessage() {}
 
 func (x *OpenFault) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[16]
+	mi := &file_console_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1715,7 @@ func (x *OpenFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenFault.ProtoReflect.Descriptor instead.
 func (*OpenFault) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{16}
+	return file_console_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OpenFault) GetFault() *Fault {
@@ -1651,7 +1757,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_console_proto_msgTypes[17]
+	mi := &file_console_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1769,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[17]
+	mi := &file_console_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1782,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{17}
+	return file_console_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Explanation) GetRule() string {
@@ -1746,7 +1852,7 @@ type Overview struct {
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_console_proto_msgTypes[18]
+	mi := &file_console_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1864,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[18]
+	mi := &file_console_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1877,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{18}
+	return file_console_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Overview) GetFleet() string {
@@ -1905,7 +2011,7 @@ type GatewayLine struct {
 
 func (x *GatewayLine) Reset() {
 	*x = GatewayLine{}
-	mi := &file_console_proto_msgTypes[19]
+	mi := &file_console_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +2023,7 @@ func (x *GatewayLine) String() string {
 func (*GatewayLine) ProtoMessage() {}
 
 func (x *GatewayLine) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[19]
+	mi := &file_console_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2036,7 @@ func (x *GatewayLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayLine.ProtoReflect.Descriptor instead.
 func (*GatewayLine) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{19}
+	return file_console_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GatewayLine) GetName() string {
@@ -1993,7 +2099,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_console_proto_msgTypes[20]
+	mi := &file_console_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2111,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[20]
+	mi := &file_console_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2124,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{20}
+	return file_console_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardRequest) GetName() string {
@@ -2059,7 +2165,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_console_proto_msgTypes[21]
+	mi := &file_console_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2177,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[21]
+	mi := &file_console_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2190,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{21}
+	return file_console_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardReport) GetShard() string {
@@ -2196,7 +2302,7 @@ type LossRequest struct {
 
 func (x *LossRequest) Reset() {
 	*x = LossRequest{}
-	mi := &file_console_proto_msgTypes[22]
+	mi := &file_console_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2314,7 @@ func (x *LossRequest) String() string {
 func (*LossRequest) ProtoMessage() {}
 
 func (x *LossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[22]
+	mi := &file_console_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2327,7 @@ func (x *LossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRequest.ProtoReflect.Descriptor instead.
 func (*LossRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{22}
+	return file_console_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LossRequest) GetScope() string {
@@ -2242,7 +2348,7 @@ type Casualty struct {
 
 func (x *Casualty) Reset() {
 	*x = Casualty{}
-	mi := &file_console_proto_msgTypes[23]
+	mi := &file_console_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2360,7 @@ func (x *Casualty) String() string {
 func (*Casualty) ProtoMessage() {}
 
 func (x *Casualty) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[23]
+	mi := &file_console_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2373,7 @@ func (x *Casualty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Casualty.ProtoReflect.Descriptor instead.
 func (*Casualty) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{23}
+	return file_console_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Casualty) GetName() string {
@@ -2306,7 +2412,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_console_proto_msgTypes[24]
+	mi := &file_console_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2424,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[24]
+	mi := &file_console_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2437,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{24}
+	return file_console_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Loss) GetScope() string {
@@ -2420,7 +2526,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_console_proto_msgTypes[25]
+	mi := &file_console_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2538,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[25]
+	mi := &file_console_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2551,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{25}
+	return file_console_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HistoryRequest) GetAbout() string {
@@ -2516,7 +2622,7 @@ type CellHistoryRequest struct {
 
 func (x *CellHistoryRequest) Reset() {
 	*x = CellHistoryRequest{}
-	mi := &file_console_proto_msgTypes[26]
+	mi := &file_console_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2634,7 @@ func (x *CellHistoryRequest) String() string {
 func (*CellHistoryRequest) ProtoMessage() {}
 
 func (x *CellHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[26]
+	mi := &file_console_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2647,7 @@ func (x *CellHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CellHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{26}
+	return file_console_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CellHistoryRequest) GetFleet() string {
@@ -2572,7 +2678,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_console_proto_msgTypes[27]
+	mi := &file_console_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2690,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[27]
+	mi := &file_console_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2703,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{27}
+	return file_console_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *History) GetRepairs() []*Repair {
@@ -2634,7 +2740,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_console_proto_msgTypes[28]
+	mi := &file_console_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2752,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[28]
+	mi := &file_console_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2765,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{28}
+	return file_console_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Asker) GetUser() string {
@@ -2691,7 +2797,7 @@ type SwitchoverRequest struct {
 
 func (x *SwitchoverRequest) Reset() {
 	*x = SwitchoverRequest{}
-	mi := &file_console_proto_msgTypes[29]
+	mi := &file_console_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2809,7 @@ func (x *SwitchoverRequest) String() string {
 func (*SwitchoverRequest) ProtoMessage() {}
 
 func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[29]
+	mi := &file_console_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2822,7 @@ func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchoverRequest.ProtoReflect.Descriptor instead.
 func (*SwitchoverRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{29}
+	return file_console_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SwitchoverRequest) GetAsker() *Asker {
@@ -2762,7 +2868,7 @@ type Waiver struct {
 
 func (x *Waiver) Reset() {
 	*x = Waiver{}
-	mi := &file_console_proto_msgTypes[30]
+	mi := &file_console_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2880,7 @@ func (x *Waiver) String() string {
 func (*Waiver) ProtoMessage() {}
 
 func (x *Waiver) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[30]
+	mi := &file_console_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2893,7 @@ func (x *Waiver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiver.ProtoReflect.Descriptor instead.
 func (*Waiver) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{30}
+	return file_console_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Waiver) GetTerm() uint64 {
@@ -2830,7 +2936,7 @@ type FailoverRequest struct {
 
 func (x *FailoverRequest) Reset() {
 	*x = FailoverRequest{}
-	mi := &file_console_proto_msgTypes[31]
+	mi := &file_console_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2948,7 @@ func (x *FailoverRequest) String() string {
 func (*FailoverRequest) ProtoMessage() {}
 
 func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[31]
+	mi := &file_console_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2961,7 @@ func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverRequest.ProtoReflect.Descriptor instead.
 func (*FailoverRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{31}
+	return file_console_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FailoverRequest) GetAsker() *Asker {
@@ -2890,7 +2996,7 @@ type ReplaceRequest struct {
 
 func (x *ReplaceRequest) Reset() {
 	*x = ReplaceRequest{}
-	mi := &file_console_proto_msgTypes[32]
+	mi := &file_console_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +3008,7 @@ func (x *ReplaceRequest) String() string {
 func (*ReplaceRequest) ProtoMessage() {}
 
 func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[32]
+	mi := &file_console_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3021,7 @@ func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{32}
+	return file_console_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReplaceRequest) GetAsker() *Asker {
@@ -2952,7 +3058,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_console_proto_msgTypes[33]
+	mi := &file_console_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3070,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[33]
+	mi := &file_console_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3083,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{33}
+	return file_console_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HoldRequest) GetAsker() *Asker {
@@ -3048,7 +3154,7 @@ type ObeyRequest struct {
 
 func (x *ObeyRequest) Reset() {
 	*x = ObeyRequest{}
-	mi := &file_console_proto_msgTypes[34]
+	mi := &file_console_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3166,7 @@ func (x *ObeyRequest) String() string {
 func (*ObeyRequest) ProtoMessage() {}
 
 func (x *ObeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[34]
+	mi := &file_console_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3179,7 @@ func (x *ObeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObeyRequest.ProtoReflect.Descriptor instead.
 func (*ObeyRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{34}
+	return file_console_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ObeyRequest) GetFleet() string {
@@ -3111,7 +3217,7 @@ type HoldOutcome struct {
 
 func (x *HoldOutcome) Reset() {
 	*x = HoldOutcome{}
-	mi := &file_console_proto_msgTypes[35]
+	mi := &file_console_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3229,7 @@ func (x *HoldOutcome) String() string {
 func (*HoldOutcome) ProtoMessage() {}
 
 func (x *HoldOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[35]
+	mi := &file_console_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3242,7 @@ func (x *HoldOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldOutcome.ProtoReflect.Descriptor instead.
 func (*HoldOutcome) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{35}
+	return file_console_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HoldOutcome) GetHold() *Hold {
@@ -3200,7 +3306,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_console_proto_msgTypes[36]
+	mi := &file_console_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3318,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[36]
+	mi := &file_console_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3331,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{36}
+	return file_console_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DrainRequest) GetScope() string {
@@ -3257,7 +3363,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_console_proto_msgTypes[37]
+	mi := &file_console_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3375,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[37]
+	mi := &file_console_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3388,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{37}
+	return file_console_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Drain) GetShards() []string {
@@ -3324,7 +3430,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_console_proto_msgTypes[38]
+	mi := &file_console_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3336,7 +3442,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[38]
+	mi := &file_console_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3349,7 +3455,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{38}
+	return file_console_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Notice) GetFleet() string {
@@ -3370,7 +3476,7 @@ var File_console_proto protoreflect.FileDescriptor
 
 const file_console_proto_rawDesc = "" +
 	"\n" +
-	"\rconsole.proto\x12\vcellmend.v1\x1a\vagent.proto\x1a\x11declaration.proto\x1a\vfleet.proto\x1a\rmachine.proto\x1a\rreplica.proto\x1a\vshard.proto\"$\n" +
+	"\rconsole.proto\x12\vcellmend.v1\x1a\vagent.proto\x1a\fbackup.proto\x1a\x11declaration.proto\x1a\vfleet.proto\x1a\rmachine.proto\x1a\rreplica.proto\x1a\vshard.proto\"$\n" +
 	"\fHelloRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\"\x95\x01\n" +
 	"\x05Hello\x12\x14\n" +
@@ -3378,7 +3484,7 @@ const file_console_proto_rawDesc = "" +
 	"\x0fglobal_store_up\x18\x02 \x01(\bR\rglobalStoreUp\x12\"\n" +
 	"\rcell_store_up\x18\x03 \x01(\bR\vcellStoreUp\x12\x14\n" +
 	"\x05build\x18\x04 \x01(\tR\x05build\x12\x14\n" +
-	"\x05level\x18\x05 \x01(\rR\x05level\"\x95\x03\n" +
+	"\x05level\x18\x05 \x01(\rR\x05level\"\xc5\x03\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\tR\areplica\x12\x12\n" +
@@ -3388,7 +3494,8 @@ const file_console_proto_rawDesc = "" +
 	"\x06status\x18\x06 \x01(\v2\x13.cellmend.v1.StatusR\x06status\x12\x14\n" +
 	"\x05build\x18\a \x01(\tR\x05build\x12\x1b\n" +
 	"\tslow_disk\x18\x14 \x01(\bR\bslowDisk\x121\n" +
-	"\bdeclared\x18\x15 \x01(\v2\x15.cellmend.v1.DeclaredR\bdeclared\x12\x15\n" +
+	"\bdeclared\x18\x15 \x01(\v2\x15.cellmend.v1.DeclaredR\bdeclared\x12.\n" +
+	"\abackups\x18, \x01(\v2\x14.cellmend.v1.BackupsR\abackups\x12\x15\n" +
 	"\x06lag_ms\x18( \x01(\rR\x05lagMs\x12)\n" +
 	"\x10database_version\x18) \x01(\tR\x0fdatabaseVersion\x12(\n" +
 	"\x10primary_shut_out\x18* \x01(\bR\x0eprimaryShutOut\"\x8f\x05\n" +
@@ -3478,13 +3585,21 @@ const file_console_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06agents\x18\x02 \x01(\rR\x06agents\x12\x14\n" +
 	"\x05hosts\x18\x03 \x01(\rR\x05hosts\x12\x1a\n" +
-	"\breplicas\x18\x04 \x01(\rR\breplicas\"\xb4\x01\n" +
+	"\breplicas\x18\x04 \x01(\rR\breplicas\"\xe9\x01\n" +
 	"\tGroupLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12%\n" +
 	"\x04mode\x18\x03 \x01(\x0e2\x11.cellmend.v1.ModeR\x04mode\x12+\n" +
 	"\x06policy\x18\x04 \x01(\v2\x13.cellmend.v1.PolicyR\x06policy\x12'\n" +
-	"\x0fpreferred_cells\x18\x05 \x03(\tR\x0epreferredCells\"\x87\x01\n" +
+	"\x0fpreferred_cells\x18\x05 \x03(\tR\x0epreferredCells\x123\n" +
+	"\abackups\x18, \x01(\v2\x19.cellmend.v1.GroupBackupsR\abackups\"\xc9\x01\n" +
+	"\fGroupBackups\x12\x16\n" +
+	"\x06shards\x18\x01 \x01(\rR\x06shards\x12-\n" +
+	"\x13oldest_good_unix_ms\x18\x02 \x01(\x03R\x10oldestGoodUnixMs\x12\x18\n" +
+	"\aoverdue\x18\x03 \x03(\tR\aoverdue\x12\x18\n" +
+	"\afailing\x18\x04 \x03(\tR\afailing\x12\"\n" +
+	"\rkeep_old_data\x18\x05 \x03(\tR\vkeepOldData\x12\x1a\n" +
+	"\bprepared\x18\x06 \x03(\tR\bprepared\"\x87\x01\n" +
 	"\tOpenFault\x12(\n" +
 	"\x05fault\x18\x01 \x01(\v2\x12.cellmend.v1.FaultR\x05fault\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12:\n" +
@@ -3667,7 +3782,7 @@ func file_console_proto_rawDescGZIP() []byte {
 }
 
 var file_console_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_console_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_console_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_console_proto_goTypes = []any{
 	(Condition)(0),             // 0: cellmend.v1.Condition
 	(Health)(0),                // 1: cellmend.v1.Health
@@ -3689,109 +3804,113 @@ var file_console_proto_goTypes = []any{
 	(*Failovers)(nil),          // 17: cellmend.v1.Failovers
 	(*BuildLine)(nil),          // 18: cellmend.v1.BuildLine
 	(*GroupLine)(nil),          // 19: cellmend.v1.GroupLine
-	(*OpenFault)(nil),          // 20: cellmend.v1.OpenFault
-	(*Explanation)(nil),        // 21: cellmend.v1.Explanation
-	(*Overview)(nil),           // 22: cellmend.v1.Overview
-	(*GatewayLine)(nil),        // 23: cellmend.v1.GatewayLine
-	(*ShardRequest)(nil),       // 24: cellmend.v1.ShardRequest
-	(*ShardReport)(nil),        // 25: cellmend.v1.ShardReport
-	(*LossRequest)(nil),        // 26: cellmend.v1.LossRequest
-	(*Casualty)(nil),           // 27: cellmend.v1.Casualty
-	(*Loss)(nil),               // 28: cellmend.v1.Loss
-	(*HistoryRequest)(nil),     // 29: cellmend.v1.HistoryRequest
-	(*CellHistoryRequest)(nil), // 30: cellmend.v1.CellHistoryRequest
-	(*History)(nil),            // 31: cellmend.v1.History
-	(*Asker)(nil),              // 32: cellmend.v1.Asker
-	(*SwitchoverRequest)(nil),  // 33: cellmend.v1.SwitchoverRequest
-	(*Waiver)(nil),             // 34: cellmend.v1.Waiver
-	(*FailoverRequest)(nil),    // 35: cellmend.v1.FailoverRequest
-	(*ReplaceRequest)(nil),     // 36: cellmend.v1.ReplaceRequest
-	(*HoldRequest)(nil),        // 37: cellmend.v1.HoldRequest
-	(*ObeyRequest)(nil),        // 38: cellmend.v1.ObeyRequest
-	(*HoldOutcome)(nil),        // 39: cellmend.v1.HoldOutcome
-	(*DrainRequest)(nil),       // 40: cellmend.v1.DrainRequest
-	(*Drain)(nil),              // 41: cellmend.v1.Drain
-	(*Notice)(nil),             // 42: cellmend.v1.Notice
-	nil,                        // 43: cellmend.v1.Digest.StoreMembersEntry
-	(*Status)(nil),             // 44: cellmend.v1.Status
-	(*Declared)(nil),           // 45: cellmend.v1.Declared
-	(*StoreHealth)(nil),        // 46: cellmend.v1.StoreHealth
-	(*Fault)(nil),              // 47: cellmend.v1.Fault
-	(*Sighting)(nil),           // 48: cellmend.v1.Sighting
-	(*Host)(nil),               // 49: cellmend.v1.Host
-	(*Machine)(nil),            // 50: cellmend.v1.Machine
-	(*Hold)(nil),               // 51: cellmend.v1.Hold
-	(Mode)(0),                  // 52: cellmend.v1.Mode
-	(*Policy)(nil),             // 53: cellmend.v1.Policy
-	(*Inspection)(nil),         // 54: cellmend.v1.Inspection
-	(*Repair)(nil),             // 55: cellmend.v1.Repair
-	(*Position)(nil),           // 56: cellmend.v1.Position
-	(*Member)(nil),             // 57: cellmend.v1.Member
-	(HoldKind)(0),              // 58: cellmend.v1.HoldKind
+	(*GroupBackups)(nil),       // 20: cellmend.v1.GroupBackups
+	(*OpenFault)(nil),          // 21: cellmend.v1.OpenFault
+	(*Explanation)(nil),        // 22: cellmend.v1.Explanation
+	(*Overview)(nil),           // 23: cellmend.v1.Overview
+	(*GatewayLine)(nil),        // 24: cellmend.v1.GatewayLine
+	(*ShardRequest)(nil),       // 25: cellmend.v1.ShardRequest
+	(*ShardReport)(nil),        // 26: cellmend.v1.ShardReport
+	(*LossRequest)(nil),        // 27: cellmend.v1.LossRequest
+	(*Casualty)(nil),           // 28: cellmend.v1.Casualty
+	(*Loss)(nil),               // 29: cellmend.v1.Loss
+	(*HistoryRequest)(nil),     // 30: cellmend.v1.HistoryRequest
+	(*CellHistoryRequest)(nil), // 31: cellmend.v1.CellHistoryRequest
+	(*History)(nil),            // 32: cellmend.v1.History
+	(*Asker)(nil),              // 33: cellmend.v1.Asker
+	(*SwitchoverRequest)(nil),  // 34: cellmend.v1.SwitchoverRequest
+	(*Waiver)(nil),             // 35: cellmend.v1.Waiver
+	(*FailoverRequest)(nil),    // 36: cellmend.v1.FailoverRequest
+	(*ReplaceRequest)(nil),     // 37: cellmend.v1.ReplaceRequest
+	(*HoldRequest)(nil),        // 38: cellmend.v1.HoldRequest
+	(*ObeyRequest)(nil),        // 39: cellmend.v1.ObeyRequest
+	(*HoldOutcome)(nil),        // 40: cellmend.v1.HoldOutcome
+	(*DrainRequest)(nil),       // 41: cellmend.v1.DrainRequest
+	(*Drain)(nil),              // 42: cellmend.v1.Drain
+	(*Notice)(nil),             // 43: cellmend.v1.Notice
+	nil,                        // 44: cellmend.v1.Digest.StoreMembersEntry
+	(*Status)(nil),             // 45: cellmend.v1.Status
+	(*Declared)(nil),           // 46: cellmend.v1.Declared
+	(*Backups)(nil),            // 47: cellmend.v1.Backups
+	(*StoreHealth)(nil),        // 48: cellmend.v1.StoreHealth
+	(*Fault)(nil),              // 49: cellmend.v1.Fault
+	(*Sighting)(nil),           // 50: cellmend.v1.Sighting
+	(*Host)(nil),               // 51: cellmend.v1.Host
+	(*Machine)(nil),            // 52: cellmend.v1.Machine
+	(*Hold)(nil),               // 53: cellmend.v1.Hold
+	(Mode)(0),                  // 54: cellmend.v1.Mode
+	(*Policy)(nil),             // 55: cellmend.v1.Policy
+	(*Inspection)(nil),         // 56: cellmend.v1.Inspection
+	(*Repair)(nil),             // 57: cellmend.v1.Repair
+	(*Position)(nil),           // 58: cellmend.v1.Position
+	(*Member)(nil),             // 59: cellmend.v1.Member
+	(HoldKind)(0),              // 60: cellmend.v1.HoldKind
 }
 var file_console_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Glance.condition:type_name -> cellmend.v1.Condition
-	44, // 1: cellmend.v1.Glance.status:type_name -> cellmend.v1.Status
-	45, // 2: cellmend.v1.Glance.declared:type_name -> cellmend.v1.Declared
-	46, // 3: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
-	46, // 4: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
-	6,  // 5: cellmend.v1.Digest.replicas:type_name -> cellmend.v1.Glance
-	47, // 6: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
-	48, // 7: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
-	49, // 8: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
-	43, // 9: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
-	8,  // 10: cellmend.v1.Digest.store_cuts:type_name -> cellmend.v1.StoreCut
-	50, // 11: cellmend.v1.Digest.machines:type_name -> cellmend.v1.Machine
-	51, // 12: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
-	1,  // 13: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
-	14, // 14: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
-	50, // 15: cellmend.v1.CellLine.machines:type_name -> cellmend.v1.Machine
-	2,  // 16: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
-	3,  // 17: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
-	52, // 18: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
-	53, // 19: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
-	47, // 20: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
-	21, // 21: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
-	13, // 22: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
-	15, // 23: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
-	16, // 24: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
-	19, // 25: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
-	20, // 26: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
-	51, // 27: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
-	12, // 28: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
-	17, // 29: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
-	18, // 30: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
-	23, // 31: cellmend.v1.Overview.gateways:type_name -> cellmend.v1.GatewayLine
-	2,  // 32: cellmend.v1.GatewayLine.reach:type_name -> cellmend.v1.Reach
-	1,  // 33: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
-	54, // 34: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
-	20, // 35: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
-	51, // 36: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
-	46, // 37: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
-	6,  // 38: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
-	27, // 39: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
-	27, // 40: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
-	27, // 41: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
-	27, // 42: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
-	29, // 43: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
-	55, // 44: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
-	32, // 45: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
-	56, // 46: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
-	57, // 47: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
-	32, // 48: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
-	34, // 49: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
-	32, // 50: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
-	32, // 51: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
-	58, // 52: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
-	51, // 53: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
-	51, // 54: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
-	20, // 55: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
-	55, // 56: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	45, // 1: cellmend.v1.Glance.status:type_name -> cellmend.v1.Status
+	46, // 2: cellmend.v1.Glance.declared:type_name -> cellmend.v1.Declared
+	47, // 3: cellmend.v1.Glance.backups:type_name -> cellmend.v1.Backups
+	48, // 4: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
+	48, // 5: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
+	6,  // 6: cellmend.v1.Digest.replicas:type_name -> cellmend.v1.Glance
+	49, // 7: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
+	50, // 8: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
+	51, // 9: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
+	44, // 10: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
+	8,  // 11: cellmend.v1.Digest.store_cuts:type_name -> cellmend.v1.StoreCut
+	52, // 12: cellmend.v1.Digest.machines:type_name -> cellmend.v1.Machine
+	53, // 13: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
+	1,  // 14: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
+	14, // 15: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
+	52, // 16: cellmend.v1.CellLine.machines:type_name -> cellmend.v1.Machine
+	2,  // 17: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
+	3,  // 18: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
+	54, // 19: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
+	55, // 20: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
+	20, // 21: cellmend.v1.GroupLine.backups:type_name -> cellmend.v1.GroupBackups
+	49, // 22: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
+	22, // 23: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
+	13, // 24: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
+	15, // 25: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
+	16, // 26: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
+	19, // 27: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
+	21, // 28: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
+	53, // 29: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
+	12, // 30: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
+	17, // 31: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
+	18, // 32: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
+	24, // 33: cellmend.v1.Overview.gateways:type_name -> cellmend.v1.GatewayLine
+	2,  // 34: cellmend.v1.GatewayLine.reach:type_name -> cellmend.v1.Reach
+	1,  // 35: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
+	56, // 36: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
+	21, // 37: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
+	53, // 38: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
+	48, // 39: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
+	6,  // 40: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
+	28, // 41: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
+	28, // 42: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
+	28, // 43: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
+	28, // 44: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
+	30, // 45: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
+	57, // 46: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
+	33, // 47: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
+	58, // 48: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
+	59, // 49: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
+	33, // 50: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
+	35, // 51: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
+	33, // 52: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
+	33, // 53: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
+	60, // 54: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
+	53, // 55: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
+	53, // 56: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
+	21, // 57: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
+	57, // 58: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_console_proto_init() }
@@ -3800,19 +3919,20 @@ func file_console_proto_init() {
 		return
 	}
 	file_agent_proto_init()
+	file_backup_proto_init()
 	file_declaration_proto_init()
 	file_fleet_proto_init()
 	file_machine_proto_init()
 	file_replica_proto_init()
 	file_shard_proto_init()
-	file_console_proto_msgTypes[33].OneofWrappers = []any{}
+	file_console_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_console_proto_rawDesc), len(file_console_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -72,6 +72,7 @@ func (m *Glance) CloneVT() *Glance {
 	r.Build = m.Build
 	r.SlowDisk = m.SlowDisk
 	r.Declared = m.Declared.CloneVT()
+	r.Backups = m.Backups.CloneVT()
 	r.LagMs = m.LagMs
 	r.DatabaseVersion = m.DatabaseVersion
 	r.PrimaryShutOut = m.PrimaryShutOut
@@ -443,6 +444,7 @@ func (m *GroupLine) CloneVT() *GroupLine {
 	r.Shards = m.Shards
 	r.Mode = m.Mode
 	r.Policy = m.Policy.CloneVT()
+	r.Backups = m.Backups.CloneVT()
 	if rhs := m.PreferredCells; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -456,6 +458,44 @@ func (m *GroupLine) CloneVT() *GroupLine {
 }
 
 func (m *GroupLine) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *GroupBackups) CloneVT() *GroupBackups {
+	if m == nil {
+		return (*GroupBackups)(nil)
+	}
+	r := new(GroupBackups)
+	r.Shards = m.Shards
+	r.OldestGoodUnixMs = m.OldestGoodUnixMs
+	if rhs := m.Overdue; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Overdue = tmpContainer
+	}
+	if rhs := m.Failing; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Failing = tmpContainer
+	}
+	if rhs := m.KeepOldData; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.KeepOldData = tmpContainer
+	}
+	if rhs := m.Prepared; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Prepared = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *GroupBackups) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1197,6 +1237,9 @@ func (this *Glance) EqualVT(that *Glance) bool {
 	if this.PrimaryShutOut != that.PrimaryShutOut {
 		return false
 	}
+	if !this.Backups.EqualVT(that.Backups) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1795,11 +1838,72 @@ func (this *GroupLine) EqualVT(that *GroupLine) bool {
 			return false
 		}
 	}
+	if !this.Backups.EqualVT(that.Backups) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *GroupLine) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*GroupLine)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *GroupBackups) EqualVT(that *GroupBackups) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Shards != that.Shards {
+		return false
+	}
+	if this.OldestGoodUnixMs != that.OldestGoodUnixMs {
+		return false
+	}
+	if len(this.Overdue) != len(that.Overdue) {
+		return false
+	}
+	for i, vx := range this.Overdue {
+		vy := that.Overdue[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Failing) != len(that.Failing) {
+		return false
+	}
+	for i, vx := range this.Failing {
+		vy := that.Failing[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.KeepOldData) != len(that.KeepOldData) {
+		return false
+	}
+	for i, vx := range this.KeepOldData {
+		vy := that.KeepOldData[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Prepared) != len(that.Prepared) {
+		return false
+	}
+	for i, vx := range this.Prepared {
+		vy := that.Prepared[i]
+		if vx != vy {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *GroupBackups) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*GroupBackups)
 	if !ok {
 		return false
 	}
@@ -2987,6 +3091,18 @@ func (m *Glance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Backups != nil {
+		size, err := m.Backups.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.PrimaryShutOut {
 		i--
 		if m.PrimaryShutOut {
@@ -4024,6 +4140,18 @@ func (m *GroupLine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Backups != nil {
+		size, err := m.Backups.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe2
+	}
 	if len(m.PreferredCells) > 0 {
 		for iNdEx := len(m.PreferredCells) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.PreferredCells[iNdEx])
@@ -4059,6 +4187,85 @@ func (m *GroupLine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *GroupBackups) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *GroupBackups) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *GroupBackups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Prepared) > 0 {
+		for iNdEx := len(m.Prepared) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Prepared[iNdEx])
+			copy(dAtA[i:], m.Prepared[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Prepared[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if len(m.KeepOldData) > 0 {
+		for iNdEx := len(m.KeepOldData) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.KeepOldData[iNdEx])
+			copy(dAtA[i:], m.KeepOldData[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeepOldData[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
+	if len(m.Failing) > 0 {
+		for iNdEx := len(m.Failing) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Failing[iNdEx])
+			copy(dAtA[i:], m.Failing[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Failing[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if len(m.Overdue) > 0 {
+		for iNdEx := len(m.Overdue) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Overdue[iNdEx])
+			copy(dAtA[i:], m.Overdue[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Overdue[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if m.OldestGoodUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestGoodUnixMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Shards != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shards))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -5858,6 +6065,10 @@ func (m *Glance) SizeVT() (n int) {
 	if m.PrimaryShutOut {
 		n += 3
 	}
+	if m.Backups != nil {
+		l = m.Backups.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6269,6 +6480,50 @@ func (m *GroupLine) SizeVT() (n int) {
 	}
 	if len(m.PreferredCells) > 0 {
 		for _, s := range m.PreferredCells {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Backups != nil {
+		l = m.Backups.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *GroupBackups) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Shards != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shards))
+	}
+	if m.OldestGoodUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestGoodUnixMs))
+	}
+	if len(m.Overdue) > 0 {
+		for _, s := range m.Overdue {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Failing) > 0 {
+		for _, s := range m.Failing {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.KeepOldData) > 0 {
+		for _, s := range m.KeepOldData {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Prepared) > 0 {
+		for _, s := range m.Prepared {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -7590,6 +7845,42 @@ func (m *Glance) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PrimaryShutOut = bool(v != 0)
+		case 44:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backups", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Backups == nil {
+				m.Backups = &Backups{}
+			}
+			if err := m.Backups.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10204,6 +10495,259 @@ func (m *GroupLine) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.PreferredCells = append(m.PreferredCells, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 44:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backups", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Backups == nil {
+				m.Backups = &GroupBackups{}
+			}
+			if err := m.Backups.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *GroupBackups) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: GroupBackups: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: GroupBackups: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)
+			}
+			m.Shards = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Shards |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestGoodUnixMs", wireType)
+			}
+			m.OldestGoodUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestGoodUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overdue", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Overdue = append(m.Overdue, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Failing", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Failing = append(m.Failing, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepOldData", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeepOldData = append(m.KeepOldData, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Prepared", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Prepared = append(m.Prepared, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -203,6 +203,8 @@ const (
 	Act_ACT_FOLLOW  Act = 4
 	Act_ACT_PROMOTE Act = 5
 	Act_ACT_RESEED  Act = 6
+	// Restored data took the place of the log.
+	Act_ACT_INSTALL Act = 40
 	// The rest are a host's.
 	Act_ACT_START  Act = 7
 	Act_ACT_KILL   Act = 8
@@ -212,16 +214,17 @@ const (
 // Enum value maps for Act.
 var (
 	Act_name = map[int32]string{
-		0: "ACT_BOOT",
-		1: "ACT_MEND",
-		2: "ACT_FENCE",
-		3: "ACT_SYNC",
-		4: "ACT_FOLLOW",
-		5: "ACT_PROMOTE",
-		6: "ACT_RESEED",
-		7: "ACT_START",
-		8: "ACT_KILL",
-		9: "ACT_RETIRE",
+		0:  "ACT_BOOT",
+		1:  "ACT_MEND",
+		2:  "ACT_FENCE",
+		3:  "ACT_SYNC",
+		4:  "ACT_FOLLOW",
+		5:  "ACT_PROMOTE",
+		6:  "ACT_RESEED",
+		40: "ACT_INSTALL",
+		7:  "ACT_START",
+		8:  "ACT_KILL",
+		9:  "ACT_RETIRE",
 	}
 	Act_value = map[string]int32{
 		"ACT_BOOT":    0,
@@ -231,6 +234,7 @@ var (
 		"ACT_FOLLOW":  4,
 		"ACT_PROMOTE": 5,
 		"ACT_RESEED":  6,
+		"ACT_INSTALL": 40,
 		"ACT_START":   7,
 		"ACT_KILL":    8,
 		"ACT_RETIRE":  9,
@@ -737,6 +741,8 @@ type Status struct {
 	HostUnfit string `protobuf:"bytes,240,opt,name=host_unfit,json=hostUnfit,proto3" json:"host_unfit,omitempty"`
 	// Its engine lets transactions end before a planned move, if it is sent a QuiesceRequest.
 	Quiesces bool `protobuf:"varint,260,opt,name=quiesces,proto3" json:"quiesces,omitempty"`
+	// Absent if its engine takes no backups.
+	Backups *Backups `protobuf:"bytes,470,opt,name=backups,proto3" json:"backups,omitempty"`
 	// From a follower: its primary has yet to say that it takes new clients, or has last said that it takes none. It does not raise the version.
 	PrimaryShutOut bool `protobuf:"varint,440,opt,name=primary_shut_out,json=primaryShutOut,proto3" json:"primary_shut_out,omitempty"`
 	// The version of its database server, as that states it. Empty if it has none, or none has run yet.
@@ -1237,6 +1243,13 @@ func (x *Status) GetQuiesces() bool {
 		return x.Quiesces
 	}
 	return false
+}
+
+func (x *Status) GetBackups() *Backups {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
 }
 
 func (x *Status) GetPrimaryShutOut() bool {
@@ -2275,7 +2288,7 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\vcellmend.v1\x1a\n" +
-	"copy.proto\x1a\x11declaration.proto\x1a\vshard.proto\"\x97\x01\n" +
+	"copy.proto\x1a\fbackup.proto\x1a\x11declaration.proto\x1a\vshard.proto\"\x97\x01\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05fetch\x18\x01 \x01(\bR\x05fetch\x12\x14\n" +
 	"\x05apply\x18\x02 \x01(\bR\x05apply\x12\x10\n" +
@@ -2303,7 +2316,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x06feeder\x184 \x01(\tR\x06feeder\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd0\x13\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x81\x14\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12,\n" +
 	"\x06member\x18\xe6\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x17\n" +
@@ -2379,7 +2392,8 @@ const file_replica_proto_rawDesc = "" +
 	"\vout_of_room\x18\xd3\x01 \x01(\tR\toutOfRoom\x12\x1e\n" +
 	"\n" +
 	"host_unfit\x18\xf0\x01 \x01(\tR\thostUnfit\x12\x1b\n" +
-	"\bquiesces\x18\x84\x02 \x01(\bR\bquiesces\x12)\n" +
+	"\bquiesces\x18\x84\x02 \x01(\bR\bquiesces\x12/\n" +
+	"\abackups\x18\xd6\x03 \x01(\v2\x14.cellmend.v1.BackupsR\abackups\x12)\n" +
 	"\x10primary_shut_out\x18\xb8\x03 \x01(\bR\x0eprimaryShutOut\x12*\n" +
 	"\x10database_version\x18\xb9\x03 \x01(\tR\x0fdatabaseVersion\x12.\n" +
 	"\x04copy\x18\xb6\x02 \x01(\v2\x19.cellmend.v1.CopyProgressR\x04copyJ\x04\bn\x10o\"@\n" +
@@ -2483,7 +2497,7 @@ const file_replica_proto_rawDesc = "" +
 	"\aFLOW_OK\x10\x00\x12\r\n" +
 	"\tFLOW_SLOW\x10\x01\x12\x10\n" +
 	"\fFLOW_STALLED\x10\x02\x12\x10\n" +
-	"\fFLOW_OVERDUE\x10\x03*\x9c\x01\n" +
+	"\fFLOW_OVERDUE\x10\x03*\xad\x01\n" +
 	"\x03Act\x12\f\n" +
 	"\bACT_BOOT\x10\x00\x12\f\n" +
 	"\bACT_MEND\x10\x01\x12\r\n" +
@@ -2493,7 +2507,8 @@ const file_replica_proto_rawDesc = "" +
 	"ACT_FOLLOW\x10\x04\x12\x0f\n" +
 	"\vACT_PROMOTE\x10\x05\x12\x0e\n" +
 	"\n" +
-	"ACT_RESEED\x10\x06\x12\r\n" +
+	"ACT_RESEED\x10\x06\x12\x0f\n" +
+	"\vACT_INSTALL\x10(\x12\r\n" +
 	"\tACT_START\x10\a\x12\f\n" +
 	"\bACT_KILL\x10\b\x12\x0e\n" +
 	"\n" +
@@ -2541,9 +2556,10 @@ var file_replica_proto_goTypes = []any{
 	(*Record)(nil),        // 24: cellmend.v1.Record
 	(*Position)(nil),      // 25: cellmend.v1.Position
 	(*Declared)(nil),      // 26: cellmend.v1.Declared
-	(*CopyProgress)(nil),  // 27: cellmend.v1.CopyProgress
-	(*Change)(nil),        // 28: cellmend.v1.Change
-	(*Refusal)(nil),       // 29: cellmend.v1.Refusal
+	(*Backups)(nil),       // 27: cellmend.v1.Backups
+	(*CopyProgress)(nil),  // 28: cellmend.v1.CopyProgress
+	(*Change)(nil),        // 29: cellmend.v1.Change
+	(*Refusal)(nil),       // 30: cellmend.v1.Refusal
 }
 var file_replica_proto_depIdxs = []int32{
 	5,  // 0: cellmend.v1.Vitals.links:type_name -> cellmend.v1.Link
@@ -2565,31 +2581,32 @@ var file_replica_proto_depIdxs = []int32{
 	10, // 16: cellmend.v1.Status.bench:type_name -> cellmend.v1.Bench
 	11, // 17: cellmend.v1.Status.recall:type_name -> cellmend.v1.Recall
 	9,  // 18: cellmend.v1.Status.unshared:type_name -> cellmend.v1.Unshared
-	27, // 19: cellmend.v1.Status.copy:type_name -> cellmend.v1.CopyProgress
-	23, // 20: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
-	25, // 21: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
-	22, // 22: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
-	12, // 23: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
-	11, // 24: cellmend.v1.StatusRequest.recall:type_name -> cellmend.v1.Recall
-	28, // 25: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
-	21, // 26: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
-	28, // 27: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
-	21, // 28: cellmend.v1.FenceRequest.peers:type_name -> cellmend.v1.Member
-	28, // 29: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
-	21, // 30: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
-	25, // 31: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
-	22, // 32: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
-	24, // 33: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
-	25, // 34: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
-	3,  // 35: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
-	22, // 36: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
-	23, // 37: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
-	29, // 38: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	27, // 19: cellmend.v1.Status.backups:type_name -> cellmend.v1.Backups
+	28, // 20: cellmend.v1.Status.copy:type_name -> cellmend.v1.CopyProgress
+	23, // 21: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
+	25, // 22: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
+	22, // 23: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
+	12, // 24: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
+	11, // 25: cellmend.v1.StatusRequest.recall:type_name -> cellmend.v1.Recall
+	29, // 26: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
+	21, // 27: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
+	29, // 28: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
+	21, // 29: cellmend.v1.FenceRequest.peers:type_name -> cellmend.v1.Member
+	29, // 30: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
+	21, // 31: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
+	25, // 32: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
+	22, // 33: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
+	24, // 34: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
+	25, // 35: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
+	3,  // 36: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
+	22, // 37: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
+	23, // 38: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
+	30, // 39: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -2598,6 +2615,7 @@ func file_replica_proto_init() {
 		return
 	}
 	file_copy_proto_init()
+	file_backup_proto_init()
 	file_declaration_proto_init()
 	file_shard_proto_init()
 	type x struct{}

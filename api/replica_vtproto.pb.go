@@ -182,6 +182,7 @@ func (m *Status) CloneVT() *Status {
 	r.OutOfRoom = m.OutOfRoom
 	r.HostUnfit = m.HostUnfit
 	r.Quiesces = m.Quiesces
+	r.Backups = m.Backups.CloneVT()
 	r.PrimaryShutOut = m.PrimaryShutOut
 	r.DatabaseVersion = m.DatabaseVersion
 	r.Copy = m.Copy.CloneVT()
@@ -916,6 +917,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.DatabaseVersion != that.DatabaseVersion {
+		return false
+	}
+	if !this.Backups.EqualVT(that.Backups) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1700,6 +1704,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Backups != nil {
+		size, err := m.Backups.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xb2
 	}
 	if len(m.DatabaseVersion) > 0 {
 		i -= len(m.DatabaseVersion)
@@ -3661,6 +3677,10 @@ func (m *Status) SizeVT() (n int) {
 	}
 	l = len(m.DatabaseVersion)
 	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Backups != nil {
+		l = m.Backups.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6544,6 +6564,42 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.DatabaseVersion = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 470:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backups", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Backups == nil {
+				m.Backups = &Backups{}
+			}
+			if err := m.Backups.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -10,6 +10,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/archivecmd"
+	"cellmend/internal/backupplan"
 	"cellmend/internal/hbaline"
 )
 
@@ -27,6 +28,8 @@ type Postgres struct {
 	// Access has the lines of pg_hba.conf.
 	Access []string `yaml:"access,omitempty"`
 	Locale string   `yaml:"locale,omitempty"`
+	// Backup is nil unless cellmend is to take the group's backups.
+	Backup *backupplan.Plan `yaml:"backup,omitempty"`
 }
 
 // Check implements Block. Whether a server takes a setting or a rule, only a trial shows.
@@ -57,14 +60,41 @@ func (p *Postgres) Check(shards int) (string, error) {
 	if !regexp.MustCompile(`^([A-Za-z][\w.@-]*)?$`).MatchString(p.Locale) {
 		return "locale", fmt.Errorf("%q is not a locale such as en_US.UTF-8", p.Locale)
 	}
+	return p.checkBackup()
+}
+
+func (p *Postgres) checkBackup() (string, error) {
+	if p.Backup == nil {
+		return "", nil
+	}
+	if key, err := p.Backup.Check(); err != nil {
+		return "backup." + key, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.Backup.For("").Settings())) {
+		if _, given := p.Settings[name]; given {
+			return "settings." + name, fmt.Errorf("the key backup decides %s, so leave that out", name)
+		}
+	}
 	return "", nil
+}
+
+// settingsOf returns a shard's settings, with those that its backups need.
+func (p *Postgres) settingsOf(shard string) map[string]string {
+	if p.Backup == nil {
+		return p.Settings
+	}
+	settings := p.Backup.For(shard).Settings()
+	settings["archive_timeout"] = "1min"
+	maps.Copy(settings, p.Settings)
+	return settings
 }
 
 // Declaration implements Block.
 func (p *Postgres) Declaration(shard string) *api.Declaration {
 	d := &api.Declaration{Locale: p.Locale}
-	for _, name := range slices.Sorted(maps.Keys(p.Settings)) {
-		value := p.Settings[name]
+	settings := p.settingsOf(shard)
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		value := settings[name]
 		if strings.ContainsAny(value, "\r\n") { // a block's; spaces that are quoted are meant
 			value = strings.TrimSpace(value)
 		}
