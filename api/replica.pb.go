@@ -1582,7 +1582,9 @@ type StatusRequest struct {
 	CellStore uint64  `protobuf:"fixed64,23,opt,name=cell_store,json=cellStore,proto3" json:"cell_store,omitempty"`
 	Recall    *Recall `protobuf:"bytes,24,opt,name=recall,proto3" json:"recall,omitempty"`
 	// From an agent that is about to move the primary: the answer's unshared is found out now.
-	Unshared      bool `protobuf:"varint,30,opt,name=unshared,proto3" json:"unshared,omitempty"`
+	Unshared bool `protobuf:"varint,30,opt,name=unshared,proto3" json:"unshared,omitempty"`
+	// From an agent: the replica times a small write first, and gives that time as its sync_micros.
+	TimeSync      bool `protobuf:"varint,41,opt,name=time_sync,json=timeSync,proto3" json:"time_sync,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1711,6 +1713,13 @@ func (x *StatusRequest) GetRecall() *Recall {
 func (x *StatusRequest) GetUnshared() bool {
 	if x != nil {
 		return x.Unshared
+	}
+	return false
+}
+
+func (x *StatusRequest) GetTimeSync() bool {
+	if x != nil {
+		return x.TimeSync
 	}
 	return false
 }
@@ -2417,7 +2426,7 @@ const file_replica_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12(\n" +
 	"\x05token\x18\x03 \x01(\v2\x12.cellmend.v1.TokenR\x05token\x121\n" +
-	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\xfb\x03\n" +
+	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\x98\x04\n" +
 	"\rStatusRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -2433,7 +2442,8 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"cell_store\x18\x17 \x01(\x06R\tcellStore\x12+\n" +
 	"\x06recall\x18\x18 \x01(\v2\x13.cellmend.v1.RecallR\x06recall\x12\x1a\n" +
-	"\bunshared\x18\x1e \x01(\bR\bunshared\"\x97\x01\n" +
+	"\bunshared\x18\x1e \x01(\bR\bunshared\x12\x1b\n" +
+	"\ttime_sync\x18) \x01(\bR\btimeSync\"\x97\x01\n" +
 	"\vMendRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x124\n" +
 	"\vreseed_from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\n" +

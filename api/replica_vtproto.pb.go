@@ -335,6 +335,7 @@ func (m *StatusRequest) CloneVT() *StatusRequest {
 	r.CellStore = m.CellStore
 	r.Recall = m.Recall.CloneVT()
 	r.Unshared = m.Unshared
+	r.TimeSync = m.TimeSync
 	if rhs := m.Heard; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -1119,6 +1120,9 @@ func (this *StatusRequest) EqualVT(that *StatusRequest) bool {
 		return false
 	}
 	if this.Unshared != that.Unshared {
+		return false
+	}
+	if this.TimeSync != that.TimeSync {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2666,6 +2670,18 @@ func (m *StatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeSync {
+		i--
+		if m.TimeSync {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Unshared {
 		i--
 		if m.Unshared {
@@ -3833,6 +3849,9 @@ func (m *StatusRequest) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Unshared {
+		n += 3
+	}
+	if m.TimeSync {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7534,6 +7553,26 @@ func (m *StatusRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unshared = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeSync", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TimeSync = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

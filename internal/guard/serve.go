@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"cmp"
 	"time"
 
 	"cellmend/api"
@@ -75,6 +76,12 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 		unshared := keeper.Unshared()
 		status := g.Status()
 		status.Unshared = unshared
+		return status, nil
+	}
+	if request.GetTimeSync() && byAgent {
+		took := env.Micros(g.disk.Probe())
+		status := g.Status()
+		status.Vitals.SyncMicros = cmp.Or(took, status.GetVitals().GetSyncMicros())
 		return status, nil
 	}
 	if g.Slack() > 0 {
