@@ -390,8 +390,10 @@ type Glance struct {
 	LagMs           uint32 `protobuf:"varint,40,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	DatabaseVersion string `protobuf:"bytes,41,opt,name=database_version,json=databaseVersion,proto3" json:"database_version,omitempty"`
 	PrimaryShutOut  bool   `protobuf:"varint,42,opt,name=primary_shut_out,json=primaryShutOut,proto3" json:"primary_shut_out,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Present if it is at a far site.
+	FarLag        *FarLag `protobuf:"bytes,50,opt,name=far_lag,json=farLag,proto3" json:"far_lag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Glance) Reset() {
@@ -515,6 +517,84 @@ func (x *Glance) GetPrimaryShutOut() bool {
 	return false
 }
 
+func (x *Glance) GetFarLag() *FarLag {
+	if x != nil {
+		return x.FarLag
+	}
+	return nil
+}
+
+// FarLag is how far replicas at a far site are behind their primaries, as their Vitals have it.
+type FarLag struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Replicas uint32                 `protobuf:"varint,1,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// The sum of what they lack.
+	Bytes uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The longest lag, and the replica that has it.
+	Micros        uint64 `protobuf:"varint,3,opt,name=micros,proto3" json:"micros,omitempty"`
+	Furthest      string `protobuf:"bytes,4,opt,name=furthest,proto3" json:"furthest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FarLag) Reset() {
+	*x = FarLag{}
+	mi := &file_console_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FarLag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FarLag) ProtoMessage() {}
+
+func (x *FarLag) ProtoReflect() protoreflect.Message {
+	mi := &file_console_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FarLag.ProtoReflect.Descriptor instead.
+func (*FarLag) Descriptor() ([]byte, []int) {
+	return file_console_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FarLag) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *FarLag) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *FarLag) GetMicros() uint64 {
+	if x != nil {
+		return x.Micros
+	}
+	return 0
+}
+
+func (x *FarLag) GetFurthest() string {
+	if x != nil {
+		return x.Furthest
+	}
+	return ""
+}
+
 // Digest is a Survey cut down likewise.
 type Digest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -543,7 +623,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_console_proto_msgTypes[3]
+	mi := &file_console_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +635,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[3]
+	mi := &file_console_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +648,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{3}
+	return file_console_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Digest) GetGlobalStore() *StoreHealth {
@@ -674,7 +754,7 @@ type StoreCut struct {
 
 func (x *StoreCut) Reset() {
 	*x = StoreCut{}
-	mi := &file_console_proto_msgTypes[4]
+	mi := &file_console_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +766,7 @@ func (x *StoreCut) String() string {
 func (*StoreCut) ProtoMessage() {}
 
 func (x *StoreCut) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[4]
+	mi := &file_console_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +779,7 @@ func (x *StoreCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreCut.ProtoReflect.Descriptor instead.
 func (*StoreCut) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{4}
+	return file_console_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoreCut) GetAddr() string {
@@ -731,7 +811,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_console_proto_msgTypes[5]
+	mi := &file_console_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +823,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[5]
+	mi := &file_console_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +836,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{5}
+	return file_console_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DigestRequest) GetFleet() string {
@@ -801,7 +881,7 @@ type PackedDigest struct {
 
 func (x *PackedDigest) Reset() {
 	*x = PackedDigest{}
-	mi := &file_console_proto_msgTypes[6]
+	mi := &file_console_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +893,7 @@ func (x *PackedDigest) String() string {
 func (*PackedDigest) ProtoMessage() {}
 
 func (x *PackedDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[6]
+	mi := &file_console_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +906,7 @@ func (x *PackedDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedDigest.ProtoReflect.Descriptor instead.
 func (*PackedDigest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{6}
+	return file_console_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PackedDigest) GetDigest() []byte {
@@ -853,7 +933,7 @@ type OverviewRequest struct {
 
 func (x *OverviewRequest) Reset() {
 	*x = OverviewRequest{}
-	mi := &file_console_proto_msgTypes[7]
+	mi := &file_console_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +945,7 @@ func (x *OverviewRequest) String() string {
 func (*OverviewRequest) ProtoMessage() {}
 
 func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[7]
+	mi := &file_console_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +958,7 @@ func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverviewRequest.ProtoReflect.Descriptor instead.
 func (*OverviewRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{7}
+	return file_console_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OverviewRequest) GetWithShards() bool {
@@ -906,7 +986,7 @@ type ShardLine struct {
 
 func (x *ShardLine) Reset() {
 	*x = ShardLine{}
-	mi := &file_console_proto_msgTypes[8]
+	mi := &file_console_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +998,7 @@ func (x *ShardLine) String() string {
 func (*ShardLine) ProtoMessage() {}
 
 func (x *ShardLine) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[8]
+	mi := &file_console_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1011,7 @@ func (x *ShardLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLine.ProtoReflect.Descriptor instead.
 func (*ShardLine) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{8}
+	return file_console_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardLine) GetName() string {
@@ -990,7 +1070,7 @@ type ShardCounts struct {
 
 func (x *ShardCounts) Reset() {
 	*x = ShardCounts{}
-	mi := &file_console_proto_msgTypes[9]
+	mi := &file_console_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1082,7 @@ func (x *ShardCounts) String() string {
 func (*ShardCounts) ProtoMessage() {}
 
 func (x *ShardCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[9]
+	mi := &file_console_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1095,7 @@ func (x *ShardCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCounts.ProtoReflect.Descriptor instead.
 func (*ShardCounts) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{9}
+	return file_console_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardCounts) GetTotal() uint32 {
@@ -1069,7 +1149,7 @@ type AgentLine struct {
 
 func (x *AgentLine) Reset() {
 	*x = AgentLine{}
-	mi := &file_console_proto_msgTypes[10]
+	mi := &file_console_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1161,7 @@ func (x *AgentLine) String() string {
 func (*AgentLine) ProtoMessage() {}
 
 func (x *AgentLine) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[10]
+	mi := &file_console_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1174,7 @@ func (x *AgentLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentLine.ProtoReflect.Descriptor instead.
 func (*AgentLine) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{10}
+	return file_console_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AgentLine) GetName() string {
@@ -1144,6 +1224,8 @@ type CellLine struct {
 	UnknownReplicas uint32 `protobuf:"varint,10,opt,name=unknown_replicas,json=unknownReplicas,proto3" json:"unknown_replicas,omitempty"`
 	// Those in the configuration.
 	Hosts []string `protobuf:"bytes,11,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// Absent unless an agent vouched for a far site's replica in it just now.
+	FarLag *FarLag `protobuf:"bytes,50,opt,name=far_lag,json=farLag,proto3" json:"far_lag,omitempty"`
 	// The verdict on each of its machines. Empty if none of its agents answered just now.
 	Machines      []*Machine `protobuf:"bytes,30,rep,name=machines,proto3" json:"machines,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1152,7 +1234,7 @@ type CellLine struct {
 
 func (x *CellLine) Reset() {
 	*x = CellLine{}
-	mi := &file_console_proto_msgTypes[11]
+	mi := &file_console_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1246,7 @@ func (x *CellLine) String() string {
 func (*CellLine) ProtoMessage() {}
 
 func (x *CellLine) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[11]
+	mi := &file_console_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1259,7 @@ func (x *CellLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellLine.ProtoReflect.Descriptor instead.
 func (*CellLine) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{11}
+	return file_console_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CellLine) GetName() string {
@@ -1257,6 +1339,13 @@ func (x *CellLine) GetHosts() []string {
 	return nil
 }
 
+func (x *CellLine) GetFarLag() *FarLag {
+	if x != nil {
+		return x.FarLag
+	}
+	return nil
+}
+
 func (x *CellLine) GetMachines() []*Machine {
 	if x != nil {
 		return x.Machines
@@ -1288,7 +1377,7 @@ type StoreLine struct {
 
 func (x *StoreLine) Reset() {
 	*x = StoreLine{}
-	mi := &file_console_proto_msgTypes[12]
+	mi := &file_console_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1389,7 @@ func (x *StoreLine) String() string {
 func (*StoreLine) ProtoMessage() {}
 
 func (x *StoreLine) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[12]
+	mi := &file_console_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1402,7 @@ func (x *StoreLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLine.ProtoReflect.Descriptor instead.
 func (*StoreLine) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{12}
+	return file_console_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoreLine) GetName() string {
@@ -1390,7 +1479,7 @@ type Failovers struct {
 
 func (x *Failovers) Reset() {
 	*x = Failovers{}
-	mi := &file_console_proto_msgTypes[13]
+	mi := &file_console_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1491,7 @@ func (x *Failovers) String() string {
 func (*Failovers) ProtoMessage() {}
 
 func (x *Failovers) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[13]
+	mi := &file_console_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1504,7 @@ func (x *Failovers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failovers.ProtoReflect.Descriptor instead.
 func (*Failovers) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{13}
+	return file_console_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Failovers) GetOutlook() Outlook {
@@ -1446,7 +1535,7 @@ type BuildLine struct {
 
 func (x *BuildLine) Reset() {
 	*x = BuildLine{}
-	mi := &file_console_proto_msgTypes[14]
+	mi := &file_console_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1547,7 @@ func (x *BuildLine) String() string {
 func (*BuildLine) ProtoMessage() {}
 
 func (x *BuildLine) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[14]
+	mi := &file_console_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1560,7 @@ func (x *BuildLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildLine.ProtoReflect.Descriptor instead.
 func (*BuildLine) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{14}
+	return file_console_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BuildLine) GetBuild() string {
@@ -1518,7 +1607,7 @@ type GroupLine struct {
 
 func (x *GroupLine) Reset() {
 	*x = GroupLine{}
-	mi := &file_console_proto_msgTypes[15]
+	mi := &file_console_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1619,7 @@ func (x *GroupLine) String() string {
 func (*GroupLine) ProtoMessage() {}
 
 func (x *GroupLine) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[15]
+	mi := &file_console_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1632,7 @@ func (x *GroupLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLine.ProtoReflect.Descriptor instead.
 func (*GroupLine) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{15}
+	return file_console_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupLine) GetName() string {
@@ -1606,7 +1695,7 @@ type GroupBackups struct {
 
 func (x *GroupBackups) Reset() {
 	*x = GroupBackups{}
-	mi := &file_console_proto_msgTypes[16]
+	mi := &file_console_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1707,7 @@ func (x *GroupBackups) String() string {
 func (*GroupBackups) ProtoMessage() {}
 
 func (x *GroupBackups) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[16]
+	mi := &file_console_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1720,7 @@ func (x *GroupBackups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupBackups.ProtoReflect.Descriptor instead.
 func (*GroupBackups) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{16}
+	return file_console_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupBackups) GetShards() uint32 {
@@ -1690,7 +1779,7 @@ type OpenFault struct {
 
 func (x *OpenFault) Reset() {
 	*x = OpenFault{}
-	mi := &file_console_proto_msgTypes[17]
+	mi := &file_console_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1791,7 @@ func (x *OpenFault) String() string {
 func (*OpenFault) ProtoMessage() {}
 
 func (x *OpenFault) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[17]
+	mi := &file_console_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1804,7 @@ func (x *OpenFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenFault.ProtoReflect.Descriptor instead.
 func (*OpenFault) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{17}
+	return file_console_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OpenFault) GetFault() *Fault {
@@ -1757,7 +1846,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_console_proto_msgTypes[18]
+	mi := &file_console_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1858,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[18]
+	mi := &file_console_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1871,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{18}
+	return file_console_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Explanation) GetRule() string {
@@ -1852,7 +1941,7 @@ type Overview struct {
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_console_proto_msgTypes[19]
+	mi := &file_console_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1953,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[19]
+	mi := &file_console_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1966,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{19}
+	return file_console_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Overview) GetFleet() string {
@@ -2011,7 +2100,7 @@ type GatewayLine struct {
 
 func (x *GatewayLine) Reset() {
 	*x = GatewayLine{}
-	mi := &file_console_proto_msgTypes[20]
+	mi := &file_console_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2112,7 @@ func (x *GatewayLine) String() string {
 func (*GatewayLine) ProtoMessage() {}
 
 func (x *GatewayLine) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[20]
+	mi := &file_console_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2125,7 @@ func (x *GatewayLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayLine.ProtoReflect.Descriptor instead.
 func (*GatewayLine) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{20}
+	return file_console_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GatewayLine) GetName() string {
@@ -2099,7 +2188,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_console_proto_msgTypes[21]
+	mi := &file_console_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2200,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[21]
+	mi := &file_console_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2213,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{21}
+	return file_console_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardRequest) GetName() string {
@@ -2165,7 +2254,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_console_proto_msgTypes[22]
+	mi := &file_console_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2266,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[22]
+	mi := &file_console_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2279,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{22}
+	return file_console_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardReport) GetShard() string {
@@ -2302,7 +2391,7 @@ type LossRequest struct {
 
 func (x *LossRequest) Reset() {
 	*x = LossRequest{}
-	mi := &file_console_proto_msgTypes[23]
+	mi := &file_console_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2403,7 @@ func (x *LossRequest) String() string {
 func (*LossRequest) ProtoMessage() {}
 
 func (x *LossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[23]
+	mi := &file_console_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2416,7 @@ func (x *LossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRequest.ProtoReflect.Descriptor instead.
 func (*LossRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{23}
+	return file_console_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LossRequest) GetScope() string {
@@ -2348,7 +2437,7 @@ type Casualty struct {
 
 func (x *Casualty) Reset() {
 	*x = Casualty{}
-	mi := &file_console_proto_msgTypes[24]
+	mi := &file_console_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2449,7 @@ func (x *Casualty) String() string {
 func (*Casualty) ProtoMessage() {}
 
 func (x *Casualty) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[24]
+	mi := &file_console_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2462,7 @@ func (x *Casualty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Casualty.ProtoReflect.Descriptor instead.
 func (*Casualty) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{24}
+	return file_console_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Casualty) GetName() string {
@@ -2412,7 +2501,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_console_proto_msgTypes[25]
+	mi := &file_console_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2513,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[25]
+	mi := &file_console_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2526,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{25}
+	return file_console_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Loss) GetScope() string {
@@ -2526,7 +2615,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_console_proto_msgTypes[26]
+	mi := &file_console_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2627,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[26]
+	mi := &file_console_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2640,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{26}
+	return file_console_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HistoryRequest) GetAbout() string {
@@ -2622,7 +2711,7 @@ type CellHistoryRequest struct {
 
 func (x *CellHistoryRequest) Reset() {
 	*x = CellHistoryRequest{}
-	mi := &file_console_proto_msgTypes[27]
+	mi := &file_console_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2723,7 @@ func (x *CellHistoryRequest) String() string {
 func (*CellHistoryRequest) ProtoMessage() {}
 
 func (x *CellHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[27]
+	mi := &file_console_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2736,7 @@ func (x *CellHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CellHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{27}
+	return file_console_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CellHistoryRequest) GetFleet() string {
@@ -2678,7 +2767,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_console_proto_msgTypes[28]
+	mi := &file_console_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2779,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[28]
+	mi := &file_console_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2792,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{28}
+	return file_console_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *History) GetRepairs() []*Repair {
@@ -2740,7 +2829,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_console_proto_msgTypes[29]
+	mi := &file_console_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2841,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[29]
+	mi := &file_console_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2854,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{29}
+	return file_console_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Asker) GetUser() string {
@@ -2797,7 +2886,7 @@ type SwitchoverRequest struct {
 
 func (x *SwitchoverRequest) Reset() {
 	*x = SwitchoverRequest{}
-	mi := &file_console_proto_msgTypes[30]
+	mi := &file_console_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2898,7 @@ func (x *SwitchoverRequest) String() string {
 func (*SwitchoverRequest) ProtoMessage() {}
 
 func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[30]
+	mi := &file_console_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2911,7 @@ func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchoverRequest.ProtoReflect.Descriptor instead.
 func (*SwitchoverRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{30}
+	return file_console_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SwitchoverRequest) GetAsker() *Asker {
@@ -2868,7 +2957,7 @@ type Waiver struct {
 
 func (x *Waiver) Reset() {
 	*x = Waiver{}
-	mi := &file_console_proto_msgTypes[31]
+	mi := &file_console_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +2969,7 @@ func (x *Waiver) String() string {
 func (*Waiver) ProtoMessage() {}
 
 func (x *Waiver) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[31]
+	mi := &file_console_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,7 +2982,7 @@ func (x *Waiver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiver.ProtoReflect.Descriptor instead.
 func (*Waiver) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{31}
+	return file_console_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Waiver) GetTerm() uint64 {
@@ -2936,7 +3025,7 @@ type FailoverRequest struct {
 
 func (x *FailoverRequest) Reset() {
 	*x = FailoverRequest{}
-	mi := &file_console_proto_msgTypes[32]
+	mi := &file_console_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +3037,7 @@ func (x *FailoverRequest) String() string {
 func (*FailoverRequest) ProtoMessage() {}
 
 func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[32]
+	mi := &file_console_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3050,7 @@ func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverRequest.ProtoReflect.Descriptor instead.
 func (*FailoverRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{32}
+	return file_console_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FailoverRequest) GetAsker() *Asker {
@@ -2996,7 +3085,7 @@ type ReplaceRequest struct {
 
 func (x *ReplaceRequest) Reset() {
 	*x = ReplaceRequest{}
-	mi := &file_console_proto_msgTypes[33]
+	mi := &file_console_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3097,7 @@ func (x *ReplaceRequest) String() string {
 func (*ReplaceRequest) ProtoMessage() {}
 
 func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[33]
+	mi := &file_console_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3110,7 @@ func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{33}
+	return file_console_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReplaceRequest) GetAsker() *Asker {
@@ -3058,7 +3147,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_console_proto_msgTypes[34]
+	mi := &file_console_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3070,7 +3159,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[34]
+	mi := &file_console_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3083,7 +3172,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{34}
+	return file_console_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HoldRequest) GetAsker() *Asker {
@@ -3154,7 +3243,7 @@ type ObeyRequest struct {
 
 func (x *ObeyRequest) Reset() {
 	*x = ObeyRequest{}
-	mi := &file_console_proto_msgTypes[35]
+	mi := &file_console_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3255,7 @@ func (x *ObeyRequest) String() string {
 func (*ObeyRequest) ProtoMessage() {}
 
 func (x *ObeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[35]
+	mi := &file_console_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3268,7 @@ func (x *ObeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObeyRequest.ProtoReflect.Descriptor instead.
 func (*ObeyRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{35}
+	return file_console_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ObeyRequest) GetFleet() string {
@@ -3217,7 +3306,7 @@ type HoldOutcome struct {
 
 func (x *HoldOutcome) Reset() {
 	*x = HoldOutcome{}
-	mi := &file_console_proto_msgTypes[36]
+	mi := &file_console_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3229,7 +3318,7 @@ func (x *HoldOutcome) String() string {
 func (*HoldOutcome) ProtoMessage() {}
 
 func (x *HoldOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[36]
+	mi := &file_console_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3242,7 +3331,7 @@ func (x *HoldOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldOutcome.ProtoReflect.Descriptor instead.
 func (*HoldOutcome) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{36}
+	return file_console_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HoldOutcome) GetHold() *Hold {
@@ -3306,7 +3395,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_console_proto_msgTypes[37]
+	mi := &file_console_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3407,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[37]
+	mi := &file_console_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3420,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{37}
+	return file_console_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DrainRequest) GetScope() string {
@@ -3363,7 +3452,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_console_proto_msgTypes[38]
+	mi := &file_console_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3464,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[38]
+	mi := &file_console_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3477,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{38}
+	return file_console_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Drain) GetShards() []string {
@@ -3430,7 +3519,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_console_proto_msgTypes[39]
+	mi := &file_console_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3442,7 +3531,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[39]
+	mi := &file_console_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3455,7 +3544,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{39}
+	return file_console_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Notice) GetFleet() string {
@@ -3484,7 +3573,7 @@ const file_console_proto_rawDesc = "" +
 	"\x0fglobal_store_up\x18\x02 \x01(\bR\rglobalStoreUp\x12\"\n" +
 	"\rcell_store_up\x18\x03 \x01(\bR\vcellStoreUp\x12\x14\n" +
 	"\x05build\x18\x04 \x01(\tR\x05build\x12\x14\n" +
-	"\x05level\x18\x05 \x01(\rR\x05level\"\xc5\x03\n" +
+	"\x05level\x18\x05 \x01(\rR\x05level\"\xf3\x03\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\tR\areplica\x12\x12\n" +
@@ -3498,7 +3587,13 @@ const file_console_proto_rawDesc = "" +
 	"\abackups\x18, \x01(\v2\x14.cellmend.v1.BackupsR\abackups\x12\x15\n" +
 	"\x06lag_ms\x18( \x01(\rR\x05lagMs\x12)\n" +
 	"\x10database_version\x18) \x01(\tR\x0fdatabaseVersion\x12(\n" +
-	"\x10primary_shut_out\x18* \x01(\bR\x0eprimaryShutOut\"\x8f\x05\n" +
+	"\x10primary_shut_out\x18* \x01(\bR\x0eprimaryShutOut\x12,\n" +
+	"\afar_lag\x182 \x01(\v2\x13.cellmend.v1.FarLagR\x06farLag\"n\n" +
+	"\x06FarLag\x12\x1a\n" +
+	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
+	"\x06micros\x18\x03 \x01(\x04R\x06micros\x12\x1a\n" +
+	"\bfurthest\x18\x04 \x01(\tR\bfurthest\"\x8f\x05\n" +
 	"\x06Digest\x12;\n" +
 	"\fglobal_store\x18\x01 \x01(\v2\x18.cellmend.v1.StoreHealthR\vglobalStore\x127\n" +
 	"\n" +
@@ -3551,7 +3646,7 @@ const file_console_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vunreachable\x18\x02 \x01(\tR\vunreachable\x12\x12\n" +
 	"\x04http\x18\x03 \x01(\tR\x04http\x12\x14\n" +
-	"\x05build\x18\x04 \x01(\tR\x05build\"\x96\x03\n" +
+	"\x05build\x18\x04 \x01(\tR\x05build\"\xc4\x03\n" +
 	"\bCellLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x06agents\x18\x02 \x03(\v2\x16.cellmend.v1.AgentLineR\x06agents\x12\x14\n" +
@@ -3566,7 +3661,8 @@ const file_console_proto_rawDesc = "" +
 	"hosts_down\x18\t \x03(\tR\thostsDown\x12)\n" +
 	"\x10unknown_replicas\x18\n" +
 	" \x01(\rR\x0funknownReplicas\x12\x14\n" +
-	"\x05hosts\x18\v \x03(\tR\x05hosts\x120\n" +
+	"\x05hosts\x18\v \x03(\tR\x05hosts\x12,\n" +
+	"\afar_lag\x182 \x01(\v2\x13.cellmend.v1.FarLagR\x06farLag\x120\n" +
 	"\bmachines\x18\x1e \x03(\v2\x14.cellmend.v1.MachineR\bmachines\"\xad\x02\n" +
 	"\tStoreLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -3782,7 +3878,7 @@ func file_console_proto_rawDescGZIP() []byte {
 }
 
 var file_console_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_console_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_console_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_console_proto_goTypes = []any{
 	(Condition)(0),             // 0: cellmend.v1.Condition
 	(Health)(0),                // 1: cellmend.v1.Health
@@ -3791,126 +3887,129 @@ var file_console_proto_goTypes = []any{
 	(*HelloRequest)(nil),       // 4: cellmend.v1.HelloRequest
 	(*Hello)(nil),              // 5: cellmend.v1.Hello
 	(*Glance)(nil),             // 6: cellmend.v1.Glance
-	(*Digest)(nil),             // 7: cellmend.v1.Digest
-	(*StoreCut)(nil),           // 8: cellmend.v1.StoreCut
-	(*DigestRequest)(nil),      // 9: cellmend.v1.DigestRequest
-	(*PackedDigest)(nil),       // 10: cellmend.v1.PackedDigest
-	(*OverviewRequest)(nil),    // 11: cellmend.v1.OverviewRequest
-	(*ShardLine)(nil),          // 12: cellmend.v1.ShardLine
-	(*ShardCounts)(nil),        // 13: cellmend.v1.ShardCounts
-	(*AgentLine)(nil),          // 14: cellmend.v1.AgentLine
-	(*CellLine)(nil),           // 15: cellmend.v1.CellLine
-	(*StoreLine)(nil),          // 16: cellmend.v1.StoreLine
-	(*Failovers)(nil),          // 17: cellmend.v1.Failovers
-	(*BuildLine)(nil),          // 18: cellmend.v1.BuildLine
-	(*GroupLine)(nil),          // 19: cellmend.v1.GroupLine
-	(*GroupBackups)(nil),       // 20: cellmend.v1.GroupBackups
-	(*OpenFault)(nil),          // 21: cellmend.v1.OpenFault
-	(*Explanation)(nil),        // 22: cellmend.v1.Explanation
-	(*Overview)(nil),           // 23: cellmend.v1.Overview
-	(*GatewayLine)(nil),        // 24: cellmend.v1.GatewayLine
-	(*ShardRequest)(nil),       // 25: cellmend.v1.ShardRequest
-	(*ShardReport)(nil),        // 26: cellmend.v1.ShardReport
-	(*LossRequest)(nil),        // 27: cellmend.v1.LossRequest
-	(*Casualty)(nil),           // 28: cellmend.v1.Casualty
-	(*Loss)(nil),               // 29: cellmend.v1.Loss
-	(*HistoryRequest)(nil),     // 30: cellmend.v1.HistoryRequest
-	(*CellHistoryRequest)(nil), // 31: cellmend.v1.CellHistoryRequest
-	(*History)(nil),            // 32: cellmend.v1.History
-	(*Asker)(nil),              // 33: cellmend.v1.Asker
-	(*SwitchoverRequest)(nil),  // 34: cellmend.v1.SwitchoverRequest
-	(*Waiver)(nil),             // 35: cellmend.v1.Waiver
-	(*FailoverRequest)(nil),    // 36: cellmend.v1.FailoverRequest
-	(*ReplaceRequest)(nil),     // 37: cellmend.v1.ReplaceRequest
-	(*HoldRequest)(nil),        // 38: cellmend.v1.HoldRequest
-	(*ObeyRequest)(nil),        // 39: cellmend.v1.ObeyRequest
-	(*HoldOutcome)(nil),        // 40: cellmend.v1.HoldOutcome
-	(*DrainRequest)(nil),       // 41: cellmend.v1.DrainRequest
-	(*Drain)(nil),              // 42: cellmend.v1.Drain
-	(*Notice)(nil),             // 43: cellmend.v1.Notice
-	nil,                        // 44: cellmend.v1.Digest.StoreMembersEntry
-	(*Status)(nil),             // 45: cellmend.v1.Status
-	(*Declared)(nil),           // 46: cellmend.v1.Declared
-	(*Backups)(nil),            // 47: cellmend.v1.Backups
-	(*StoreHealth)(nil),        // 48: cellmend.v1.StoreHealth
-	(*Fault)(nil),              // 49: cellmend.v1.Fault
-	(*Sighting)(nil),           // 50: cellmend.v1.Sighting
-	(*Host)(nil),               // 51: cellmend.v1.Host
-	(*Machine)(nil),            // 52: cellmend.v1.Machine
-	(*Hold)(nil),               // 53: cellmend.v1.Hold
-	(Mode)(0),                  // 54: cellmend.v1.Mode
-	(*Policy)(nil),             // 55: cellmend.v1.Policy
-	(*Inspection)(nil),         // 56: cellmend.v1.Inspection
-	(*Repair)(nil),             // 57: cellmend.v1.Repair
-	(*Position)(nil),           // 58: cellmend.v1.Position
-	(*Member)(nil),             // 59: cellmend.v1.Member
-	(HoldKind)(0),              // 60: cellmend.v1.HoldKind
+	(*FarLag)(nil),             // 7: cellmend.v1.FarLag
+	(*Digest)(nil),             // 8: cellmend.v1.Digest
+	(*StoreCut)(nil),           // 9: cellmend.v1.StoreCut
+	(*DigestRequest)(nil),      // 10: cellmend.v1.DigestRequest
+	(*PackedDigest)(nil),       // 11: cellmend.v1.PackedDigest
+	(*OverviewRequest)(nil),    // 12: cellmend.v1.OverviewRequest
+	(*ShardLine)(nil),          // 13: cellmend.v1.ShardLine
+	(*ShardCounts)(nil),        // 14: cellmend.v1.ShardCounts
+	(*AgentLine)(nil),          // 15: cellmend.v1.AgentLine
+	(*CellLine)(nil),           // 16: cellmend.v1.CellLine
+	(*StoreLine)(nil),          // 17: cellmend.v1.StoreLine
+	(*Failovers)(nil),          // 18: cellmend.v1.Failovers
+	(*BuildLine)(nil),          // 19: cellmend.v1.BuildLine
+	(*GroupLine)(nil),          // 20: cellmend.v1.GroupLine
+	(*GroupBackups)(nil),       // 21: cellmend.v1.GroupBackups
+	(*OpenFault)(nil),          // 22: cellmend.v1.OpenFault
+	(*Explanation)(nil),        // 23: cellmend.v1.Explanation
+	(*Overview)(nil),           // 24: cellmend.v1.Overview
+	(*GatewayLine)(nil),        // 25: cellmend.v1.GatewayLine
+	(*ShardRequest)(nil),       // 26: cellmend.v1.ShardRequest
+	(*ShardReport)(nil),        // 27: cellmend.v1.ShardReport
+	(*LossRequest)(nil),        // 28: cellmend.v1.LossRequest
+	(*Casualty)(nil),           // 29: cellmend.v1.Casualty
+	(*Loss)(nil),               // 30: cellmend.v1.Loss
+	(*HistoryRequest)(nil),     // 31: cellmend.v1.HistoryRequest
+	(*CellHistoryRequest)(nil), // 32: cellmend.v1.CellHistoryRequest
+	(*History)(nil),            // 33: cellmend.v1.History
+	(*Asker)(nil),              // 34: cellmend.v1.Asker
+	(*SwitchoverRequest)(nil),  // 35: cellmend.v1.SwitchoverRequest
+	(*Waiver)(nil),             // 36: cellmend.v1.Waiver
+	(*FailoverRequest)(nil),    // 37: cellmend.v1.FailoverRequest
+	(*ReplaceRequest)(nil),     // 38: cellmend.v1.ReplaceRequest
+	(*HoldRequest)(nil),        // 39: cellmend.v1.HoldRequest
+	(*ObeyRequest)(nil),        // 40: cellmend.v1.ObeyRequest
+	(*HoldOutcome)(nil),        // 41: cellmend.v1.HoldOutcome
+	(*DrainRequest)(nil),       // 42: cellmend.v1.DrainRequest
+	(*Drain)(nil),              // 43: cellmend.v1.Drain
+	(*Notice)(nil),             // 44: cellmend.v1.Notice
+	nil,                        // 45: cellmend.v1.Digest.StoreMembersEntry
+	(*Status)(nil),             // 46: cellmend.v1.Status
+	(*Declared)(nil),           // 47: cellmend.v1.Declared
+	(*Backups)(nil),            // 48: cellmend.v1.Backups
+	(*StoreHealth)(nil),        // 49: cellmend.v1.StoreHealth
+	(*Fault)(nil),              // 50: cellmend.v1.Fault
+	(*Sighting)(nil),           // 51: cellmend.v1.Sighting
+	(*Host)(nil),               // 52: cellmend.v1.Host
+	(*Machine)(nil),            // 53: cellmend.v1.Machine
+	(*Hold)(nil),               // 54: cellmend.v1.Hold
+	(Mode)(0),                  // 55: cellmend.v1.Mode
+	(*Policy)(nil),             // 56: cellmend.v1.Policy
+	(*Inspection)(nil),         // 57: cellmend.v1.Inspection
+	(*Repair)(nil),             // 58: cellmend.v1.Repair
+	(*Position)(nil),           // 59: cellmend.v1.Position
+	(*Member)(nil),             // 60: cellmend.v1.Member
+	(HoldKind)(0),              // 61: cellmend.v1.HoldKind
 }
 var file_console_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Glance.condition:type_name -> cellmend.v1.Condition
-	45, // 1: cellmend.v1.Glance.status:type_name -> cellmend.v1.Status
-	46, // 2: cellmend.v1.Glance.declared:type_name -> cellmend.v1.Declared
-	47, // 3: cellmend.v1.Glance.backups:type_name -> cellmend.v1.Backups
-	48, // 4: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
-	48, // 5: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
-	6,  // 6: cellmend.v1.Digest.replicas:type_name -> cellmend.v1.Glance
-	49, // 7: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
-	50, // 8: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
-	51, // 9: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
-	44, // 10: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
-	8,  // 11: cellmend.v1.Digest.store_cuts:type_name -> cellmend.v1.StoreCut
-	52, // 12: cellmend.v1.Digest.machines:type_name -> cellmend.v1.Machine
-	53, // 13: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
-	1,  // 14: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
-	14, // 15: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
-	52, // 16: cellmend.v1.CellLine.machines:type_name -> cellmend.v1.Machine
-	2,  // 17: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
-	3,  // 18: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
-	54, // 19: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
-	55, // 20: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
-	20, // 21: cellmend.v1.GroupLine.backups:type_name -> cellmend.v1.GroupBackups
-	49, // 22: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
-	22, // 23: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
-	13, // 24: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
-	15, // 25: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
-	16, // 26: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
-	19, // 27: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
-	21, // 28: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
-	53, // 29: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
-	12, // 30: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
-	17, // 31: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
-	18, // 32: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
-	24, // 33: cellmend.v1.Overview.gateways:type_name -> cellmend.v1.GatewayLine
-	2,  // 34: cellmend.v1.GatewayLine.reach:type_name -> cellmend.v1.Reach
-	1,  // 35: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
-	56, // 36: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
-	21, // 37: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
-	53, // 38: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
-	48, // 39: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
-	6,  // 40: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
-	28, // 41: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
-	28, // 42: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
-	28, // 43: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
-	28, // 44: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
-	30, // 45: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
-	57, // 46: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
-	33, // 47: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
-	58, // 48: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
-	59, // 49: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
-	33, // 50: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
-	35, // 51: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
-	33, // 52: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
-	33, // 53: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
-	60, // 54: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
-	53, // 55: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
-	53, // 56: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
-	21, // 57: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
-	57, // 58: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	46, // 1: cellmend.v1.Glance.status:type_name -> cellmend.v1.Status
+	47, // 2: cellmend.v1.Glance.declared:type_name -> cellmend.v1.Declared
+	48, // 3: cellmend.v1.Glance.backups:type_name -> cellmend.v1.Backups
+	7,  // 4: cellmend.v1.Glance.far_lag:type_name -> cellmend.v1.FarLag
+	49, // 5: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
+	49, // 6: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
+	6,  // 7: cellmend.v1.Digest.replicas:type_name -> cellmend.v1.Glance
+	50, // 8: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
+	51, // 9: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
+	52, // 10: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
+	45, // 11: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
+	9,  // 12: cellmend.v1.Digest.store_cuts:type_name -> cellmend.v1.StoreCut
+	53, // 13: cellmend.v1.Digest.machines:type_name -> cellmend.v1.Machine
+	54, // 14: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
+	1,  // 15: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
+	15, // 16: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
+	7,  // 17: cellmend.v1.CellLine.far_lag:type_name -> cellmend.v1.FarLag
+	53, // 18: cellmend.v1.CellLine.machines:type_name -> cellmend.v1.Machine
+	2,  // 19: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
+	3,  // 20: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
+	55, // 21: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
+	56, // 22: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
+	21, // 23: cellmend.v1.GroupLine.backups:type_name -> cellmend.v1.GroupBackups
+	50, // 24: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
+	23, // 25: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
+	14, // 26: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
+	16, // 27: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
+	17, // 28: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
+	20, // 29: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
+	22, // 30: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
+	54, // 31: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
+	13, // 32: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
+	18, // 33: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
+	19, // 34: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
+	25, // 35: cellmend.v1.Overview.gateways:type_name -> cellmend.v1.GatewayLine
+	2,  // 36: cellmend.v1.GatewayLine.reach:type_name -> cellmend.v1.Reach
+	1,  // 37: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
+	57, // 38: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
+	22, // 39: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
+	54, // 40: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
+	49, // 41: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
+	6,  // 42: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
+	29, // 43: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
+	29, // 44: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
+	29, // 45: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
+	29, // 46: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
+	31, // 47: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
+	58, // 48: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
+	34, // 49: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
+	59, // 50: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
+	60, // 51: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
+	34, // 52: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
+	36, // 53: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
+	34, // 54: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
+	34, // 55: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
+	61, // 56: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
+	54, // 57: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
+	54, // 58: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
+	22, // 59: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
+	58, // 60: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_console_proto_init() }
@@ -3925,14 +4024,14 @@ func file_console_proto_init() {
 	file_machine_proto_init()
 	file_replica_proto_init()
 	file_shard_proto_init()
-	file_console_proto_msgTypes[34].OneofWrappers = []any{}
+	file_console_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_console_proto_rawDesc), len(file_console_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
