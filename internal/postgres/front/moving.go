@@ -22,8 +22,8 @@ const (
 
 // Mover is what a Carrier needs to take a session to its shard's next primary.
 type Mover interface {
-	// MaySurvey reports whether the state of a session that is merely idle may be read now. It must not wait.
-	MaySurvey() bool
+	// MaySurvey reports whether the state of a session that has merely been idle for some time may be read now. It must not wait.
+	MaySurvey(idleFor time.Duration) bool
 	// Move logs in at the shard's primary with a ticket, and gives the new backend a state. It may wait for that primary.
 	Move(ctx context.Context, ticket []byte, state *sessionstate.State) (Moved, error)
 	// Stays is told why a session that has lost its primary between transactions ends. It must not wait.
@@ -87,6 +87,8 @@ type movingSession struct {
 	// timing says that idle is set, and used that there has been a request since.
 	idle         *time.Timer
 	timing, used bool
+	// idleFor is how long it had sent nothing at the last look.
+	idleFor time.Duration
 }
 
 func newMovingSession(carried *gatewaySession, client Greeting) *movingSession {
@@ -110,6 +112,7 @@ func (s *movingSession) Request(request []byte) error {
 
 func (s *movingSession) give(request []byte) error {
 	s.used, s.surveyed, s.state, s.stays = true, false, nil, errStateUnknown
+	s.idleFor = 0
 	s.tracker.take(request)
 	return s.gatewaySession.Request(request)
 }
@@ -218,7 +221,10 @@ func (s *movingSession) maySurvey() bool {
 func (s *movingSession) lookWhetherIdle() error {
 	s.timing = false
 	ending := s.closing || s.rejected || s.lost()
-	if ending || s.used || !s.maySurvey() || !s.mover.MaySurvey() {
+	if ending || s.used || !s.maySurvey() {
+		return nil
+	}
+	if s.idleFor += idleAfter; !s.mover.MaySurvey(s.idleFor) {
 		return nil
 	}
 	return s.beginSurvey()

@@ -19,8 +19,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"cellmend/client"
 	"cellmend/internal/pki"
 	"cellmend/internal/postgres/front"
@@ -83,17 +81,16 @@ type gateway struct {
 	waiting map[string]int
 	// keys has the sessions by the key that cancels their queries.
 	keys map[string]*session
-	// surveys paces, by shard, the reading of idle sessions' state.
-	surveys map[string]*rate.Limiter
 
-	strays front.Strays
+	surveys surveyBudget
+	strays  front.Strays
 }
 
 // Serve takes clients until stopping ends. It then drains, and closes the listeners and every session that is left.
 func Serve(stopping context.Context, listener net.Listener, options Options) {
 	g := &gateway{
 		Options: options, carrier: front.NewCarrier(options.TLS), lobby: lobby.New(maxGreeting),
-		waiting: map[string]int{}, keys: map[string]*session{}, surveys: map[string]*rate.Limiter{},
+		waiting: map[string]int{}, keys: map[string]*session{}, surveys: newSurveyBudget(),
 	}
 	g.meters = g.newMeters()
 	defer g.carrier.Close()

@@ -12,28 +12,14 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
-	"golang.org/x/time/rate"
 
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/sessionstate"
 	"cellmend/internal/sched"
 )
 
-// Reading an idle session's state costs its server far more than a short read does, so each shard gets few of those.
-const surveysPerSecond, surveysAtOnce = 5, 1000
-
 // maxMoveMessage is above any answer to a login, or to the restoring of a state.
 const maxMoveMessage = 4 << 20
-
-// MaySurvey implements front.Mover.
-func (s *session) MaySurvey() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.surveys[s.to.shard] == nil {
-		s.surveys[s.to.shard] = rate.NewLimiter(surveysPerSecond, surveysAtOnce)
-	}
-	return s.surveys[s.to.shard].Allow()
-}
 
 // Stays implements front.Mover.
 func (s *session) Stays(why error) {
