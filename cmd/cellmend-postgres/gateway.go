@@ -16,6 +16,7 @@ import (
 
 	"cellmend/client"
 	"cellmend/internal/config"
+	"cellmend/internal/cpu"
 	"cellmend/internal/pki"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/gateway"
@@ -67,6 +68,7 @@ List the gateway under "gateways" in cellmend.yaml, and run cellmend init to iss
 }
 
 func (f gatewayFlags) run(ctx context.Context) error {
+	cpu.GoFirst() // it carries the sessions of hundreds of backends, and would have the weight of one
 	f.Log = slog.Default().With("gateway", f.name)
 	routing, err := f.load()
 	if err != nil {
