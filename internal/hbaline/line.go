@@ -10,6 +10,11 @@ import (
 	"strings"
 )
 
+var (
+	fieldOrComment = regexp.MustCompile(`#.*|(?:"[^"]*"|,\s*|[^\s",#])+`)
+	listedName     = regexp.MustCompile(`(?:"[^"]*"|[^\s",])+`)
+)
+
 // Line is what of a rule decides that.
 type Line struct {
 	Type string
@@ -46,7 +51,7 @@ func IsPattern(name string) bool { return strings.HasPrefix(name, "/") }
 func Check(line string) error {
 	// A field runs on through quotes, and past the space after a comma. A # outside quotes begins a comment.
 	var fields []string
-	for _, field := range regexp.MustCompile(`#.*|(?:"[^"]*"|,\s*|[^\s",#])+`).FindAllString(line, -1) {
+	for _, field := range fieldOrComment.FindAllString(line, -1) {
 		if !strings.HasPrefix(field, "#") {
 			fields = append(fields, field)
 		}
@@ -62,7 +67,7 @@ func Check(line string) error {
 		return errors.New("a rule needs a type, a database, a user, an address and a method")
 	}
 	names := func(field string) (list []string) {
-		for _, name := range regexp.MustCompile(`(?:"[^"]*"|[^\s",])+`).FindAllString(field, -1) {
+		for _, name := range listedName.FindAllString(field, -1) {
 			list = append(list, strings.ReplaceAll(name, `"`, ""))
 		}
 		return list

@@ -14,6 +14,11 @@ import (
 	"cellmend/internal/hbaline"
 )
 
+var (
+	continuation = regexp.MustCompile(`\\\r*\n`)
+	inclusion    = regexp.MustCompile(`(?m)^[\s",]*include|^([^#"\n]|"[^"\n]*")*("[^"\n]*)?@`)
+)
+
 // Query returns, for Decode, the rules that a TCP client can meet, the lines that
 // are wrong, and the rules' files. The view has no file_name before PostgreSQL 16.
 const Query = `with r as (
@@ -26,8 +31,8 @@ const Query = `with r as (
 // NamesFiles reports whether the text of a pg_hba.conf may draw on other files. Quotes hide a # from the
 // server, but not the word include, and a backslash at a line's end joins it to the next.
 func NamesFiles(text string) bool {
-	joined := regexp.MustCompile(`\\\r*\n`).ReplaceAllString(text, "")
-	return regexp.MustCompile(`(?m)^[\s",]*include|^([^#"\n]|"[^"\n]*")*("[^"\n]*)?@`).MatchString(joined)
+	joined := continuation.ReplaceAllString(text, "")
+	return inclusion.MatchString(joined)
 }
 
 // Rule is a row of pg_hba_file_rules, with its names escaped.

@@ -6,6 +6,8 @@ import (
 	"strings"
 )
 
+var quotedOrComment = regexp.MustCompile(`"[^"]*"?|#.*`)
+
 // Quotes make a keyword, or a "+role", a plain name, and pg_hba_file_rules drops
 // them. So such a word is taken at face value only if its line spells it bare.
 
@@ -20,7 +22,7 @@ func keywords(words []string) (n int) {
 }
 
 // bareKeywords counts them, outside quotes and comments, in the first of some lines and its continuations.
-func bareKeywords(lines []string, hidden *regexp.Regexp) int {
+func bareKeywords(lines []string) int {
 	var text strings.Builder
 	for _, line := range lines {
 		part, continued := strings.CutSuffix(strings.TrimRight(line, "\r"), `\`)
@@ -28,20 +30,19 @@ func bareKeywords(lines []string, hidden *regexp.Regexp) int {
 			break
 		}
 	}
-	return keywords(strings.FieldsFunc(hidden.ReplaceAllString(text.String(), `"`), func(c rune) bool { return strings.ContainsRune(" \t\r,", c) }))
+	return keywords(strings.FieldsFunc(quotedOrComment.ReplaceAllString(text.String(), `"`), func(c rune) bool { return strings.ContainsRune(" \t\r,", c) }))
 }
 
 // markAmbiguous marks each rule that has more keywords than its line has bare
 // ones. The rest are quoted, or come from an @file, where they may be.
 func (rules Rules) markAmbiguous(files map[string][]byte) {
-	hidden := regexp.MustCompile(`"[^"]*"?|#.*`)
 	lines := map[string][]string{}
 	for name, text := range files {
 		lines[name] = strings.Split(string(text), "\n")
 	}
 	for i, r := range rules {
 		file := lines[r.File]
-		bare := bareKeywords(file[min(max(r.Line-1, 0), len(file)):], hidden)
+		bare := bareKeywords(file[min(max(r.Line-1, 0), len(file)):])
 		rules[i].Ambiguous = keywords(slices.Concat(r.Databases, r.Users, []string{r.Address})) > bare
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"cellmend/internal/postgres/hba"
 )
 
+var settingForm = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_.]*=[^\n\r\x00]*$`)
+
 const (
 	// Conninfo leads a standby's WAL receiver to its own guard.
 	Conninfo = "host=" + inherited + "/run port=5433 user=" + Superuser
@@ -89,7 +91,7 @@ func Fixed(version int) []string {
 
 // CheckSetting refuses an operator's setting that is not one name=value.
 func CheckSetting(setting string) error {
-	if !regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_.]*=[^\n\r\x00]*$`).MatchString(setting) {
+	if !settingForm.MatchString(setting) {
 		return fmt.Errorf("%q is not a setting: write name=value, such as shared_buffers=1GB", setting)
 	}
 	return nil

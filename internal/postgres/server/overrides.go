@@ -14,6 +14,12 @@ import (
 	"strings"
 )
 
+var (
+	leadingName    = regexp.MustCompile(`(?m)^[ \t]*([A-Za-z_][\w.]*)`)
+	leadingValue   = regexp.MustCompile(`^[ \t]*[\w.]+[ \t]*=?[ \t]*(?:'((?:[^'\\\n]|''|\\.)*)'|([^\s#]*))`)
+	writtenSetting = regexp.MustCompile(`(?m)^[A-Za-z_][\w.]* = '(?:[^'\\\n\x00]|''|\\.)*'\n`)
+)
+
 // OverridesFile is what ALTER SYSTEM writes, in the data directory.
 const OverridesFile = "postgresql.auto.conf"
 
@@ -48,7 +54,7 @@ func (d *Dir) Reserved(data, name string) bool {
 
 // eachOverride calls visit with the name, in lower case, and the offset of each setting in the text of an OverridesFile.
 func eachOverride(content []byte, visit func(name string, offset int)) {
-	for _, match := range regexp.MustCompile(`(?m)^[ \t]*([A-Za-z_][\w.]*)`).FindAllSubmatchIndex(content, -1) {
+	for _, match := range leadingName.FindAllSubmatchIndex(content, -1) {
 		visit(strings.ToLower(string(content[match[2]:match[3]])), match[0])
 	}
 }
@@ -64,9 +70,9 @@ func (d *Dir) Overrides(data string) (map[string]string, error) {
 
 // ParseOverrides is Overrides, for the text of such a file.
 func (d *Dir) ParseOverrides(data string, content []byte) map[string]string {
-	values, line := map[string]string{}, regexp.MustCompile(`^[ \t]*[\w.]+[ \t]*=?[ \t]*(?:'((?:[^'\\\n]|''|\\.)*)'|([^\s#]*))`)
+	values := map[string]string{}
 	eachOverride(content, func(name string, offset int) {
-		parts := line.FindSubmatch(content[offset:])
+		parts := leadingValue.FindSubmatch(content[offset:])
 		// The server ignores synchronous_commit, but the port gives sessions this one value of it.
 		if value := string(parts[1]) + string(parts[2]); !d.Reserved(data, name) || name == "synchronous_commit" && strings.EqualFold(value, "remote_apply") {
 			values[name] = value
@@ -121,7 +127,7 @@ func (d *Dir) AddOverrides(data string, other []byte) error {
 
 // WithOverrides merges the texts of two OverridesFiles. Of the other, which outranks the first, it takes only lines as ALTER SYSTEM writes them.
 func WithOverrides(content, other []byte) []byte {
-	added := bytes.Join(regexp.MustCompile(`(?m)^[A-Za-z_][\w.]* = '(?:[^'\\\n\x00]|''|\\.)*'\n`).FindAll(other, -1), nil)
+	added := bytes.Join(writtenSetting.FindAll(other, -1), nil)
 	names := map[string]string{}
 	eachOverride(added, func(name string, _ int) { names[name] = "" })
 	return append(WithoutOverrides(content, names), added...)
