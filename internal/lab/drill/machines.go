@@ -156,9 +156,13 @@ func (r *run) drivers() (machines []int, cells []string) {
 // clientCores is how many of this machine's processors the fleet leaves to the clients. The kernel gives the clients'
 // one process no more than it gives one of a thousand replicas, so on a full machine they would send only part of the load.
 func (r *run) clientCores() int {
-	const writesPerCore, mostShare = 16000, 4
+	const mostShare = 4
 	if r.ClientCores != nil {
 		return *r.ClientCores
+	}
+	writesPerCore := 1500 // a SQL driver sends each by itself
+	if engine := r.Topology.Engine; engine != lab.Postgres && engine != lab.MySQL {
+		writesPerCore = 16000
 	}
 	return min(int(r.profile.Rate)/lab.PreparedMachines(r.Prepared)/writesPerCore, runtime.NumCPU()/mostShare)
 }
