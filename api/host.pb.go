@@ -476,7 +476,9 @@ type StartRequest struct {
 	// Kill it first if it is running.
 	Kill bool `protobuf:"varint,2,opt,name=kill,proto3" json:"kill,omitempty"`
 	// How long it may wait in the host's queue. It keeps its position there if it is soon repeated. With no wait, it passes the queue.
-	WaitMs        uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// With kill: its data is first set aside, as a retired replica's is. It keeps its token.
+	SetAside      bool `protobuf:"varint,50,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +532,13 @@ func (x *StartRequest) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *StartRequest) GetSetAside() bool {
+	if x != nil {
+		return x.SetAside
+	}
+	return false
 }
 
 // TicketRequest puts some work in a host's queue, and is answered with a Ticket. It is repeated
@@ -748,11 +757,12 @@ const file_host_proto_rawDesc = "" +
 	"\fProcessorUse\x12\x1b\n" +
 	"\tran_nanos\x18\x01 \x01(\x04R\branNanos\x12!\n" +
 	"\fwaited_nanos\x18\x02 \x01(\x04R\vwaitedNanos\x12\x1a\n" +
-	"\brunnable\x18\x03 \x01(\bR\brunnable\"h\n" +
+	"\brunnable\x18\x03 \x01(\bR\brunnable\"\x85\x01\n" +
 	"\fStartRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04kill\x18\x02 \x01(\bR\x04kill\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\xb0\x01\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x1b\n" +
+	"\tset_aside\x182 \x01(\bR\bsetAside\"\xb0\x01\n" +
 	"\rTicketRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12%\n" +

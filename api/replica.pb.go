@@ -741,6 +741,8 @@ type Status struct {
 	HostUnfit string `protobuf:"bytes,240,opt,name=host_unfit,json=hostUnfit,proto3" json:"host_unfit,omitempty"`
 	// Its engine lets transactions end before a planned move, if it is sent a QuiesceRequest.
 	Quiesces bool `protobuf:"varint,260,opt,name=quiesces,proto3" json:"quiesces,omitempty"`
+	// Its log goes past a fork of its record, as this says. It then reports an empty log, and changes nothing until its data has been set aside.
+	Abandoned string `protobuf:"bytes,290,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// Absent if its engine takes no backups.
 	Backups *Backups `protobuf:"bytes,470,opt,name=backups,proto3" json:"backups,omitempty"`
 	// From a follower: its primary has yet to say that it takes new clients, or has last said that it takes none. It does not raise the version.
@@ -1245,6 +1247,13 @@ func (x *Status) GetQuiesces() bool {
 	return false
 }
 
+func (x *Status) GetAbandoned() string {
+	if x != nil {
+		return x.Abandoned
+	}
+	return ""
+}
+
 func (x *Status) GetBackups() *Backups {
 	if x != nil {
 		return x.Backups
@@ -1583,6 +1592,8 @@ type StatusRequest struct {
 	Recall    *Recall `protobuf:"bytes,24,opt,name=recall,proto3" json:"recall,omitempty"`
 	// From an agent that is about to move the primary: the answer's unshared is found out now.
 	Unshared bool `protobuf:"varint,30,opt,name=unshared,proto3" json:"unshared,omitempty"`
+	// From an agent: a record that the replica may have no other way to hear of.
+	Record *Record `protobuf:"bytes,50,opt,name=record,proto3" json:"record,omitempty"`
 	// From an agent: the replica times a small write first, and gives that time as its sync_micros.
 	TimeSync      bool `protobuf:"varint,41,opt,name=time_sync,json=timeSync,proto3" json:"time_sync,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1715,6 +1726,13 @@ func (x *StatusRequest) GetUnshared() bool {
 		return x.Unshared
 	}
 	return false
+}
+
+func (x *StatusRequest) GetRecord() *Record {
+	if x != nil {
+		return x.Record
+	}
+	return nil
 }
 
 func (x *StatusRequest) GetTimeSync() bool {
@@ -2325,7 +2343,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x06feeder\x184 \x01(\tR\x06feeder\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x81\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa0\x14\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12,\n" +
 	"\x06member\x18\xe6\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x17\n" +
@@ -2401,7 +2419,8 @@ const file_replica_proto_rawDesc = "" +
 	"\vout_of_room\x18\xd3\x01 \x01(\tR\toutOfRoom\x12\x1e\n" +
 	"\n" +
 	"host_unfit\x18\xf0\x01 \x01(\tR\thostUnfit\x12\x1b\n" +
-	"\bquiesces\x18\x84\x02 \x01(\bR\bquiesces\x12/\n" +
+	"\bquiesces\x18\x84\x02 \x01(\bR\bquiesces\x12\x1d\n" +
+	"\tabandoned\x18\xa2\x02 \x01(\tR\tabandoned\x12/\n" +
 	"\abackups\x18\xd6\x03 \x01(\v2\x14.cellmend.v1.BackupsR\abackups\x12)\n" +
 	"\x10primary_shut_out\x18\xb8\x03 \x01(\bR\x0eprimaryShutOut\x12*\n" +
 	"\x10database_version\x18\xb9\x03 \x01(\tR\x0fdatabaseVersion\x12.\n" +
@@ -2426,7 +2445,7 @@ const file_replica_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12(\n" +
 	"\x05token\x18\x03 \x01(\v2\x12.cellmend.v1.TokenR\x05token\x121\n" +
-	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\x98\x04\n" +
+	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\xc5\x04\n" +
 	"\rStatusRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -2442,7 +2461,8 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"cell_store\x18\x17 \x01(\x06R\tcellStore\x12+\n" +
 	"\x06recall\x18\x18 \x01(\v2\x13.cellmend.v1.RecallR\x06recall\x12\x1a\n" +
-	"\bunshared\x18\x1e \x01(\bR\bunshared\x12\x1b\n" +
+	"\bunshared\x18\x1e \x01(\bR\bunshared\x12+\n" +
+	"\x06record\x182 \x01(\v2\x13.cellmend.v1.RecordR\x06record\x12\x1b\n" +
 	"\ttime_sync\x18) \x01(\bR\btimeSync\"\x97\x01\n" +
 	"\vMendRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x124\n" +
@@ -2598,25 +2618,26 @@ var file_replica_proto_depIdxs = []int32{
 	22, // 23: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
 	12, // 24: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
 	11, // 25: cellmend.v1.StatusRequest.recall:type_name -> cellmend.v1.Recall
-	29, // 26: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
-	21, // 27: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
-	29, // 28: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
-	21, // 29: cellmend.v1.FenceRequest.peers:type_name -> cellmend.v1.Member
-	29, // 30: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
-	21, // 31: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
-	25, // 32: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
-	22, // 33: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
-	24, // 34: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
-	25, // 35: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
-	3,  // 36: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
-	22, // 37: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
-	23, // 38: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
-	30, // 39: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	24, // 26: cellmend.v1.StatusRequest.record:type_name -> cellmend.v1.Record
+	29, // 27: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
+	21, // 28: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
+	29, // 29: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
+	21, // 30: cellmend.v1.FenceRequest.peers:type_name -> cellmend.v1.Member
+	29, // 31: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
+	21, // 32: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
+	25, // 33: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
+	22, // 34: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
+	24, // 35: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
+	25, // 36: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
+	3,  // 37: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
+	22, // 38: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
+	23, // 39: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
+	30, // 40: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }

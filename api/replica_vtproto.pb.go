@@ -182,6 +182,7 @@ func (m *Status) CloneVT() *Status {
 	r.OutOfRoom = m.OutOfRoom
 	r.HostUnfit = m.HostUnfit
 	r.Quiesces = m.Quiesces
+	r.Abandoned = m.Abandoned
 	r.Backups = m.Backups.CloneVT()
 	r.PrimaryShutOut = m.PrimaryShutOut
 	r.DatabaseVersion = m.DatabaseVersion
@@ -335,6 +336,7 @@ func (m *StatusRequest) CloneVT() *StatusRequest {
 	r.CellStore = m.CellStore
 	r.Recall = m.Recall.CloneVT()
 	r.Unshared = m.Unshared
+	r.Record = m.Record.CloneVT()
 	r.TimeSync = m.TimeSync
 	if rhs := m.Heard; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
@@ -911,6 +913,9 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.PrimaryPortFailing != that.PrimaryPortFailing {
 		return false
 	}
+	if this.Abandoned != that.Abandoned {
+		return false
+	}
 	if !this.Copy.EqualVT(that.Copy) {
 		return false
 	}
@@ -1123,6 +1128,9 @@ func (this *StatusRequest) EqualVT(that *StatusRequest) bool {
 		return false
 	}
 	if this.TimeSync != that.TimeSync {
+		return false
+	}
+	if !this.Record.EqualVT(that.Record) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1753,6 +1761,15 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x13
 		i--
 		dAtA[i] = 0xb2
+	}
+	if len(m.Abandoned) > 0 {
+		i -= len(m.Abandoned)
+		copy(dAtA[i:], m.Abandoned)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Abandoned)))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.PrimaryPortFailing {
 		i--
@@ -2669,6 +2686,18 @@ func (m *StatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Record != nil {
+		size, err := m.Record.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.TimeSync {
 		i--
@@ -3684,6 +3713,10 @@ func (m *Status) SizeVT() (n int) {
 	if m.PrimaryPortFailing {
 		n += 3
 	}
+	l = len(m.Abandoned)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Copy != nil {
 		l = m.Copy.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3853,6 +3886,10 @@ func (m *StatusRequest) SizeVT() (n int) {
 	}
 	if m.TimeSync {
 		n += 3
+	}
+	if m.Record != nil {
+		l = m.Record.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6496,6 +6533,38 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PrimaryPortFailing = bool(v != 0)
+		case 290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abandoned", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Abandoned = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 310:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Copy", wireType)
@@ -7573,6 +7642,42 @@ func (m *StatusRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TimeSync = bool(v != 0)
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Record", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Record == nil {
+				m.Record = &Record{}
+			}
+			if err := m.Record.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -194,7 +194,7 @@ func (p *agentProcess) assemble(stores *etcd.Stores, network transport.Network, 
 	p.console = console.New(console.Options{
 		Sched: s, Net: network, Config: p.config, Self: p.self, Log: p.log,
 		Agent: repairer, Directory: directory, Cell: cell, Global: global, Stores: p.session.Admin(), ProbeMember: p.prober.Probe,
-		Gateways: p.gateways.Lines,
+		Sites: repairer.Sites(), Gateways: p.gateways.Lines,
 		Notify: func(entry *api.Repair) {
 			p.metrics.Repaired(entry)
 			p.webhooks.Notify(entry)

@@ -24,7 +24,7 @@ import (
 func operatorCommands() []*cobra.Command {
 	return []*cobra.Command{
 		statusCommand(), faultsCommand(), explainCommand(), historyCommand(), routesCommand(),
-		switchoverCommand(), failoverCommand(), replaceCommand(),
+		switchoverCommand(), failoverCommand(), regionCommand(), replaceCommand(),
 		holdCommand(), releaseCommand(), drainCommand(), undrainCommand(),
 		rollCommand(), rebalanceCommand(), removeCommand(),
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/agent/era"
 	"cellmend/internal/agent/orders"
 	"cellmend/internal/agent/ticket"
 	"cellmend/internal/agent/verdict"
@@ -16,6 +17,7 @@ import (
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 	"cellmend/internal/store"
 	"cellmend/internal/timing"
 	"cellmend/internal/transport"
@@ -65,6 +67,7 @@ type Agent struct {
 	log     *slog.Logger
 	faults  fault.Faults
 	orders  *orders.Keeper
+	eras    *era.Messenger
 
 	// shards holds those for which this agent is first or second in its cell.
 	shards map[string]*shardWatch
@@ -166,8 +169,9 @@ func New(o Options) *Agent {
 		Sched: o.Sched, Net: o.Net, Notary: o.Notary, Directory: o.Directory, Fleet: o.Fleet, Hosts: o.Hosts, Timing: policy, Log: a.log,
 		Answered: func(host string) time.Time { return a.machine(host).HostAnswered() },
 	})
-	a.Directory.Subscribe(func(shard string) {
-		a.stale[shard] = true
+	a.eras = era.New(&a.Tools, o.Self.GetCell(), func() []string { return slices.Sorted(maps.Keys(a.shards)) })
+	a.Directory.Subscribe(func(name string) {
+		a.stale[name] = true
 		a.refreshed.Broadcast()
 	})
 	a.Directory.SubscribeHolds(a.noteHold)
@@ -236,6 +240,7 @@ func (a *Agent) refresh(name string, peers []*api.Agent) {
 		a.Directory.Keep(name, false)
 	} else {
 		a.orders.Consult(s.members())
+		a.eras.Note(s.record())
 	}
 	s.judge()
 }
@@ -256,7 +261,7 @@ func (a *Agent) replicasOf(name string) []*api.Registration {
 
 // joining lists the cohort of a spec that no record has carried out yet.
 func joining(record *api.Record, spec *api.Spec) []*api.Member {
-	if spec.GetGeneration() > record.GetGeneration() {
+	if shard.Pending(record, spec) {
 		return spec.GetCohort()
 	}
 	return nil

@@ -57,7 +57,7 @@ func (s *shardWatch) mayRepair(finding *fault.Finding, ordered bool, replica *ap
 // mayRenew reports whether a term change that keeps the primary could run now, unasked. A follower that was excluded may need one to count again.
 func (s *shardWatch) mayRenew() bool {
 	a, record := s.agent, s.record()
-	return s.knowsOrders() && a.globalUp && shard.Epoch(record.GetTerm()) >= a.Global.Epoch() &&
+	return s.knowsOrders() && a.globalUp && !shard.ReopenedSince(record.GetTerm(), a.Global.Epoch()) &&
 		s.spec().GetMode() == api.Mode_MODE_EVERYTHING && repair.Holding(a.holds(), s.name, shard.Primary(record)) == nil
 }
 

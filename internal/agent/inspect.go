@@ -75,7 +75,7 @@ func (seen *inspection) reports(contact api.Contact) bool {
 // unwanted reports whether an operator wants no primary where the record's is.
 func (a *Agent) unwanted(record *api.Record, spec *api.Spec) bool {
 	primary := shard.Primary(record)
-	return primary != nil && (repair.Drained(a.holds(), primary) || repair.NeverPromoted(spec, record.GetHeirs(), primary))
+	return primary != nil && (repair.Drained(a.holds(), primary) || repair.NeverPromoted(spec, record.GetHeirs(), record.GetSite(), primary))
 }
 
 // prepare begins an inspection, with the replicas to ask. It reads nothing from any store.

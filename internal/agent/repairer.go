@@ -257,6 +257,9 @@ func (r *repairer) apply(remedy fault.Remedy, try *attempt, target repair.Target
 			}
 			return r.start(entry, target, true)
 		})
+	case fault.SetAside:
+		defer r.expectStart()
+		return nil, a.SetAside(entry, target)
 	case fault.Retire:
 		err := a.Retire(entry, target)
 		if err == nil {

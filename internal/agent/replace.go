@@ -159,7 +159,7 @@ func (s *shardWatch) withLostObservers(registered []*api.Registration) []*api.Re
 			is := func(id string) bool { return reg.GetMember().GetId() == id || reg.GetReplaces() == id }
 			return is(id) || original != "" && is(original)
 		}
-		outside := r.registration.GetObserver() || slices.Contains(s.record().GetWaived(), id)
+		outside := shard.Observer(s.record(), r.registration) || slices.Contains(s.record().GetWaived(), id)
 		if outside && !shard.Removed(s.record()) && !slices.ContainsFunc(registered, known) {
 			registered = append(slices.Clip(registered), r.registration)
 		}

@@ -17,6 +17,7 @@ func (a *Agent) Register(mux *transport.Mux) {
 	transport.Handle(mux, a.serveTransactions, transport.RoleOperator)
 	transport.Handle(mux, a.servePresence, transport.RoleAgent)
 	a.verdicts.Register(mux)
+	a.eras.Register(mux)
 }
 
 func (a *Agent) ofFleet(fleet string) error {

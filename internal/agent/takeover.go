@@ -72,7 +72,7 @@ func (r *repairer) patience(remedy fault.Remedy) time.Duration {
 	switch remedy {
 	case fault.Reseed, fault.Replace:
 		return max(t.Watch(), t.Seize(r.rivals))
-	case fault.Restart:
+	case fault.Restart, fault.SetAside:
 		return t.Seize(r.rivals + 2)
 	case fault.Mend:
 		return t.Seize(r.rivals) + r.slack()

@@ -225,7 +225,7 @@ func (r *replicaWatch) awaitsPlace() bool {
 
 // observes reports whether the replica, which may be nil, is an observer that no waiver has made a member.
 func (r *replicaWatch) observes() bool {
-	return r != nil && r.registration.GetObserver() && shard.Member(r.shard.record(), r.member().GetId()) == nil
+	return r != nil && shard.Observer(r.shard.record(), r.registration) && shard.Member(r.shard.record(), r.member().GetId()) == nil
 }
 
 // diskAllowance is how much longer a change may take on the replica's disk.

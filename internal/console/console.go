@@ -53,6 +53,7 @@ type Options struct {
 	Config    *config.Config
 	Self      *api.Agent
 	Agent     Agent
+	Sites     Sites
 	Directory store.Directory
 	Cell      store.Cell
 	Global    store.Global
@@ -128,6 +129,7 @@ func (c *Console) Register(mux *transport.Mux) {
 	transport.Handle(mux, c.restart, operator)
 	transport.Handle(mux, c.removeShard, operator)
 	transport.Handle(mux, c.removeHost, operator)
+	siteAPI{c}.register(mux)
 
 	transport.Handle(mux, anyone(c.digest), agent)
 	transport.Handle(mux, anyone(c.cellHistory), agent)

@@ -84,7 +84,7 @@ func bestLeaders(record *api.Record, spec *api.Spec, holds repair.Holds) []*api.
 		return cmp.Or(shard.Prefer(preferred(a), preferred(b)), shard.Prefer(spares(a) > 0, spares(b) > 0))
 	}
 	members := slices.DeleteFunc(slices.Clone(record.GetCohort()), func(m *api.Member) bool {
-		return spares(m) < 0 || repair.NeverPromoted(spec, record.GetHeirs(), m) || repair.Drained(holds, m)
+		return spares(m) < 0 || repair.NeverPromoted(spec, record.GetHeirs(), record.GetSite(), m) || repair.Drained(holds, m)
 	})
 	if len(members) == 0 {
 		return nil

@@ -56,7 +56,7 @@ func (c *Console) checkUnneeded(name, host string) error {
 		}
 		id, record := r.GetMember().GetId(), c.Directory.Record(name)
 		replaced := slices.ContainsFunc(registered, func(other *api.Registration) bool { return other.GetReplaces() == id })
-		keepsPlace := r.GetObserver() || slices.Contains(record.GetWaived(), id)
+		keepsPlace := shard.Observer(record, r) || slices.Contains(record.GetWaived(), id)
 		switch {
 		case shard.Removed(record):
 		case record == nil && c.Directory.Spec(name) == nil: // an apply placed it, and failed

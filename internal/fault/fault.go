@@ -22,6 +22,7 @@ const (
 	Reseed       Remedy = "replace its data with a copy of a proven peer's"
 	Replace      Remedy = "start a new observer on another host of the cell"
 	Retire       Remedy = "stop it for good, and set its data aside"
+	SetAside     Remedy = "set its data aside, and start it again with none"
 	Depose       Remedy = "a term change to another primary"
 	Elect        Remedy = "a term change to the best primary"
 	Renew        Remedy = "a term change that keeps the primary if it can"

@@ -34,6 +34,12 @@ func followerFaults(p timing.Policy) Faults {
 			},
 		},
 		{
+			Name: "abandoned-log", Scope: replica, Remedy: SetAside,
+			Test:      "its log has entries that had not reached a site when that was promoted",
+			Advice:    "Its host keeps the data in its retired/ directory until you delete it. docs/regions.md says how to read it.",
+			ofReplica: func(r *Replica) string { return when(r.follower(), r.Status.GetAbandoned()) },
+		},
+		{
 			Name: "reseeding", Scope: report, Remedy: None, Interim: true,
 			Test: "it is receiving a whole copy", Advice: "Wait: it follows as soon as the copy is whole. `cellmend history` shows why any earlier one failed.",
 			ofReplica: func(r *Replica) string {

@@ -99,7 +99,7 @@ func (r *Replica) surplus() bool {
 	switch {
 	case r.Record == nil || r.member() || r.Record.GetGeneration() < reg.GetGeneration():
 		return false
-	case reg.GetObserver() || slices.Contains(r.Record.GetWaived(), r.id()):
+	case shard.Observer(r.Record, reg) || slices.Contains(r.Record.GetWaived(), r.id()):
 		return r.Succeeded || shard.Removed(r.Record)
 	case shard.Member(r.Record, reg.GetReplaces()) != nil:
 		return r.OriginalWell && !reg.GetRequested()
@@ -111,7 +111,7 @@ func (r *Replica) surplus() bool {
 // Wanted reports whether the shard needs a replica in its place, as opposed to one that is leaving, or was made for a member that may return.
 func (r *Replica) Wanted() bool {
 	waived := slices.Contains(r.Record.GetWaived(), r.id())
-	keepsPlace := (r.Registration.GetObserver() || waived) && !shard.Removed(r.Record)
+	keepsPlace := (shard.Observer(r.Record, r.Registration) || waived) && !shard.Removed(r.Record)
 	return r.member() || r.Joining || Ordered(r.Registration, r.Record) || keepsPlace
 }
 

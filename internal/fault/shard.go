@@ -46,9 +46,9 @@ type Shard struct {
 
 func (s *Shard) primary() *api.Status { return s.Answers[s.Record.GetPrimary()] }
 
-func (s *Shard) newSpec() bool { return s.Spec.GetGeneration() > s.Record.GetGeneration() }
+func (s *Shard) newSpec() bool { return shard.Pending(s.Record, s.Spec) }
 
-func (s *Shard) exposed() bool { return shard.Epoch(s.Record.GetTerm()) < s.Epoch }
+func (s *Shard) exposed() bool { return shard.ReopenedSince(s.Record.GetTerm(), s.Epoch) }
 
 func (s *Shard) anyAnswer(test func(*api.Status) bool) bool {
 	for _, answer := range s.Answers {

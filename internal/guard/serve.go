@@ -7,6 +7,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/guard/env"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 	"cellmend/internal/transport"
 )
 
@@ -55,6 +56,9 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 	byAgent, wait := from.Role == transport.RoleAgent, env.WaitOf(request.GetWaitMs())
 	if byAgent {
 		g.hearAgent(from, request)
+		if !shard.Unrelated(g.promise.Record(), request.GetRecord()) {
+			g.adopt(request.GetRecord())
+		}
 	}
 	g.detector.AwaitVerdict(env.WaitOf(request.GetVerdictWaitMs()))
 	if request.GetRecheck() {

@@ -106,6 +106,9 @@ func (h *Host) start(from transport.Peer, request *api.StartRequest) (*api.Proce
 	default:
 		err = a.accept(api.Act_ACT_START)
 	}
+	if err == nil && request.GetSetAside() {
+		err = a.setAbandonedAside()
+	}
 	if err == nil {
 		err = a.restorePromise()
 	}
@@ -121,6 +124,18 @@ func (h *Host) start(from transport.Peer, request *api.StartRequest) (*api.Proce
 	a.started = token
 	h.opts.Log.Info("started", "replica", a.id, "killed", process.GetRunning(), "token", shard.FormatToken(token), "by", from.Name)
 	return h.describe(a.seat, a.change.GetTarget())
+}
+
+// stamp tells apart the directories that are set aside under one name.
+func (a *attempt) stamp() string { return a.opts.Sched.Wall().UTC().Format("20060102T150405.000000Z") }
+
+// setAbandonedAside keeps the data of a stopped replica whose log goes past a fork.
+func (a *attempt) setAbandonedAside() error {
+	if record := a.change.GetRecord(); len(record.GetForks()) == 0 || record.GetPrimary() == a.id {
+		return api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "the record does not show that the data of %s may be abandoned", a.id)
+	}
+	a.opts.Log.Warn("keeping data that the promoted site lacks", "replica", a.id, "data", a.opts.Layout.Retired())
+	return keepData(a.copies(a.id).Data, a.opts.Layout, a.id, "abandoned-"+a.stamp())
 }
 
 // readdress moves a replica that is about to start to the host's present address, with the ports that it has.
@@ -178,7 +193,7 @@ func (a *attempt) dismiss(from transport.Peer, allowed func() error) error {
 	if err := allowed(); err != nil {
 		return err
 	}
-	if err := setAside(a.opts.FS, a.opts.Layout, a.id, a.opts.Sched.Wall().UTC().Format("20060102T150405.000000Z")); err != nil {
+	if err := setAside(a.opts.FS, a.opts.Layout, a.id, a.stamp()); err != nil {
 		return err
 	}
 	a.opts.Registry.Remove(a.replica.GetShard(), a.id)

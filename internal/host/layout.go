@@ -130,8 +130,8 @@ func removePlacement(fsys disk.FS, l Layout, id string) error {
 	return nil
 }
 
-// setAside moves a replica's data out of use, and then forgets its placement.
-func setAside(fsys disk.FS, l Layout, id, suffix string) error {
+// keepData moves a replica's data out of use.
+func keepData(fsys disk.FS, l Layout, id, suffix string) error {
 	if err := fsys.MkdirAll(l.Retired()); err != nil {
 		return err
 	}
@@ -139,7 +139,18 @@ func setAside(fsys disk.FS, l Layout, id, suffix string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := errors.Join(fsys.SyncDir(l.Retired()), fsys.SyncDir(l.Data), fsys.Remove(l.WitnessPath(id))); err != nil {
+	if err := fsys.SyncDir(l.Dir(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return errors.Join(fsys.SyncDir(l.Retired()), fsys.SyncDir(l.Data))
+}
+
+// setAside keeps a replica's data, and then forgets its placement.
+func setAside(fsys disk.FS, l Layout, id, suffix string) error {
+	if err := keepData(fsys, l, id, suffix); err != nil {
+		return err
+	}
+	if err := fsys.Remove(l.WitnessPath(id)); err != nil {
 		return err
 	}
 	return removePlacement(fsys, l, id)

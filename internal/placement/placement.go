@@ -83,7 +83,7 @@ func spent(placed *api.ReplicaPlacement, record *api.Record) bool {
 	switch {
 	case record.GetTerm() <= placed.GetTerm(), record.GetGeneration() < r.GetGeneration():
 		return false
-	case r.GetObserver(), shard.Member(record, r.GetReplaces()) != nil:
+	case shard.Observer(record, r), shard.Member(record, r.GetReplaces()) != nil:
 		return false
 	}
 	return !slices.Contains(record.GetWaived(), r.GetMember().GetId()) && !slices.Contains(record.GetWaived(), r.GetReplaces())

@@ -275,6 +275,9 @@ func (a *applier) writeSpecs(plan *Plan) error {
 
 // carriedOut reports whether a record has what a spec asks for. The generation alone could be that of another apply's spec.
 func carriedOut(spec *api.Spec, record *api.Record) bool {
+	if record.GetSite() != nil {
+		return !shard.Pending(record, spec) // the rest waits for the move back
+	}
 	return record.GetGeneration() >= spec.GetGeneration() && record.GetPolicy().EqualVT(spec.GetPolicy())
 }
 

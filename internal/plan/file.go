@@ -17,13 +17,14 @@ import (
 	"cellmend/api"
 	"cellmend/internal/config"
 	"cellmend/internal/engine/kind"
+	"cellmend/internal/repair"
 	"cellmend/internal/timing"
 )
 
 // The limits of a fleet file.
 const (
-	MinCohort    = 2
-	MaxCohort    = 7
+	MinCohort    = repair.MinCohort
+	MaxCohort    = repair.MaxCohort
 	MaxObservers = 64
 	MaxShards    = 100_000
 )

@@ -152,7 +152,8 @@ func Make(cfg *config.Config, file File, state State) (*Plan, error) {
 			return nil, err
 		}
 		plan.Shards = append(plan.Shards, shards[g.Name]...)
-		plan.Warnings = append(plan.Warnings, slices.Concat(warnings(g, shards[g.Name]), astrayWarning(g, shards[g.Name]))...)
+		own := shards[g.Name]
+		plan.Warnings = slices.Concat(plan.Warnings, warnings(g, own), astrayWarning(g, own), promotedWarning(g, own))
 	}
 	plan.Warnings = append(plan.Warnings, portWarning(cfg, len(plan.Shards))...)
 	return plan, nil

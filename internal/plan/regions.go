@@ -131,3 +131,22 @@ func (d *draft) observers(number int) map[string]int {
 	}
 	return counts
 }
+
+// atHome is the cohort and policy that a promoted shard would move back to, which are what the fleet
+// file speaks of. A member that was lost with its region is left out, so that another is placed.
+func atHome(site *api.Site, registered []*api.Registration) *api.Record {
+	cohort := slices.DeleteFunc(slices.Clone(site.GetHome()), func(m *api.Member) bool {
+		return !slices.ContainsFunc(registered, func(r *api.Registration) bool { return r.GetMember().GetId() == m.GetId() })
+	})
+	return &api.Record{Cohort: cohort, Policy: site.GetHomePolicy()}
+}
+
+// promotedWarning counts the shards that stay at a site, though the file has their cohort elsewhere.
+func promotedWarning(g Group, shards []Shard) []string {
+	away := slices.DeleteFunc(slices.Clone(shards), func(s Shard) bool { return s.record.GetSite() == nil || shard.Pending(s.record, s.Spec) })
+	if len(away) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("group %s: %d shards were promoted in %s, and stay there until `cellmend region move-back`",
+		g.Name, len(away), away[0].record.GetSite().GetRegion().GetName())}
+}

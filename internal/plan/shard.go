@@ -39,6 +39,8 @@ func (p *planner) shard(g Group, number int) (Shard, error) {
 	generation := max(d.stored.GetGeneration(), d.current.GetGeneration())
 	if d.current == nil || d.current.GetGeneration() < d.stored.GetGeneration() {
 		d.current = &api.Record{Primary: d.current.GetPrimary(), Cohort: d.stored.GetCohort(), Policy: d.stored.GetPolicy()}
+	} else if site := d.current.GetSite(); site != nil {
+		d.current = atHome(site, p.replicas[name])
 	}
 	d.was, d.block = d.stored, cmp.Or(p.cfg.Kind(g.engine()).Name, g.engine())
 	mode, _ := g.mode()

@@ -21,13 +21,16 @@ func (c *termChange) commit(next *api.Record, synced Answers) error {
 	for _, m := range c.plan.Involved() {
 		// A replica that is listed keeps a place in the cohort, so one that had none is left to be retired.
 		id := m.GetId()
-		placeless := slices.Contains(c.placeless, id) || shard.Former(c.plan.Record, id, nil)
+		placeless := c.plan.Waiver.endsPlaces() || slices.Contains(c.placeless, id) || shard.Former(c.plan.Record, id, nil)
 		if c.plan.Waiver.expels(id) && !slices.Contains(next.Waived, id) && !placeless {
 			next.Waived = append(next.Waived, id)
 		}
 	}
 	next.Waived = slices.DeleteFunc(next.Waived, func(id string) bool { return shard.Member(next, id) != nil })
 	shard.NoteDepartures(c.plan.Record, next)
+	if c.plan.Waiver.endsPlaces() {
+		shard.NoteFork(next, synced.longest())
+	}
 	if !c.lock.Held() {
 		return ErrLeaseLost
 	}

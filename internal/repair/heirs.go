@@ -8,9 +8,10 @@ import (
 )
 
 // NeverPromoted reports whether the spec bars the replica, its host or its cell from leading, or a replica whose heir it is.
-func NeverPromoted(spec *api.Spec, heirs []*api.Heir, m *api.Member) bool {
+// The promotion of a site, which may be nil, lifts the bar on its cells.
+func NeverPromoted(spec *api.Spec, heirs []*api.Heir, site *api.Site, m *api.Member) bool {
 	return slices.ContainsFunc(spec.GetNeverPromote(), func(name string) bool {
-		return name == m.GetHost() || name == m.GetCell() || goesBy(heirs, m.GetId(), name)
+		return name == m.GetHost() || name == m.GetCell() && !shard.In(site.GetRegion(), m) || goesBy(heirs, m.GetId(), name)
 	})
 }
 

@@ -95,6 +95,7 @@ type Team struct {
 	Policy     *api.Policy
 	Generation uint64
 	Waived     []string
+	Site       *api.Site
 	// Reason is empty for the present team.
 	Reason string
 }
@@ -218,6 +219,7 @@ func (p *Plan) Next(answers Answers) (*api.Record, *Blocked) {
 	next.Shard, next.Primary, next.Cause, next.Streak = p.Shard, o.Primary, p.Cause, p.Streak
 	next.Cohort, next.Policy, next.Generation, next.Waived = o.Team.Cohort, o.Team.Policy, o.Team.Generation, slices.Clone(o.Team.Waived)
 	next.Term, next.CommittedUnixMs, next.Synced, next.Heirs = 0, 0, nil, p.heirsIn(next)
+	next.Site = o.Team.Site
 	return next, nil
 }
 

@@ -65,12 +65,13 @@ func (p Planner) Failover() *Plan {
 }
 
 func (p Planner) presentTeam() *Team {
-	return &Team{Cohort: p.Record.GetCohort(), Policy: p.Record.GetPolicy(), Generation: p.Record.GetGeneration(), Waived: p.Record.GetWaived()}
+	r := p.Record
+	return &Team{Cohort: r.GetCohort(), Policy: r.GetPolicy(), Generation: r.GetGeneration(), Waived: r.GetWaived(), Site: r.GetSite()}
 }
 
 // specTeam is nil unless the spec is newer than the record. It has no waived places, since a spec names the whole cohort.
 func (p Planner) specTeam() *Team {
-	if p.Record != nil && p.Spec.GetGeneration() <= p.Record.GetGeneration() {
+	if p.Record != nil && !shard.Pending(p.Record, p.Spec) {
 		return nil
 	}
 	return &Team{Cohort: p.SpecCohort(), Policy: p.Spec.GetPolicy(), Generation: p.Spec.GetGeneration(), Reason: "it has the spec's cohort"}
@@ -169,7 +170,7 @@ func (p Planner) offer(plan *Plan, f *fault.Finding, team *Team) {
 	var options []Option
 	for _, c := range p.rank(plan, team, keeps) {
 		id := c.GetId()
-		if NeverPromoted(p.Spec, plan.heirs, c.Member) || id == old && f.Remedy == fault.Depose && !plan.Elective {
+		if NeverPromoted(p.Spec, plan.heirs, team.Site, c.Member) || id == old && f.Remedy == fault.Depose && !plan.Elective {
 			continue
 		}
 		o := Option{Primary: id, Team: team, Drawback: c.drawback, unfitness: c.cost >> lightDrawbacks}

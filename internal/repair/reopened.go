@@ -31,7 +31,11 @@ type reopening struct {
 // askEveryone widens step 0 to all of the shard's replicas, if rule 6 applies.
 func (c *termChange) askEveryone(timeout time.Duration) *Blocked {
 	record, epoch := c.plan.Record, c.Global.Epoch()
-	if shard.Epoch(record.GetTerm()) >= epoch {
+	if !shard.ReopenedSince(record.GetTerm(), epoch) {
+		return nil
+	}
+	if c.plan.promotes() {
+		c.newestIn = epoch // it gives up any record that the store has forgotten
 		return nil
 	}
 	registered, err := c.Global.Registered(c.plan.Shard)
@@ -45,7 +49,7 @@ func (c *termChange) askEveryone(timeout time.Duration) *Blocked {
 		}
 	}
 	for _, reg := range registered {
-		if !reg.GetObserver() && c.plan.joins(reg.GetMember()) {
+		if !shard.Observer(record, reg) && c.plan.joins(reg.GetMember()) {
 			c.placeless = append(c.placeless, reg.GetMember().GetId())
 		}
 	}
@@ -75,7 +79,7 @@ func withoutFormer(record *api.Record, replicas []*api.Member, registered []*api
 // Rule 6 does not wait for former members, so a record that the global store then forgot must not rest on one.
 func (c *termChange) keepFormerOut() *Blocked {
 	listed := func(m *api.Member) bool { return shard.Former(c.plan.Record, m.GetId(), nil) }
-	if len(c.plan.Options) == 0 || !slices.ContainsFunc(c.plan.Options[0].Team.Cohort, listed) {
+	if len(c.plan.Options) == 0 || c.plan.promotes() || !slices.ContainsFunc(c.plan.Options[0].Team.Cohort, listed) {
 		return nil
 	}
 	registered, _ := c.Global.Registered(c.plan.Shard) // a store that is down shows no new placement

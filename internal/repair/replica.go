@@ -105,6 +105,14 @@ func (t *Tools) Start(entry *api.Repair, target Target, kill bool) error {
 	})
 }
 
+// SetAside has a replica's host move its data to where retired replicas' is kept, and start it again with none.
+func (t *Tools) SetAside(entry *api.Repair, target Target) error {
+	return t.underCellLock(entry, target, "set-aside", func(lock store.Lock, change *api.Change) error {
+		request := &api.StartRequest{Change: change, Kill: true, SetAside: true}
+		return t.callUnder(lock, HostEndpoint(target.Host), request, new(api.Process), t.Timing.Change())
+	})
+}
+
 // Retire stops a replica for good.
 func (t *Tools) Retire(entry *api.Repair, target Target) error {
 	return t.underCellLock(entry, target, "retire", func(lock store.Lock, change *api.Change) error {
@@ -119,7 +127,7 @@ func (t *Tools) Place(entry *api.Repair, target Target, on *api.Host, requested 
 	entry.Detail = fmt.Sprintf("%s on %s takes its place", id, on.GetName())
 	return t.underCellLock(entry, target, "place", func(lock store.Lock, _ *api.Change) error {
 		request := &api.PlaceRequest{Fleet: t.Fleet, DataBytes: target.DataBytes, Replica: &api.Registration{
-			Shard: old.GetShard(), Member: &api.Member{Id: id}, Engine: old.GetEngine(), Observer: old.GetObserver(),
+			Shard: old.GetShard(), Member: &api.Member{Id: id}, Engine: old.GetEngine(), Observer: shard.Observer(target.Record, old),
 			Replaces: old.GetMember().GetId(), Requested: requested, Generation: max(target.Record.GetGeneration(), old.GetGeneration()),
 		}}
 		if fault.Ordered(old, target.Record) {

@@ -26,6 +26,8 @@ type Waiver struct {
 	staying []string
 	// answering lists every replica that answered step 0.
 	answering []*api.Member
+	// newCohort is set if the next cohort is a site's or a spec's, in which the waived have no place to return to.
+	newCohort bool
 }
 
 // NewWaiver converts from the wire. It returns nil for nil.
@@ -41,6 +43,8 @@ func (w *Waiver) waives(id string) bool { return w != nil && slices.Contains(w.R
 
 // expels reports whether a replica leaves the cohort, to return only by reseed.
 func (w *Waiver) expels(id string) bool { return w.waives(id) && !slices.Contains(w.staying, id) }
+
+func (w *Waiver) endsPlaces() bool { return w != nil && w.newCohort }
 
 // standing judges a member's answer, if it has one. A waived replica vouches for no one: the rest of each write quorum must still answer.
 func (w *Waiver) standing(record *api.Record, answers Answers, id string) shard.Standing {
@@ -72,9 +76,8 @@ func (w *Waiver) shortfall(usable, seen Answers) *Blocked {
 	return b
 }
 
-// Waive plans a failover without some replicas' answers. asked lists every replica that is known, member or not.
-// The survivors may be too few for a write quorum, so others join until there is one.
-func (p Planner) Waive(order *Waiver, asked []*api.Member) (plan *Plan, err error) {
+// hearWaiver adds step 0's answers to an operator's order. It fails if they lack a log that the operator was shown.
+func (p Planner) hearWaiver(order *Waiver, asked []*api.Member) (*Waiver, error) {
 	answers := Answers(p.Answers)
 	w := &Waiver{Term: order.Term, Replicas: order.Replicas, Keep: order.Keep, answering: answers.of(asked)}
 	for _, m := range w.answering {
@@ -89,6 +92,32 @@ func (p Planner) Waive(order *Waiver, asked []*api.Member) (plan *Plan, err erro
 	case w.Keep == shard.Position{}:
 		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "no replica of %s that answers has a log to go on from", p.Record.GetShard())
 	}
+	return w, nil
+}
+
+// Waive plans a failover without some replicas' answers. asked lists every replica that is known, member or not.
+// The survivors may be too few for a write quorum, so others join until there is one. If the record's policy
+// allows none among them, a newer spec's is used.
+func (p Planner) Waive(order *Waiver, asked []*api.Member) (*Plan, error) {
+	w, err := p.hearWaiver(order, asked)
+	if err != nil {
+		return nil, err
+	}
+	plan, team := p.amongSurvivors(w, asked), p.specTeam()
+	if team == nil || shard.Count(team.Cohort, w.expels) > 0 || plan.allows(p.Answers) {
+		return plan, nil
+	}
+	whole := *w
+	whole.newCohort = true
+	bySpec := p.begin(command(shard.WaivedCause, fault.Elect), false, team)
+	if bySpec.Waiver = &whole; bySpec.allows(p.Answers) {
+		return bySpec, nil
+	}
+	return plan, nil
+}
+
+func (p Planner) amongSurvivors(w *Waiver, asked []*api.Member) (plan *Plan) {
+	answers := Answers(p.Answers)
 	expelled := slices.DeleteFunc(slices.Clone(w.Replicas), func(id string) bool { return !w.expels(id) })
 	team := p.presentTeam()
 	team.Cohort = Without(team.Cohort, expelled...)
@@ -99,7 +128,7 @@ func (p Planner) Waive(order *Waiver, asked []*api.Member) (plan *Plan, err erro
 	for others := Without(answers.Fenceable().of(asked), expelled...); ; others = others[1:] {
 		plan = p.begin(command(shard.WaivedCause, fault.Elect), false, team)
 		if plan.Waiver = w; len(others) == 0 || plan.allows(answers) {
-			return plan, nil
+			return plan
 		}
 		team.Cohort = Union(team.Cohort, others[:1])
 	}

@@ -16,10 +16,15 @@ func NoteDepartures(old, next *api.Record) {
 		return
 	}
 	former := slices.Concat(old.GetFormer(), old.GetWaived())
-	for _, m := range old.GetCohort() {
-		former = append(former, m.GetId())
+	for _, m := range slices.Concat(old.GetCohort(), old.GetSite().GetHome()) {
+		observesAgain := next.GetCause() == MovedBackCause && In(old.GetSite().GetRegion(), m)
+		if !observesAgain && !slices.Contains(former, m.GetId()) {
+			former = append(former, m.GetId())
+		}
 	}
-	former = slices.DeleteFunc(former, func(id string) bool { return Member(next, id) != nil || slices.Contains(next.GetWaived(), id) })
+	former = slices.DeleteFunc(former, func(id string) bool {
+		return Member(next, id) != nil || Demoted(next, id) || slices.Contains(next.GetWaived(), id)
+	})
 	next.Former = former[max(len(former)-maxFormer, 0):]
 }
 

@@ -31,19 +31,12 @@ func (p Position) Before(q Position) bool { return p.Compare(q) < 0 }
 
 func (p Position) String() string { return fmt.Sprintf("%s/%d", FormatTerm(p.Term), p.Index) }
 
-// epochShift places an epoch in a term's high bits, so that reopening the global
-// store moves every counter at once.
-const epochShift = 32
-
-// Epoch returns the epoch of the global store in which term was reserved.
-func Epoch(term uint64) uint64 { return term >> epochShift }
-
-// EpochStart is below every term of the epoch, and above all earlier ones.
-func EpochStart(epoch uint64) uint64 { return epoch << epochShift }
-
-// FormatTerm writes a term as "7", or as "2:7" once the store has been reopened.
+// FormatTerm writes a term as "7"; as "2:7" once the store has been reopened; and as "1.2:7" in a later era.
 func FormatTerm(term uint64) string {
-	if epoch := Epoch(term); epoch > 0 {
+	switch epoch := Epoch(term); {
+	case Era(epoch) > 0:
+		return fmt.Sprintf("%d.%d:%d", Era(epoch), InEra(0, epoch), term-EpochStart(epoch))
+	case epoch > 0:
 		return fmt.Sprintf("%d:%d", epoch, term-EpochStart(epoch))
 	}
 	return strconv.FormatUint(term, 10)

@@ -158,7 +158,7 @@ func (a *Admin) Prepare() error {
 		}
 		switch {
 		case seen:
-			_, err = o.reopen(a.s, a.global, nil, told.epoch)
+			_, err = o.reopen(a.s, a.global, nil, max(told.epoch, a.mirroredEra()))
 		case unanswered != nil:
 			err = fmt.Errorf("it is empty, and only the cells can tell whether it is new: %w", unanswered)
 		default:
@@ -224,6 +224,9 @@ func (a *Admin) Reopen(cell string) (epoch uint64, err error) {
 	o, highest := owner{a.fleet, cell}, told.epoch
 	for range maxTries {
 		old, _, err := readMark(kv)
+		if err == nil && old == nil && cell == "" {
+			highest = max(highest, a.mirroredEra())
+		}
 		if err == nil && old != nil {
 			highest, err = max(highest, old.epoch), o.check(old)
 		}

@@ -153,7 +153,7 @@ func (g *global) learn(name string, value []byte) (uint64, error) {
 func (g *global) judge(claim Claim, state shardState, m *storeIdentity) error {
 	record := claim.Record.GetTerm()
 	known := max(record, claim.Promised)
-	forgotRecord := state.record < record && shard.Epoch(record) >= m.epoch
+	forgotRecord := state.record < record && !shard.ReopenedSince(record, m.epoch)
 	forgotTerm := known > max(state.counter, shard.EpochStart(m.epoch))
 	switch {
 	case forgotRecord || forgotTerm:
@@ -173,10 +173,16 @@ func (g *global) judge(claim Claim, state shardState, m *storeIdentity) error {
 
 // Registered implements Global.
 func (g *global) Registered(name string) ([]*api.Registration, error) {
+	return g.RegisteredOutside(name, nil)
+}
+
+// RegisteredOutside implements Global.
+func (g *global) RegisteredOutside(name string, lost []string) ([]*api.Registration, error) {
 	cells := g.directory.cellNames()
 	if cells == nil {
 		cells = g.admin.cellNames
 	}
+	cells = slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return slices.Contains(lost, cell) })
 	found, failed := make([][]*api.Registration, len(cells)), make([]error, len(cells))
 	eachIndex(g.link.s, len(cells), func(i int) {
 		found[i], failed[i] = listAll[api.Registration](g.admin, cells[i], replicaPrefix+name+"/")
@@ -253,7 +259,7 @@ type reservation struct {
 func (r *reservation) Term() uint64 { return r.term }
 
 // Reopened implements Reservation.
-func (r *reservation) Reopened() bool { return shard.Epoch(r.old) < r.mark.epoch }
+func (r *reservation) Reopened() bool { return shard.ReopenedSince(r.old, r.mark.epoch) }
 
 // Commit implements Reservation. The commit also drops the lock. After an
 // unknown outcome it sends the same transaction again, which either commits or

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 )
 
 var (
@@ -75,6 +76,8 @@ func (o owner) check(m *storeIdentity) error {
 		return ErrUninitialised
 	case m.owner != o:
 		return fmt.Errorf("%w: this is %s, not %s; check the addresses in the configuration", ErrForeign, m.owner, o)
+	case m.id == leftID:
+		return ErrLeftBehind
 	}
 	return nil
 }
@@ -125,10 +128,11 @@ func (o owner) reopen(s sched.Scheduler, kv KV, old *storeIdentity, seen uint64)
 		return nil, err
 	}
 	now := s.Wall()
-	if clockEpoch(now) > seen {
+	byClock := shard.InEra(shard.Era(seen), clockEpoch(now))
+	if byClock > seen {
 		s.Sleep(time.Second - time.Duration(now.Nanosecond()))
 	}
-	return o.replaceMark(s, kv, old, max(seen+1, clockEpoch(now)), Is(proof.Key, proof.Value))
+	return o.replaceMark(s, kv, old, max(seen+1, byClock), Is(proof.Key, proof.Value))
 }
 
 // clockEpoch is 0 for a clock that is far ahead, so that it can't use up the epochs.

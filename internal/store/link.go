@@ -10,6 +10,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 	"cellmend/internal/timing"
 )
 
@@ -263,7 +264,7 @@ func (l *link) verify(asWrite bool) error {
 			return l.whyDisowned
 		}
 		contradicts := func(m memory) bool { return m.contradicts(found, revision) }
-		if found != nil && found.id != restoredID && found.id != l.spoiled && !slices.ContainsFunc(memories, contradicts) {
+		if l.usable(found) && !slices.ContainsFunc(memories, contradicts) {
 			l.adopt(found)
 			l.saw(found, revision)
 			if l.reader != nil {
@@ -279,7 +280,22 @@ func (l *link) verify(asWrite bool) error {
 	return ErrReopening
 }
 
+// usable reports whether a store is open, and is not known to have gone backward or to have missed an era.
+func (l *link) usable(found *storeIdentity) bool {
+	return found != nil && found.id != restoredID && found.id != l.spoiled && shard.Era(found.epoch) >= shard.Era(l.highestEpoch())
+}
+
 func (l *link) memories() []memory { return []memory{l.seen, l.told, l.attested} }
+
+// highestEpoch is the highest that any memory, record or other evidence shows.
+func (l *link) highestEpoch() uint64 {
+	highest := max(l.seen.epoch, l.told.epoch, l.attested.epoch, l.floor)
+	if l.used != nil {
+		_, ofRecords := l.used()
+		highest = max(highest, ofRecords)
+	}
+	return highest
+}
 
 func (l *link) probe(asWrite bool) (*storeIdentity, Result, error) {
 	known, kept := l.mark, l.kept
@@ -347,14 +363,17 @@ func (l *link) reopen(found *storeIdentity) error {
 		l.seen, l.spoiled = memory{}, "" // it takes the store as it is now, and registers again
 		return nil
 	}
+	if l.leftBehind(found) {
+		return l.abandon(found)
+	}
 	// A restore is an operator's act, and begins by stopping the store that there was.
 	if l.home.apart(l.told.home) && (found == nil || found.id != restoredID) {
 		return errElsewhere(l.told.home)
 	}
-	used, highest := found != nil || l.seen.id != "" || l.told.id != "", max(l.seen.epoch, l.told.epoch, l.attested.epoch, l.floor)
+	used, highest := found != nil || l.seen.id != "" || l.told.id != "", l.highestEpoch()
 	if l.used != nil {
-		known, epoch := l.used()
-		if used, highest = used || known, max(highest, epoch); !used {
+		known, _ := l.used()
+		if used = used || known; !used {
 			return ErrUninitialised
 		}
 	}

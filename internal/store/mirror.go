@@ -139,7 +139,7 @@ func (s *side) write(batch []*fact) {
 			// lack one. An older one is written back, which seizes the lock: whoever
 			// has it started from a record that is out of date.
 			writes = append(writes, Delete(LockPrefix+name))
-			if impossible[i] = shard.Epoch(f.rank) >= m.epoch; impossible[i] {
+			if impossible[i] = !shard.ReopenedSince(f.rank, m.epoch); impossible[i] {
 				writes = nil
 			}
 		}

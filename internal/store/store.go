@@ -168,6 +168,15 @@ type Global interface {
 	// Registered lists a shard's replicas from every cell's store. If some do not
 	// answer, it returns what the others list, with an *Unlisted.
 	Registered(shard string) ([]*api.Registration, error)
+	// RegisteredOutside is Registered, but does not ask the stores of some cells.
+	RegisteredOutside(shard string, lost []string) ([]*api.Registration, error)
+	// BeginEra moves the store to its next era, which drops every lock and exposes no shard.
+	BeginEra() (uint64, error)
+	// AwaitEra waits a little for the store to be up in that era or a later one, and reports whether it is.
+	AwaitEra(era uint64) bool
+	// NoteEra takes another agent's word that the fleet has reached an era. A store
+	// that has had no part in it is refused from then on. It does not yield.
+	NoteEra(era uint64)
 	// Vouch notes that the store has forgotten no record after this one. That must have been found out in the
 	// epoch that is given, and the note holds only in that.
 	Vouch(record *api.Record, epoch uint64) error

@@ -17,6 +17,8 @@ const (
 	Level = 4
 	// ObjectionsLast is the lowest level at which a primary need not be asked again once it is fenced.
 	ObjectionsLast = 4
+	// Regions is the lowest level that knows regions, and the terms of later eras.
+	Regions = 4
 	// MinLevel is the lowest level that this build runs beside, and minRelease the first release that has it.
 	MinLevel   = 3
 	minRelease = "0.3"

@@ -103,7 +103,11 @@ func (d *Database) cut(to shard.Position, allowed func() error) error {
 
 // RefuseShorter refuses a log or a copy that would move this replica backward.
 // Its sender may have lost its disk, or the request may be a late repeat.
+// It also refuses any at all for a log that is abandoned, which has acknowledged writes that no other may have.
 func (d *Database) RefuseShorter(end shard.Position) error {
+	if err := d.Promise.Abandoned(); err != nil {
+		return err
+	}
 	if own := d.Engine.State().End; !d.Promise.Damaged() && end.Before(own) {
 		return api.Refuse(api.Code_CODE_SHORTER_COPY, "the copy ends at %s, below this replica's %s", end, own)
 	}

@@ -108,7 +108,17 @@ func (k *Keeper) Unbroken() bool { return k.unbroken }
 func (k *Keeper) listedAsWaived() bool { return slices.Contains(k.Record().GetWaived(), k.ID()) }
 
 // Waived reports whether an operator has given up this replica's log, and no whole copy has replaced it yet.
-func (k *Keeper) Waived() bool { return !k.waiverServed && k.listedAsWaived() }
+func (k *Keeper) Waived() bool { return !k.waiverServed && k.listedAsWaived() || k.Abandoned() != nil }
+
+// Abandoned fails if the log goes past a fork. Nothing may then change it, until the host has set the data aside.
+func (k *Keeper) Abandoned() error {
+	fork := shard.Abandoned(k.Record(), k.Position())
+	if fork == nil {
+		return nil
+	}
+	return api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "its log ends at %s, and the site that was promoted in term %s has it only up to %s",
+		k.Position(), shard.FormatTerm(fork.GetTerm()), shard.PositionOf(fork.GetFrom()))
+}
 
 // Bind takes a promise that has been admitted. The caller stops whatever that rules out, and saves.
 func (k *Keeper) Bind(next *api.Promise) {

@@ -1,0 +1,78 @@
+package text
+
+import (
+	"cmp"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+)
+
+// SiteStakes shows what a promotion would do, and what it may lose.
+func SiteStakes(request *api.SiteRequest, survey *api.SiteSurvey) string {
+	var (
+		p                page
+		rows             [][]string
+		risky, answering []string
+	)
+	for _, line := range survey.GetShards() {
+		row := []string{line.GetShard(), line.GetGroup(), line.GetPrimary(), api.Word(line.GetState()), "", "", line.GetReason()}
+		if line.GetState() == api.SiteState_SITE_STATE_PROMOTABLE {
+			row[4], row[6] = shard.PositionOf(line.GetWaiver().GetKeep()).String(), mayLose(line)
+			if line.GetSilentMicros() > 0 {
+				row[5] = Span(time.Duration(line.GetSilentMicros())*time.Microsecond) + " ago"
+			}
+			if !line.GetLossless() {
+				risky = append(risky, line.GetShard())
+			}
+		}
+		for _, m := range line.GetWaiver().GetShown() {
+			if shard.In(request.GetLost(), m) {
+				answering = append(answering, m.GetId())
+			}
+		}
+		rows = append(rows, row)
+	}
+	p.table("SHARD GROUP PRIMARY STATE KEEPS-UP-TO LAST-HEARD NOTE", rows)
+	p.gap()
+	lost := request.GetLost().GetName()
+	if len(risky) > 0 {
+		p.line("%s may lose acknowledged writes. If %s is only cut off, it may still be acknowledging more.", counted(len(risky), "shard"), lost)
+		p.line("When it returns, its hosts keep those writes in their retired/ directories.")
+	}
+	if len(answering) > 0 {
+		p.line("These replicas in %s still answer, so they are fenced, and their logs are kept: %s.", lost, some(answering))
+	}
+	return p.String()
+}
+
+func mayLose(line *api.SiteShard) string {
+	switch {
+	case line.GetLossless():
+		return "loses nothing"
+	case line.GetLagBytes() > 0:
+		return "MAY LOSE " + size(line.GetLagBytes()) + ", and all that was written since it was last heard"
+	}
+	return "MAY LOSE all that was written since it was last heard"
+}
+
+// SiteOutcome counts the shards that a command has brought to a state, and lists those that it has not.
+func SiteOutcome(survey *api.SiteSurvey, done api.SiteState, what string) string {
+	var (
+		p     page
+		rows  [][]string
+		count int
+	)
+	for _, line := range survey.GetShards() {
+		switch line.GetState() {
+		case done:
+			count++
+		case api.SiteState_SITE_STATE_UNHARMED:
+		default:
+			rows = append(rows, []string{line.GetShard(), cmp.Or(line.GetReason(), "it was not tried")})
+		}
+	}
+	p.line("%s: %s.", what, counted(count, "shard"))
+	p.table("SHARD WHY-NOT", rows)
+	return p.String()
+}
