@@ -144,6 +144,7 @@ func glance(s *api.Sighting) *api.Glance {
 		return g
 	}
 	g.Build, g.SlowDisk = status.GetBuild(), fault.SlowDisk(timing.Default(), status)
+	g.PrimaryShutOut = status.GetPrimaryShutOut()
 	if declared := status.GetDeclared(); declared.GetRevision() > 0 {
 		g.Declared = declared
 	}

@@ -132,7 +132,7 @@ func (s *shardView) mayHaveMovedOn() bool {
 }
 
 // line judges a shard. It is down only on evidence, and serves only on the word of
-// its primary or of a follower.
+// its primary, or of a follower that has that word.
 func (v *view) line(s *shardView) *api.ShardLine {
 	term, primary := s.newest()
 	line := &api.ShardLine{Name: s.name, Term: term, Primary: primary, Exposed: exposed(term, v.epoch)}
@@ -143,7 +143,7 @@ func (v *view) line(s *shardView) *api.ShardLine {
 		// One that is outside the cohort and gone has a fault if it is still wanted.
 		departed := r.condition == api.Condition_CONDITION_UNREACHABLE && s.record != nil && shard.Member(s.record, r.id) == nil
 		whole = whole && r.fresh && (r.working(term) && !troubled(r.status) && r.status.GetPrimaryTrouble() == "" && !r.status.GetPrimaryPortDoubted() || departed)
-		witnessed = witnessed || r.fresh && r.working(term)
+		witnessed = witnessed || r.fresh && r.working(term) && !r.primaryShutOut
 	}
 	leader := s.replica(primary)
 	leaderKnown := leader != nil && leader.fresh

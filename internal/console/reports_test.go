@@ -41,6 +41,7 @@ func TestShardHealth(t *testing.T) {
 	toldOfStall := func(s *api.Sighting) {
 		s.Status.PrimaryFlow, s.Status.PrimaryTrouble = api.Flow_FLOW_STALLED, "its disk is full"
 	}
+	untold := func(s *api.Sighting) { s.Status.PrimaryShutOut = true }
 	old := func(s *api.Sighting) { s.AgeMs = 4500 }
 	type changes = map[string]func(*api.Sighting)
 	for name, c := range map[string]struct {
@@ -48,31 +49,33 @@ func TestShardHealth(t *testing.T) {
 		health  api.Health
 		primary string
 	}{
-		"a follower is dead":                    {changes{"b1": dead}, degraded, "a1"},
-		"every follower has its acks off":       {changes{"b1": acksOff, "c1": acksOff}, down, "a1"},
-		"only the agents have lost the primary": {changes{"a1": dead}, degraded, "a1"},
-		"the followers have lost it too":        {changes{"a1": dead, "b1": orphaned, "c1": orphaned}, down, "a1"},
-		"the primary is read-only":              {changes{"a1": func(s *api.Sighting) { s.Status.Settings.ReadOnly = true }}, down, "a1"},
-		"the primary applies nothing":           {changes{"a1": func(s *api.Sighting) { s.Status.Settings.Apply = false }}, down, "a1"},
-		"its database does not run":             {changes{"a1": func(s *api.Sighting) { s.Status.AppliedIndex, s.Status.Settings.Drifted = 0, []string{"server"} }}, down, "a1"},
-		"its database serves no client":         {changes{"a1": func(s *api.Sighting) { s.Status.Unusable = "too many clients" }}, down, "a1"},
-		"its database takes no new client":      {changes{"a1": func(s *api.Sighting) { s.Status.ShutOut = "no such library" }}, down, "a1"},
-		"it holds its commits for room":         {changes{"a1": func(s *api.Sighting) { s.Status.OutOfRoom = "drop a slot" }}, down, "a1"},
-		"its writes do not move":                {changes{"a1": func(s *api.Sighting) { s.Status.Flow = api.Flow_FLOW_STALLED }}, down, "a1"},
-		"its writes are slow":                   {changes{"a1": func(s *api.Sighting) { s.Status.Flow = api.Flow_FLOW_SLOW }}, degraded, "a1"},
-		"no follower gets in to its port":       {changes{"b1": lockedOut, "c1": lockedOut}, down, "a1"},
-		"nor does the only one that answers":    {changes{"b1": lockedOut, "c1": dead}, down, "a1"},
-		"a firewall hides every port from them": {changes{"b1": firewalled, "c1": firewalled}, healthy, "a1"},
-		"the latest try at its port failed":     {changes{"b1": portDoubted}, degraded, "a1"},
-		"it waits out a long failover-after":    {changes{"a1": overdue}, down, "a1"},
-		"so do its followers, in silence":       {changes{"a1": dead, "b1": overdue, "c1": overdue}, down, "a1"},
-		"one follower does not":                 {changes{"b1": lockedOut}, healthy, "a1"},
-		"it tells a follower that it is stuck":  {changes{"a1": old, "b1": toldOfStall}, down, "a1"},
-		"every follower is unready":             {changes{"b1": unready, "c1": unready}, down, "a1"},
-		"only the agents have lost followers":   {changes{"b1": dead, "c1": dead}, degraded, "a1"},
-		"every answer is old":                   {changes{"a1": old, "b1": old, "c1": old}, api.Health_HEALTH_UNKNOWN, "a1"},
-		"a deposed primary still serves":        {changes{"b1": nextTerm(true), "c1": nextTerm(false)}, degraded, "b1"},
-		"only other agents know the new term":   {changes{"a1": nextTerm(false), "b1": nextTerm(false), "c1": nextTerm(true)}, healthy, "c1"},
+		"a follower is dead":                      {changes{"b1": dead}, degraded, "a1"},
+		"every follower has its acks off":         {changes{"b1": acksOff, "c1": acksOff}, down, "a1"},
+		"only the agents have lost the primary":   {changes{"a1": dead}, degraded, "a1"},
+		"the followers have lost it too":          {changes{"a1": dead, "b1": orphaned, "c1": orphaned}, down, "a1"},
+		"the primary is read-only":                {changes{"a1": func(s *api.Sighting) { s.Status.Settings.ReadOnly = true }}, down, "a1"},
+		"the primary applies nothing":             {changes{"a1": func(s *api.Sighting) { s.Status.Settings.Apply = false }}, down, "a1"},
+		"its database does not run":               {changes{"a1": func(s *api.Sighting) { s.Status.AppliedIndex, s.Status.Settings.Drifted = 0, []string{"server"} }}, down, "a1"},
+		"its database serves no client":           {changes{"a1": func(s *api.Sighting) { s.Status.Unusable = "too many clients" }}, down, "a1"},
+		"its database takes no new client":        {changes{"a1": func(s *api.Sighting) { s.Status.ShutOut = "no such library" }}, down, "a1"},
+		"it holds its commits for room":           {changes{"a1": func(s *api.Sighting) { s.Status.OutOfRoom = "drop a slot" }}, down, "a1"},
+		"its writes do not move":                  {changes{"a1": func(s *api.Sighting) { s.Status.Flow = api.Flow_FLOW_STALLED }}, down, "a1"},
+		"its writes are slow":                     {changes{"a1": func(s *api.Sighting) { s.Status.Flow = api.Flow_FLOW_SLOW }}, degraded, "a1"},
+		"no follower gets in to its port":         {changes{"b1": lockedOut, "c1": lockedOut}, down, "a1"},
+		"nor does the only one that answers":      {changes{"b1": lockedOut, "c1": dead}, down, "a1"},
+		"a firewall hides every port from them":   {changes{"b1": firewalled, "c1": firewalled}, healthy, "a1"},
+		"the latest try at its port failed":       {changes{"b1": portDoubted}, degraded, "a1"},
+		"it waits out a long failover-after":      {changes{"a1": overdue}, down, "a1"},
+		"so do its followers, in silence":         {changes{"a1": dead, "b1": overdue, "c1": overdue}, down, "a1"},
+		"one follower does not":                   {changes{"b1": lockedOut}, healthy, "a1"},
+		"it tells a follower that it is stuck":    {changes{"a1": old, "b1": toldOfStall}, down, "a1"},
+		"an unheard primary has yet to open":      {changes{"a1": old, "b1": untold, "c1": untold}, api.Health_HEALTH_UNKNOWN, "a1"},
+		"a heard one has, ahead of its followers": {changes{"b1": untold, "c1": untold}, healthy, "a1"},
+		"every follower is unready":               {changes{"b1": unready, "c1": unready}, down, "a1"},
+		"only the agents have lost followers":     {changes{"b1": dead, "c1": dead}, degraded, "a1"},
+		"every answer is old":                     {changes{"a1": old, "b1": old, "c1": old}, api.Health_HEALTH_UNKNOWN, "a1"},
+		"a deposed primary still serves":          {changes{"b1": nextTerm(true), "c1": nextTerm(false)}, degraded, "b1"},
+		"only other agents know the new term":     {changes{"a1": nextTerm(false), "b1": nextTerm(false), "c1": nextTerm(true)}, healthy, "c1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, 1)

@@ -54,6 +54,8 @@ type replicaView struct {
 	fresh    bool
 	slowDisk bool
 	declared *api.Declared
+	// primaryShutOut means that a follower does not have its primary's word that new clients can write.
+	primaryShutOut bool
 }
 
 // look merges every agent's view of one shard, or of the fleet for "".
@@ -136,7 +138,10 @@ func (v *view) outdated() func(agent *agentReport, shard string) bool {
 
 func replicaOf(g *api.Glance, cell string, fresh bool) replicaView {
 	fresh = fresh && g.GetCondition() != api.Condition_CONDITION_UNKNOWN
-	return replicaView{g.GetReplica(), cell, g.GetHost(), g.GetCondition(), g.GetTerm(), g.GetBuild(), g.GetStatus(), fresh, g.GetSlowDisk(), g.GetDeclared()}
+	return replicaView{
+		id: g.GetReplica(), cell: cell, host: g.GetHost(), condition: g.GetCondition(), term: g.GetTerm(), build: g.GetBuild(),
+		status: g.GetStatus(), fresh: fresh, slowDisk: g.GetSlowDisk(), declared: g.GetDeclared(), primaryShutOut: g.GetPrimaryShutOut(),
+	}
 }
 
 func (v *view) add(s *shardView) *shardView {

@@ -71,6 +71,9 @@ type State struct {
 	// Terms holds the first entry of each term in the log, trimmed ones too.
 	Terms    []shard.Position
 	Settings *api.Settings
+	// Opened is the term in which a primary has seen for itself that a new client can log in and commit, or 0. Its shard
+	// is reported as serving only in that term, so news that reaches the guard late can only make a report too cautious.
+	Opened uint64
 	// Disk is full or damaged. The guard works out a stall from BusySince.
 	Disk api.Disk
 	// BusySince is when the write or sync under way began, or zero.

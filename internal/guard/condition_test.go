@@ -3,6 +3,7 @@ package guard_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"cellmend/internal/engine"
 )
@@ -23,6 +24,20 @@ func TestEachConditionAloneReachesItsOwnFieldOfTheStatus(t *testing.T) {
 			if !slices.Equal(got, want) || s.Version <= before {
 				t.Errorf("reason %d with %q gives %q, and the version went from %d to %d", reason, message, got, before, s.Version)
 			}
+		}
+	}
+}
+
+func TestAPrimaryIsShutOutUntilItsEngineHasOpenedThisVeryTerm(t *testing.T) {
+	c, p, f1, _ := serving(t)
+	term := p.status().Record.Term
+	for _, opened := range []uint64{0, term + 1, term} {
+		p.ailment = func(s *engine.State) { s.Opened = opened }
+		c.world.Do(p.process, p.guard.Changed)
+		c.world.Run(3 * time.Second)
+		own, told := p.status().ShutOut != "", f1.status().PrimaryShutOut
+		if want := opened != term; own != want || told != want {
+			t.Errorf("opened in term %d of %d: shut out is %v on its own word, and %v on its follower's", opened, term, own, told)
 		}
 	}
 }

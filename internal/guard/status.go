@@ -46,6 +46,7 @@ func (r *reporter) status() *api.Status {
 	status.Recovered, status.Changing = state.Recovered, r.follower.Pauses() > 0
 	status.Vitals, status.HaltedMicros = r.vitals(state), uint64(r.haltedFor().Microseconds())
 	status.SourceIndex, status.Bench = r.follower.SourceIndex(), r.notes.List()
+	status.PrimaryShutOut = r.follower.PrimaryShutOut()
 	open := r.promise.InOpenTerm()
 	if open {
 		status.OpenIdleMs = env.Millis(r.catchup.Idle())

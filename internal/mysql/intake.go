@@ -85,7 +85,7 @@ func (in *intake) read() error {
 	}
 	defer hangUp()
 	defer context.AfterFunc(in.ctx, hangUp)()
-	e.get(func() { in.dump, in.hangUp = dump, hangUp })
+	e.announce(func() { in.dump, in.hangUp = dump, hangUp })
 	defer e.get(func() { in.dump = nil })
 	for {
 		batch, err := in.gather(dump)

@@ -88,7 +88,7 @@ func (e *Engine) Quiesce(request *api.QuiesceRequest) (open *api.Transactions, e
 func (e *Engine) newReadGate() *readgate.Gate {
 	return readgate.New(readgate.Options{
 		Sched: e.opts.Sched, Quorum: e.gate, OpeningPatience: e.t.Lead(),
-		ServingChanged: func() { e.set(func() {}) },
+		ServingChanged: func() { e.announce(func() {}) },
 		DropClients: func() {
 			e.set(func() {
 				if e.run != nil {

@@ -47,14 +47,23 @@ func (e *Engine) State() engine.State {
 	if e.run != nil {
 		state.Report(engine.SettingsRejected, e.settings.Rejection())
 	}
-	if e.term.leading() && e.commit >= e.term.marker && (e.run == nil || !e.run.writable) {
-		state.Report(engine.ShutOut, "it has just been promoted, and its server has yet to apply the log")
+	if e.takesWrites() {
+		state.Opened = log.End.Term
 	}
 	if e.files.damage != "" {
 		state.Report(engine.Damaged, e.files.damage)
 		state.Report(engine.Unusable, e.files.damage)
 	}
 	return state
+}
+
+// takesWrites reports whether all that a new client's write passes through is in place: the port, the server, the dump and the
+// write quorum. No write is made to find out, since that would be a transaction in the users' own history. The caller holds mu.
+func (e *Engine) takesWrites() bool {
+	if !e.term.leading() || e.commit < e.term.marker || e.run == nil {
+		return false
+	}
+	return e.reads.Serving() && e.run.writable && e.run.intake != nil && e.run.intake.dump != nil
 }
 
 // reportStop says why no server runs. A follower's only needs starting, but a primary must be replaced. The caller holds mu.

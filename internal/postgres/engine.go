@@ -162,8 +162,10 @@ type Engine struct {
 	steps  uint64
 	wanted *api.Settings
 	// leading runs from the start of Lead to Yield.
-	leading  bool
-	stage    termStage
+	leading bool
+	stage   termStage
+	// opened is that of engine.State.
+	opened   uint64
 	relaying relaying
 	server   serverState
 	news     news

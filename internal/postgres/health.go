@@ -46,7 +46,8 @@ func (e *Engine) reportHealth(state *engine.State) {
 	} else if why := e.access.ShutOut(); e.leading && why != nil {
 		state.Report(engine.ShutOut, why.Error())
 	} else if e.leading {
-		state.Report(engine.ShutOut, e.logins.heldUp(e.stage))
+		state.Report(engine.ShutOut, e.logins.heldUp())
+		state.Opened = e.opened
 	}
 	// An archive that has begun has an alert of its own.
 	if e.leading && e.settings.Unarchived() && !e.archive.Mark().Kept() {

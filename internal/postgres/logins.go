@@ -61,10 +61,8 @@ func (s *loginSteps) awaitFirst(ctx context.Context, since int64) {
 }
 
 // heldUp says why a primary's logins get nowhere, or returns "".
-func (s *loginSteps) heldUp(stage termStage) string {
+func (s *loginSteps) heldUp() string {
 	switch {
-	case stage != termOpen:
-		return "it has just been promoted, and has yet to let one in"
 	case s.entrance.Stuck():
 		return "logins wait while the sequences of their database are passed over"
 	case s.rules.Stuck() || s.defaults.Stuck():

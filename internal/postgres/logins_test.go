@@ -18,7 +18,12 @@ func (n *node) awaitShutOut(words string) {
 
 func (n *node) awaitLetIn() {
 	n.t.Helper()
-	eventually(n.t, "it is reported as open", func() bool { return n.state().Why(engine.ShutOut) == "" })
+	eventually(n.t, "it is reported as open", n.reportedOpen)
+}
+
+func (n *node) reportedOpen() bool {
+	state := n.state()
+	return state.Why(engine.ShutOut) == "" && state.Opened == state.End.Term
 }
 
 func TestAPrimaryIsNotReportedOpenWhileItsLoginsGetNowhere(t *testing.T) {
@@ -27,7 +32,7 @@ func TestAPrimaryIsNotReportedOpenWhileItsLoginsGetNowhere(t *testing.T) {
 	release := b.engine.access.Hold()
 	defer release()
 	replacePrimary(a, b, stop)
-	b.awaitShutOut("just been promoted")
+	b.staysUnopened()
 	release()
 	b.awaitLetIn()
 

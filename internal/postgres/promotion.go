@@ -29,9 +29,7 @@ type termStage int
 const (
 	// termPromoting lasts until the log takes the promoted server's WAL.
 	termPromoting termStage = iota
-	// termOpening lasts until all that a first login waits for has been done.
-	termOpening
-	termOpen
+	termRelaying
 )
 
 // promotion is one attempt to open a term, in the steps that promote lists. Its maker holds changing throughout.
@@ -311,28 +309,10 @@ func (p *promotion) startLeading(ctx context.Context) error {
 		func(ctx context.Context) { in.keepRelaying(ctx, relay, process.RelayName, opened) },
 		func(ctx context.Context) { e.commits.Run(ctx, process, e.serverWAL(opened.Timeline)) },
 		func(ctx context.Context) { e.archive.Lead(ctx, opened.Timeline, opened.Begin) },
-		e.unlogged.Watch, e.keepRoom, e.slots.KeepPublishing, p.openToLogins, p.checkpoint)
+		e.unlogged.Watch, e.keepRoom, e.slots.KeepPublishing, p.keepOpening, p.checkpoint)
 	var refusal error
 	err := e.awaitServer(ctx, func() bool { refusal = e.server.relayRefusal; return refusal != nil || e.durable() > opened.Begin })
 	return errors.Join(err, refusal)
-}
-
-// openToLogins does what a first login would have to wait for, and only then lets the primary be reported as serving.
-// If clients are logging in by then, one must get in first.
-func (p *promotion) openToLogins(ctx context.Context) {
-	e := p.e
-	earlier := e.logins.gotIn.Load()
-	if e.await(ctx, func() bool { return e.durable() > p.opened.Begin }) != nil {
-		return
-	}
-	e.set(func() { e.stage = termOpening })
-	if e.await(ctx, e.commits.Serving) != nil {
-		return
-	}
-	_ = e.access.Check(ctx) // the audit reports what is wrong with the rules
-	e.sequences.Load().AwaitUsual(ctx)
-	e.logins.awaitFirst(ctx, earlier)
-	e.announce(func() { e.stage = termOpen })
 }
 
 // checkpoint hurries the one that follows a promotion. Until it is done,

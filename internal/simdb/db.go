@@ -114,6 +114,9 @@ func (db *DB) State() engine.State {
 		DataBytes:     uint64(st.machine.data.Bytes()),
 		Alerts:        db.memory.alerts,
 	}
+	if db.serving() {
+		state.Opened = st.end.Term
+	}
 	if db.unreadable != nil {
 		state.Report(engine.Unusable, "the log can't be read: "+db.unreadable.Error())
 	}

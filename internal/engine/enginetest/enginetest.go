@@ -71,6 +71,7 @@ func (s *story) join(t *testing.T) {
 	s.b.catchUp(t, s.a)
 	s.a.lead(t, 1)
 	s.b.follow(t, s.a)
+	awaitOpened(t, s.a, s.b, 1)
 	write(t, s.a, s.b, "first")
 	s.b.awaitWord(t, s.a, "first")
 	if !s.a.state().HasClientData {
@@ -120,6 +121,7 @@ func (s *story) suspend(t *testing.T) {
 	s.a.staysPut(t)
 	s.b.catchUp(t, s.a)
 	s.a.lead(t, 2)
+	awaitOpened(t, s.a, s.b, 2)
 	write(t, s.a, s.b, "third")
 	s.a.awaitWord(t, nil, "second")
 	if state := s.b.state(); state.End.Term != 2 || len(state.Terms) != 2 {
@@ -149,6 +151,7 @@ func (s *story) failOver(t *testing.T) {
 		t.Fatalf("a cut to %v left the log at %v", shared, s.a.state().End)
 	}
 	s.a.follow(t, s.b)
+	awaitOpened(t, s.b, s.a, 3)
 	write(t, s.b, s.a, "fourth")
 	for _, word := range []string{"first", "second", "third", "fourth"} {
 		s.b.awaitWord(t, nil, word)

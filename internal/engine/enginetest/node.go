@@ -20,6 +20,9 @@ type node struct {
 	open  func()
 	// inherited is where its log ended when it was last told to lead, and committed the highest index that it has been told.
 	inherited, committed atomic.Uint64
+	// watching is set once the engine may be asked for its state, and opened is what that said when it last told of a change.
+	watching atomic.Bool
+	opened   atomic.Uint64
 }
 
 func start(t *testing.T, open Opener) *node {
@@ -34,6 +37,7 @@ func start(t *testing.T, open Opener) *node {
 }
 
 func (n *node) stop() {
+	n.watching.Store(false)
 	n.Close()
 	n.turns.Stop()
 }
@@ -47,7 +51,6 @@ func (n *node) reopen() {
 // gate confirms whatever a guard with its write quorum would.
 type gate struct{ n *node }
 
-func (gate) Changed()                                                {}
 func (gate) AwaitLease(time.Time, time.Duration) time.Time           { return time.Time{} }
 func (gate) ReadsOnLease() bool                                      { return false }
 func (gate) ConfirmTerm(time.Duration) error                         { return nil }
@@ -56,6 +59,12 @@ func (gate) AdmitHost(string) error                                  { return ni
 func (gate) Lease() time.Duration                                    { return time.Second }
 func (gate) Horizon() engine.Horizon                                 { return engine.Horizon{At: time.Now()} }
 func (gate) Status() *api.Status                                     { return &api.Status{Proven: true} }
+
+func (g gate) Changed() {
+	if g.n.watching.Load() {
+		g.n.opened.Store(g.n.Engine.State().Opened)
+	}
+}
 
 func (g gate) ConfirmRead(time.Duration) error {
 	if g.n.committed.Load() <= g.n.inherited.Load() {
@@ -89,8 +98,18 @@ func (n *node) lead(t *testing.T, term uint64) {
 	n.configure(t, new(api.Settings))
 	inherited := n.state().End.Index
 	n.inherited.Store(inherited)
+	n.watching.Store(true)
 	must(t, n.do(func(e engine.Engine) error { return e.Lead(term) }))
 	await(t, "the term has its first entry", func() bool { end := n.state().End; return end.Term == term && end.Index > inherited })
+	if n.state().Opened == term {
+		t.Fatal("it says that clients can write, though nothing has been committed in its term")
+	}
+}
+
+// awaitOpened waits until a primary that has no client tells its guard that one could write.
+func awaitOpened(t *testing.T, primary, follower *node, term uint64) {
+	t.Helper()
+	await(t, "the guard is told that the term has opened", func() bool { replicate(t, primary, follower); return primary.opened.Load() == term })
 }
 
 // staysPut checks an engine that has stopped leading.

@@ -20,13 +20,14 @@ type Facts struct {
 // flags are the facts that compare with ==, so that a new one can't be left out of the comparison.
 type flags struct {
 	Disk                                api.Disk
+	opened                              uint64
 	hasClientData, backlogged, starting bool
 }
 
 // FactsOf picks the facts out of a state.
 func FactsOf(state engine.State) Facts {
 	return Facts{
-		flags{state.Disk, state.HasClientData, state.Backlogged, state.Applied == 0},
+		flags{state.Disk, state.Opened, state.HasClientData, state.Backlogged, state.Applied == 0},
 		state.Settings, state.Conditions, state.Alerts, state.Slots,
 	}
 }
@@ -53,6 +54,14 @@ func (f Facts) Why(reason engine.Reason) string {
 // Blocking says why the replica lacks any of some abilities, or returns "" if it has them all.
 func (f Facts) Blocking(abilities engine.Ability) string {
 	return f.first(func(r engine.Reason) bool { return r.Blocks()&abilities != 0 })
+}
+
+// KeptOut says why the primary of a term is of no use to a new client, or returns "".
+func (f Facts) KeptOut(term uint64) string {
+	if why := cmp.Or(f.Why(engine.ShutOut), f.Why(engine.OutOfRoom)); why != "" || f.opened == term {
+		return why
+	}
+	return "it has just been promoted, and has yet to show that a client's write commits"
 }
 
 // Describe fills in a status. Agents know a condition by the field that it is in, and that goes

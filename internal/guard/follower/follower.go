@@ -83,6 +83,8 @@ type inTerm struct {
 	stampNumber, stampNonce uint64
 	// backlogged is set while fetching the rest of the log would hold up a promotion.
 	backlogged bool
+	// primaryOpen is set while the primary's latest batch says that it takes new clients.
+	primaryOpen bool
 	// ofPrimary is what the primary last said was wrong with it, or nil.
 	ofPrimary          *api.Trouble
 	fetching, applying health.Stall

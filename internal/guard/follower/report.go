@@ -25,6 +25,9 @@ func (f *Follower) Horizon() engine.Horizon { return f.horizon }
 // PrimaryTrouble is what the primary last said was wrong with it, or nil.
 func (f *Follower) PrimaryTrouble() *api.Trouble { return f.ofPrimary }
 
+// PrimaryShutOut reports whether it follows a primary that has yet to say that it takes new clients, or has last said that it takes none.
+func (f *Follower) PrimaryShutOut() bool { return f.streaming && !f.primaryOpen }
+
 // HearPrimary takes what the record's primary says of itself. The end of its log may be unknown, and zero.
 func (f *Follower) HearPrimary(said *api.Trouble, endIndex uint64) {
 	if endIndex > 0 {

@@ -174,6 +174,7 @@ func (s *stream) noteBatch(made transfer.Request, position shard.Position, batch
 		s.horizon = engine.Horizon{Commit: batch.GetCommit(), At: made.Began.Add(env.FromMicros(batch.GetHeldMicros()))}
 		s.Staleness.Note(s.horizon.Commit, s.horizon.At)
 	}
+	s.primaryOpen = !batch.GetShutOut()
 	s.HearPrimary(batch.GetTrouble(), end)
 	outstanding, inParts := s.Receiver.LogIntake.Outstanding()
 	if part := batch.GetPart(); part != nil && !inParts {

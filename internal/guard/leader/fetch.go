@@ -83,7 +83,7 @@ func (l *Leader) sign(f *follower, request *api.FetchRequest, answer *transfer.B
 	if batch.GetCommit() > 0 && !batch.GetCutOff() {
 		l.Staleness.Note(l.commit, now)
 	}
-	batch.PortWatched = l.portWatchedFor(f)
+	batch.PortWatched, batch.ShutOut = l.portWatchedFor(f), l.DB.Seen.KeptOut(l.term) != ""
 	l.exclusions.sign(f, request, batch)
 	switch quiet := now.Sub(l.meter.endSince); {
 	case f.counts && !f.spare && quiet < l.Timing.BusyFor():

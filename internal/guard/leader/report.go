@@ -13,6 +13,9 @@ import (
 func (l *Leader) Describe(status *api.Status) {
 	status.Leading, status.Serving, status.CutOff, status.Contact = true, l.Serving(), l.cutOff, api.Contact_CONTACT_OK
 	status.Followers, status.Stranded = l.Followers(false), l.exclusions.stranded()
+	if l.Serving() && status.GetOutOfRoom() == "" {
+		status.ShutOut = l.DB.Seen.KeptOut(l.term)
+	}
 }
 
 // Followers lists those whose next fetch is not overdue.
