@@ -3140,7 +3140,9 @@ type HoldRequest struct {
 	// For a drain or its end: it is refused as STALE_TOKEN unless the scope's newest drain has this version, which is 0 if there is none.
 	IfVersion *uint64 `protobuf:"varint,7,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
 	// For a drain: no machine is to be switched off under it, so the stores need not be able to do without the place.
-	MachinesStay  bool `protobuf:"varint,8,opt,name=machines_stay,json=machinesStay,proto3" json:"machines_stay,omitempty"`
+	MachinesStay bool `protobuf:"varint,8,opt,name=machines_stay,json=machinesStay,proto3" json:"machines_stay,omitempty"`
+	// For a drain: as in a Hold.
+	GraceMs       uint32 `protobuf:"varint,40,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3229,6 +3231,13 @@ func (x *HoldRequest) GetMachinesStay() bool {
 		return x.MachinesStay
 	}
 	return false
+}
+
+func (x *HoldRequest) GetGraceMs() uint32 {
+	if x != nil {
+		return x.GraceMs
+	}
+	return 0
 }
 
 // ObeyRequest is one agent's order to another, answered with the newest Hold of
@@ -3807,7 +3816,7 @@ const file_console_proto_rawDesc = "" +
 	"\x06waiver\x18\x03 \x01(\v2\x13.cellmend.v1.WaiverR\x06waiver\"T\n" +
 	"\x0eReplaceRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\tR\areplica\"\x99\x02\n" +
+	"\areplica\x18\x02 \x01(\tR\areplica\"\xb4\x02\n" +
 	"\vHoldRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.cellmend.v1.HoldKindR\x04kind\x12\x14\n" +
@@ -3817,7 +3826,8 @@ const file_console_proto_rawDesc = "" +
 	"\x06for_ms\x18\x06 \x01(\x03R\x05forMs\x12\"\n" +
 	"\n" +
 	"if_version\x18\a \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12#\n" +
-	"\rmachines_stay\x18\b \x01(\bR\fmachinesStayB\r\n" +
+	"\rmachines_stay\x18\b \x01(\bR\fmachinesStay\x12\x19\n" +
+	"\bgrace_ms\x18( \x01(\rR\agraceMsB\r\n" +
 	"\v_if_version\"J\n" +
 	"\vObeyRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12%\n" +

@@ -1025,6 +1025,7 @@ func (m *HoldRequest) CloneVT() *HoldRequest {
 	r.Reason = m.Reason
 	r.ForMs = m.ForMs
 	r.MachinesStay = m.MachinesStay
+	r.GraceMs = m.GraceMs
 	if rhs := m.IfVersion; rhs != nil {
 		tmpVal := *rhs
 		r.IfVersion = &tmpVal
@@ -2809,6 +2810,9 @@ func (this *HoldRequest) EqualVT(that *HoldRequest) bool {
 		return false
 	}
 	if this.MachinesStay != that.MachinesStay {
+		return false
+	}
+	if this.GraceMs != that.GraceMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5727,6 +5731,13 @@ func (m *HoldRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GraceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GraceMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.MachinesStay {
 		i--
 		if m.MachinesStay {
@@ -7275,6 +7286,9 @@ func (m *HoldRequest) SizeVT() (n int) {
 	}
 	if m.MachinesStay {
 		n += 2
+	}
+	if m.GraceMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GraceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14826,6 +14840,25 @@ func (m *HoldRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MachinesStay = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GraceMs", wireType)
+			}
+			m.GraceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GraceMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
