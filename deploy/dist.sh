@@ -23,8 +23,6 @@ for arch in ${ARCHES:-amd64 arm64}; do
 	root=$stage/$name
 	mkdir -p "$root/usr/bin" "$root/usr/lib/systemd/system" "$root/usr/share/doc/cellmend" "$root/usr/share/cellmend"
 	CGO_ENABLED=0 GOOS=linux GOARCH=$arch go build -trimpath -ldflags '-s -w' -o "$root/usr/bin/" ./cmd/...
-	# The MySQL engine is a preview, and is built only from source.
-	rm "$root/usr/bin/cellmend-mysql"
 	cp deploy/systemd/*.service "$root/usr/lib/systemd/system/"
 	install -D -m 644 deploy/sysusers.conf "$root/usr/lib/sysusers.d/cellmend.conf"
 	cp LICENSE docs/*.md "$root/usr/share/doc/cellmend/"
