@@ -1,4 +1,6 @@
-// Package child judges a database server that runs as a child of its guard. It knows no engine.
+// Package child starts and judges a database server that runs as a child of its guard. It knows no engine.
+//
+// [Start] ties the server's life to the guard's. [Silences] says when one that does not answer is hung, which is a [Fault].
 //
 // Slow is not dead. A server that waits for a processor, for its disk or for its guard would gain nothing from being killed, so every
 // deadline that can end a server is measured on a [Clock], which leaves those waits out. A [Crowd] keeps the server's own processes

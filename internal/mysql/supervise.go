@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"cellmend/api"
+	"cellmend/internal/child"
 	"cellmend/internal/mysql/home"
 	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/server"
@@ -16,8 +17,8 @@ import (
 
 // The faults that end a run, in the words that a replica's status gives them. Any other end counts as an exit.
 var (
-	errExited      = errors.New("server exited")
-	errHung        = errors.New("server hung")
+	errExited      = errors.New(string(child.Exited))
+	errHung        = errors.New(string(child.Hung))
 	errApplyFailed = errors.New("applier failed")
 )
 

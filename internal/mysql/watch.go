@@ -20,8 +20,6 @@ const (
 	idleProbeEvery, sweepEvery = 500 * time.Millisecond, 3 * time.Second
 	// A follower that has entries to apply is probed more often. After an event the waits begin at soonest, and grow.
 	busyProbeEvery, soonest = 100 * time.Millisecond, 500 * time.Microsecond
-	// A server is hung after two timeouts in a row. One could be this process's own pause.
-	probeTimeout = 1250 * time.Millisecond
 	// slowAfter is how long an applier may stand still before the server is asked why.
 	slowAfter = 500 * time.Millisecond
 	// maxStuckProbes is about ten seconds' worth.
@@ -46,8 +44,8 @@ func (r reading) drifted() bool { return len(r.lacking) > 0 || r.channel != r.wa
 // watcher probes one run of a server, and makes every change to its role and settings.
 type watcher struct {
 	*run
-	// silences counts the steps in a row that timed out, and failingSince is when the first failure in a row was.
-	silences     int
+	silences child.Silences
+	// failingSince is when the first failure in a row was.
 	failingSince time.Time
 	// advanced is when the server was last seen to move, or to have nothing to apply.
 	advanced time.Time
@@ -109,26 +107,26 @@ func (w *watcher) judge(failure error) error {
 	}
 	switch {
 	case failure == nil:
-		w.silences, w.failingSince = 0, time.Time{}
+		w.silences, w.failingSince = nil, time.Time{}
 		return nil
 	case errors.Is(failure, binlog.ErrTagged):
 		return replay.ErrErrant
 	case errors.Is(failure, server.ErrDamaged) || errors.Is(failure, errApplyFailed) || errors.Is(failure, errHung):
 		return failure
 	case errors.Is(failure, context.DeadlineExceeded):
-		if w.silences++; w.silences >= 2 {
+		if w.silences.Note(failure, true); w.silences.Hung() != nil {
 			return fmt.Errorf("%w: it answered neither of two probes: %w", errHung, failure)
 		}
-	case !w.failingSince.IsZero() && time.Since(w.failingSince) > 2*probeTimeout:
+	case !w.failingSince.IsZero() && time.Since(w.failingSince) > 2*child.ProbeTimeout:
 		return fmt.Errorf("%w: it keeps refusing its guard: %w", errHung, failure)
 	}
 	w.failingSince = cmp.Or(w.failingSince, time.Now())
 	return nil
 }
 
-// timed gives some work probeTimeout of the server's own time.
+// timed gives some work child.ProbeTimeout of the server's own time.
 func (w *watcher) timed(work func(context.Context) error) error {
-	ctx, cancel := child.WithTimeout(w.ctx, w.process, probeTimeout)
+	ctx, cancel := child.WithTimeout(w.ctx, w.process, child.ProbeTimeout)
 	defer cancel()
 	err := work(ctx)
 	if err != nil && ctx.Err() != nil {

@@ -10,7 +10,6 @@ import (
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"cellmend/internal/child"
 	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/stream"
 	"cellmend/internal/sched"
@@ -88,18 +88,11 @@ func (p Program) Start(ctx context.Context, opts StartOptions) (*Process, error)
 	process := &Process{Session: session, opts: opts, said: words{log: opts.Log, news: make(chan struct{}, 1)}, exited: make(chan struct{})}
 	cmd := p.command(context.WithoutCancel(ctx), opts.Data, defaultSettings(), opts.Settings, guardedSettings(), own)
 	cmd.Stderr, cmd.ExtraFiles = &process.said, []*os.File{lock}
-	started := make(chan error)
-	go func() {
-		defer close(process.exited)
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		sched.BePunctual()
-		err := cmd.Start()
-		if started <- err; err == nil {
-			process.ended = process.said.explain(cmp.Or(cmd.Wait(), errShutDown))
-		}
-	}()
-	if err := <-started; err != nil {
+	ended := func(why error) {
+		process.ended = process.said.explain(cmp.Or(why, errShutDown))
+		close(process.exited)
+	}
+	if err := child.Start(cmd, nil, ended); err != nil {
 		session.Close()
 		return nil, err
 	}

@@ -9,13 +9,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
 
+	"cellmend/internal/child"
 	"cellmend/internal/password"
-	"cellmend/internal/sched"
 )
 
 // Program is a mysqld.
@@ -94,10 +93,9 @@ func (p Program) Initialize(ctx context.Context, data string, hash password.SHA2
 	var said words
 	cmd := p.command(ctx, data, defaultSettings(), settings, closedSettings(), own)
 	cmd.Stderr = &said
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	sched.BePunctual()
-	if err := cmd.Run(); err != nil {
+	ended := make(chan error, 1)
+	_ = child.Start(cmd, nil, func(why error) { ended <- why }) // That is told of a failed start too.
+	if err := <-ended; err != nil {
 		return said.explain(err)
 	}
 	return os.Remove(script)

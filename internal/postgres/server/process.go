@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,7 +16,6 @@ import (
 	"time"
 
 	"cellmend/internal/child"
-	"cellmend/internal/sched"
 )
 
 const (
@@ -110,16 +108,10 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 	p.cmd.SysProcAttr.Cloneflags |= syscall.CLONE_SYSVSEM
 	running, shut := context.WithCancel(context.WithoutCancel(ctx))
 	p.shut = shut
-	started := make(chan error)
-	go func() {
-		runtime.LockOSThread() // as in Run, and the thread ends with the goroutine since it has the system call gate's filter
-		sched.BePunctual()
-		defer close(p.exited)
-		defer shut()
+	filter := func() error {
 		out, err := openSyscallGate(library != "")
 		if err != nil {
-			started <- fmt.Errorf("%w: its calls can't be filtered (%w). That takes Linux 5.5 or later, and a container that allows seccomp filters", errUnguarded, err)
-			return
+			return fmt.Errorf("%w: its calls can't be filtered (%w). That takes Linux 5.5 or later, and a container that allows seccomp filters", errUnguarded, err)
 		}
 		out.enqueue = func(file string) {
 			if l.QueueForArchive(running, file) == nil {
@@ -130,12 +122,10 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 		out.dialOwnPort, p.gate = l.connector.dialOwnPort, out
 		out.door = &p.door
 		go l.keep(running, out, p.exited, cleared)
-		err = p.cmd.Start()
-		if started <- err; err == nil {
-			_ = p.cmd.Wait() // the server's log has the cause
-		}
-	}()
-	if err := <-started; err != nil {
+		return nil
+	}
+	// The server's log has the cause of its end.
+	if err := child.Start(p.cmd, filter, func(error) { shut(); close(p.exited) }); err != nil {
 		return nil, err
 	}
 	p.alarm.postmaster.Store(int64(p.PID()))

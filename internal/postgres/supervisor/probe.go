@@ -90,11 +90,7 @@ func probe(ctx context.Context, process *server.Process, session *server.Session
 // It counts a silence if there was no answer, and no lock of a user's is the reason.
 func (w *watch) examine(ctx context.Context) (r Reading, err error) {
 	var silent bool
-	defer func() {
-		if w.silences = append(w.silences, err); !silent {
-			w.silences = nil
-		}
-	}()
+	defer func() { w.silences.Note(err, silent) }()
 	doubted := len(w.silences) > 0
 	ping := doubted || time.Since(w.pinged) > pingEvery-ProbeEvery/2
 	if ping {

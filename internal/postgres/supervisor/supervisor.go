@@ -10,12 +10,12 @@ import (
 )
 
 // Fault is why a server stays stopped until a repair starts it again. It is empty for one that has none.
-type Fault string
+type Fault = child.Fault
 
 // The faults, in the words that a replica's status gives them.
 const (
-	Exited         Fault = "server exited"
-	Hung           Fault = "server hung"
+	Exited         Fault = child.Exited
+	Hung           Fault = child.Hung
 	PromotedByHand Fault = "server promoted by hand"
 	ReceiverStuck  Fault = "WAL receiver stuck"
 	ReplayStuck    Fault = "replay stuck"

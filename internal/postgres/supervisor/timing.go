@@ -1,6 +1,10 @@
 package supervisor
 
-import "time"
+import (
+	"time"
+
+	"cellmend/internal/child"
+)
 
 // The durations by which a server is judged. It is on this machine, so none depends on the network.
 const (
@@ -13,8 +17,8 @@ const (
 	soonest = time.Millisecond
 	// Each ping costs the server a fork, and each try at a login a whole session. So each is made only while there is doubt.
 	pingEvery, tryEvery = 5 * ProbeEvery, 20 * ProbeEvery
-	// A server is hung after two timeouts in a row. One could be this process's own pause.
-	ProbeTimeout = 1250 * time.Millisecond
+	// ProbeTimeout is that of any server.
+	ProbeTimeout = child.ProbeTimeout
 	// slowAfter is how long a stage may stand still before the server is asked why.
 	slowAfter = 5 * ProbeEvery
 	// A stage is stuck once it has claimed for IdleLimit to be waiting for WAL that it has been

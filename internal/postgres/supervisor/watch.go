@@ -23,8 +23,7 @@ type watch struct {
 	// clock runs while a stage is suspect. accounted says that its account of the present verdict has been logged.
 	clock     *child.Clock
 	accounted bool
-	// silences has the errors of the probes in a row that got no answer. Each accounts for the server's time.
-	silences []error
+	silences  child.Silences
 	// fed is when a diverged server was last seen not to be waiting for WAL.
 	pinged, fed time.Time
 	armed       bool
@@ -148,7 +147,7 @@ func (w *watch) step(ctx context.Context) *ending {
 // judge says whether the run is to end.
 func (w *watch) judge(now Snapshot) *ending {
 	switch {
-	case len(w.silences) >= 2:
+	case w.silences.Hung() != nil:
 		w.Log.Warn("the server is taken for hung", "first_probe", w.silences[0], "second_probe", w.silences[1])
 		return endWith(Hung, errors.New("it answered neither of two probes"))
 	case w.status.Promoted && !now.Led:
