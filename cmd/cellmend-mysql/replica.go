@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"runtime"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,18 +17,26 @@ import (
 	"cellmend/internal/sched"
 )
 
+// An idle follower hears from its primary too seldom to meet a bound below leastStaleness.
+const leastStaleness = 2 * time.Second
+
 func replicaCommand() *cobra.Command {
 	var keepMiB uint32
+	var staleness time.Duration
 	var flags serverFlags
 	cmd := program.ReplicaCommand("cellmend-mysql replica --set innodb_buffer_pool_size=8G", func() (replica.Engine, error) {
+		if staleness != 0 && staleness < leastStaleness {
+			return nil, fmt.Errorf("--max-staleness must be 0, or at least %v", leastStaleness)
+		}
 		mysqld, err := flags.find()
 		// A host gives a replica one thread, and this one carries every client's traffic.
 		runtime.SetDefaultGOMAXPROCS()
 		sched.CalmMonitor()
-		return opener(mysql.Options{Program: mysqld, Settings: flags.settings, KeepLog: uint64(keepMiB) << 20}), err
+		return opener(mysql.Options{Program: mysqld, Settings: flags.settings, KeepLog: uint64(keepMiB) << 20, MaxStaleness: staleness}), err
 	})
 	flags.addTo(cmd)
 	cmd.Flags().Uint32Var(&keepMiB, "keep-log-mib", mysql.DefaultKeepLog>>20, "how much log to keep for followers that fall behind")
+	cmd.Flags().DurationVar(&staleness, "max-staleness", 0, "how old the rows that a follower shows may be (default: no bound)")
 	return cmd
 }
 

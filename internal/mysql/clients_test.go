@@ -179,3 +179,17 @@ func TestAPlannedMoveLetsTransactionsEndAndHoldsNewOnes(t *testing.T) {
 	}
 	n.expect(rows, "1 2 3")
 }
+
+func TestAFollowerWithABoundShowsNothingStale(t *testing.T) {
+	p := newPair(t, func(o *Options) { o.MaxStaleness = 2 * time.Second })
+	p.follower.expect(rows, "1")
+	p.follower.meddle("stop replica sql_thread")
+	p.primary.write("insert into d.t values (2, 2)")
+	await(t, "the follower knows of the commit", func() bool { return p.follower.committed.Load() == p.primary.State().End.Index })
+	if answer, err := p.follower.admin.Ask(t.Context(), rows); err == nil || !strings.Contains(err.Error(), "--max-staleness is 2s") {
+		t.Fatalf("it answered %q, %v", answer, err)
+	}
+	await(t, "the fault is reported", func() bool { return !p.follower.State().Settings.GetApply() })
+	p.follower.repair()
+	p.follower.expect(rows, "1 2")
+}

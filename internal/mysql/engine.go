@@ -11,11 +11,13 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/child"
 	"cellmend/internal/disk"
 	"cellmend/internal/engine"
+	"cellmend/internal/mysql/brake"
 	"cellmend/internal/mysql/home"
 	"cellmend/internal/mysql/port"
 	"cellmend/internal/mysql/server"
@@ -46,6 +48,8 @@ type Options struct {
 	// KeepLog and SegmentBytes are sizes of the log. The second has a default.
 	KeepLog      uint64
 	SegmentBytes int64
+	// MaxStaleness is how old the rows that a follower shows may be, or 0 for no bound.
+	MaxStaleness time.Duration
 	// TLS is that of the database port.
 	TLS *tls.Config
 	Log *slog.Logger
@@ -60,6 +64,7 @@ type Engine struct {
 	settings *settings.Keeper
 	reads    *readgate.Gate
 	pulse    child.Pulse
+	brake    brake.Brake
 	// guarded is set by Serve. Until then the guard is still opening.
 	guarded atomic.Bool
 	// life ends at Close, which waits for the goroutines of copies.
@@ -181,7 +186,16 @@ func (e *Engine) Serve(ctx context.Context, listener net.Listener) error {
 	e.guarded.Store(true)
 	e.tellGuard()
 	served := make(chan error, 1)
-	go func() { served <- port.New(e.opts.TLS, e.admit).Serve(ctx, listener) }()
+	door := port.New(e.opts.TLS, e.admit)
+	go func() { served <- door.Serve(ctx, listener) }()
+	var preparing sync.WaitGroup
+	defer preparing.Wait()
+	preparing.Go(func() {
+		// A guard often starts amid a failover, which needs the processors more.
+		if e.await(ctx, func() bool { return e.run != nil }) == nil {
+			door.Prepare()
+		}
+	})
 	err := e.keepPulse(ctx)
 	cancel()
 	return errors.Join(err, <-served)

@@ -7,6 +7,8 @@ import (
 
 	"cellmend/internal/mysql/replay"
 	"cellmend/internal/mysql/stream"
+	"cellmend/internal/mysql/txlog"
+	"cellmend/internal/mysql/wire"
 	"cellmend/internal/sched"
 )
 
@@ -27,7 +29,7 @@ func (r *run) feed(ctx context.Context, to *stream.Feed) {
 		return upTo > after
 	}
 	for e.await(ctx, due) == nil {
-		err := replay.Send(to, r.log, after, upTo, r.carry)
+		err := replay.Send(to, r.log, replay.Stretch{After: after, UpTo: upTo}, r.carry)
 		if err != nil && !errors.Is(err, replay.ErrHungUp) {
 			r.end(err)
 		}
@@ -35,4 +37,41 @@ func (r *run) feed(ctx context.Context, to *stream.Feed) {
 			return
 		}
 	}
+}
+
+// beatEvery is well within any reader's patience.
+const beatEvery = time.Second
+
+// SendLog gives a client the entries that it lacks, as each gets a write quorum.
+func (b backend) SendLog(ctx context.Context, command []byte, to *wire.Conn) (err error) {
+	request, err := stream.ParseRequest(command)
+	if err != nil {
+		return err
+	}
+	feed := stream.NewFeed(to, b.source.Format)
+	defer func() { err = errors.Join(err, feed.Close()) }()
+	var after, upTo uint64
+	b.e.get(func() { after = b.e.commit })
+	for index := range b.log.State().Missing(request.Has) {
+		after = min(after, index-1)
+		break
+	}
+	for err = feed.Beat(); err == nil; after = upTo {
+		idle, cancel := context.WithTimeout(ctx, beatEvery)
+		_ = b.e.await(idle, func() bool { upTo = b.e.commit; return upTo != after || !request.Waits }) // A beat is due.
+		switch cancel(); {
+		case upTo < after:
+			return errors.New("an operator has given up transactions that this reader may have had")
+		case upTo > after:
+			err = replay.Send(feed, b.log, replay.Stretch{After: after, UpTo: upTo, Except: request.Has}, func(int) {})
+		case request.Waits:
+			err = errors.Join(ctx.Err(), feed.Beat())
+		default:
+			return feed.End()
+		}
+	}
+	if errors.Is(err, txlog.ErrTrimmed) {
+		return errors.New("this replica no longer has some transactions that the reader lacks: begin from a backup, and raise --keep-log-mib")
+	}
+	return err
 }

@@ -136,6 +136,14 @@ func (n *node) ConfirmTerm(time.Duration) error {
 	return nil
 }
 
+// ConfirmFresh takes no account of the bound, so that a follower is stale as soon as it is behind.
+func (n *node) ConfirmFresh(applied uint64, _, _ time.Duration) error {
+	if applied < n.committed.Load() {
+		return errors.New("it is behind")
+	}
+	return nil
+}
+
 func (n *node) ConfirmRead(time.Duration) error {
 	if n.committed.Load() <= n.inherited.Load() {
 		return errors.New("the term has not opened")

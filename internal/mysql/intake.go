@@ -88,6 +88,9 @@ func (in *intake) read() error {
 	e.announce(func() { in.dump, in.hangUp = dump, hangUp })
 	defer e.get(func() { in.dump = nil })
 	for {
+		if pause := e.brake.Pause(time.Now(), in.log.State().End.Index); pause > 0 {
+			sched.Rest(in.ctx, pause)
+		}
 		batch, err := in.gather(dump)
 		if err == nil {
 			err = in.appendWhenRoom(batch)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"strings"
+	"time"
 
 	"cellmend/internal/mysql/home"
 	"cellmend/internal/mysql/server"
@@ -22,10 +23,13 @@ func Misconfigure(ctx context.Context, dataDir, setting, value string) error {
 	if err != nil {
 		return err
 	}
-	// A replica can lead before its server has started.
+	// A replica can lead before its server has started. One that is starting none may have no data, which takes long to mend.
+	const betweenRuns = 2 * time.Second
 	session, err := connect(ctx, dataDir)
-	for err != nil && sched.Rest(ctx, retryEvery) {
-		session, err = connect(ctx, dataDir)
+	for seen := time.Now(); err != nil && time.Since(seen) < betweenRuns && sched.Rest(ctx, retryEvery); {
+		if session, err = connect(ctx, dataDir); server.RunsOn(home.In(dataDir).Path(home.CurrentData)) {
+			seen = time.Now()
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNoSession, err)

@@ -10,6 +10,7 @@ import (
 
 	"cellmend/internal/engine"
 	"cellmend/internal/mysql/home"
+	"cellmend/internal/mysql/pages"
 )
 
 // checkpoint returns once the server's recovery would repeat nothing that it has committed.
@@ -105,5 +106,22 @@ func TestFilesThatAreMovedOrChangeOwnerAreSound(t *testing.T) {
 		if p.expectAlike(); n.State().Why(engine.Damaged) != "" {
 			t.Fatalf("after %s it has %v", script, n.State().Conditions)
 		}
+	}
+}
+
+func TestAScrubFindsAPageThatNoQueryReads(t *testing.T) {
+	p := newPair(t)
+	p.primary.write("create table d.a (id int primary key) key_block_size = 4; create table d.b (id int primary key) compression = 'zlib'")
+	p.primary.write("insert into d.a values (1); insert into d.b values (1)")
+	p.settle()
+	p.follower.checkpoint()
+	p.unlink()
+	p.follower.halt()
+	data := t.TempDir()
+	must(t, os.CopyFS(filepath.Join(data, "d"), os.DirFS(p.follower.home.Path(home.CurrentData, "d"))))
+	must(t, pages.Scrub(t.Context(), p.follower.home.Path(home.CurrentData)))
+	shell(t, `printf x | dd of="$file" bs=1 seek=$((4 * 16384 + 5000)) conv=notrunc`, "", filepath.Join(data, "d/t.ibd"))
+	if err := pages.Scrub(t.Context(), data); err == nil || !strings.Contains(err.Error(), "d/t.ibd has a wrong checksum in page 4") {
+		t.Fatal(err)
 	}
 }

@@ -117,6 +117,7 @@ func (r *run) followAndWatch() (err error) {
 	r.helpers.Go(r.keepAuditing)
 	r.helpers.Go(r.keepMarking)
 	r.helpers.Go(r.keepVerifying)
+	r.helpers.Go(r.keepScrubbing)
 	r.marksDue.ring()
 	r.trimDue.ring()
 	return (&watcher{run: r}).watch()

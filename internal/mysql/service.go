@@ -1,16 +1,20 @@
 package mysql
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/freshness"
 	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/port"
 	"cellmend/internal/mysql/server"
 	"cellmend/internal/readgate"
+	"cellmend/internal/sched"
 )
 
 // admitPatience holds a client of a replica that is about to serve.
@@ -57,6 +61,11 @@ func (r *run) openService() *port.Service {
 			gate = r.e.reads
 		}
 		r.service, r.stopService = port.NewService(ctx, backend{r}, gate, r.e.opts.Log), stop
+		if bound := r.e.opts.MaxStaleness; bound > 0 && !r.writable {
+			judge := freshness.NewJudge(backend{r})
+			r.service.Bound = port.Bound{Judge: judge, MaxStaleness: bound}
+			r.helpers.Go(func() { judge.Run(ctx) })
+		}
 		r.helpers.Go(r.service.Run)
 	}
 	return r.service
@@ -109,8 +118,22 @@ func (e *Engine) observe() (end uint64) {
 	return end
 }
 
-// backend implements port.Backend.
+// backend implements port.Backend and freshness.Standby.
 type backend struct{ *run }
+
+func (b backend) Replayed() (index uint64) {
+	b.e.get(func() { index = b.applied() })
+	return index
+}
+
+func (b backend) ConfirmFresh(ctx context.Context, floor uint64, bound time.Duration) error {
+	const patience = time.Second
+	stale, answered := sched.Ask(ctx, b.e.opts.Sched, func() error { return b.e.gate.ConfirmFresh(floor, bound, patience) })
+	if stale == nil && answered {
+		return nil
+	}
+	return fmt.Errorf("%w, and its --max-staleness is %v", cmp.Or(stale, errors.New("this follower is stopping")), bound)
+}
 
 func (b backend) Dial(ctx context.Context) (net.Conn, error) { return b.process.Dial(ctx) }
 

@@ -18,8 +18,21 @@ const (
 
 // Features implements engine.Engine.
 func (e *Engine) Features() engine.Features {
-	return engine.Features{Declarer: e, FileKeeper: e, Quiescer: e}
+	return engine.Features{Declarer: e, FileKeeper: e, Quiescer: e, RoomKeeper: e}
 }
+
+// RoomUntil implements engine.RoomKeeper, as an index of the log.
+func (e *Engine) RoomUntil() (index uint64) {
+	e.get(func() {
+		if e.run != nil {
+			index = e.run.roomUntil
+		}
+	})
+	return index
+}
+
+// QuorumHasRoom implements engine.RoomKeeper.
+func (e *Engine) QuorumHasRoom(until uint64) { e.brake.QuorumHasRoom(until) }
 
 // State implements engine.Engine.
 func (e *Engine) State() engine.State {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"time"
 
 	"cellmend/api"
 	"cellmend/internal/disk"
 	"cellmend/internal/mysql/home"
+	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/server"
 	"cellmend/internal/sched"
 )
@@ -115,7 +117,7 @@ func (r *run) keepMarking() {
 		for quiet, rest := 0, markEvery; quiet < quietRounds && sched.Rest(r.ctx, rest); quiet++ {
 			began := time.Now()
 			busy, err := r.marks.Round()
-			r.noteMarking(err)
+			r.noteFileCheck(err)
 			// With very many tables a round takes long, and gets only a small share of the time.
 			if rest = max(markEvery, markShare*time.Since(began)); busy {
 				quiet = 0
@@ -127,16 +129,24 @@ func (r *run) keepMarking() {
 // keepVerifying looks at each file that comes, goes or is closed by a writer.
 func (r *run) keepVerifying() {
 	for due := true; due; due = r.marks.AwaitNews(r.ctx) {
-		r.noteMarking(r.marks.Verify())
-		r.noteMarking(r.marks.MarkNew())
+		r.noteFileCheck(r.marks.Verify())
+		r.noteFileCheck(r.marks.MarkNew())
 	}
 }
 
-func (r *run) noteMarking(err error) {
+// keepScrubbing reads every page once a day. The first pass waits until a start's own work is over.
+func (r *run) keepScrubbing() {
+	const first, every = time.Minute, 24 * time.Hour
+	for rest := first + rand.N(first); sched.Rest(r.ctx, rest); rest = every {
+		r.noteFileCheck(pages.Scrub(r.ctx, r.e.home.Path(home.CurrentData)))
+	}
+}
+
+func (r *run) noteFileCheck(err error) {
 	if errors.Is(err, server.ErrDamaged) {
 		r.end(err)
 	} else if err != nil && r.ctx.Err() == nil {
-		r.e.opts.Log.Warn("the tables' files could not be marked", "error", err)
+		r.e.opts.Log.Warn("the tables' files could not be checked", "error", err)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"cellmend/internal/child"
 	"cellmend/internal/mysql/binlog"
+	"cellmend/internal/mysql/brake"
 	"cellmend/internal/mysql/replay"
 	"cellmend/internal/mysql/server"
 )
@@ -37,6 +38,8 @@ type reading struct {
 	// heldUp says that it has entries to apply and is not moving, and applierBusy that it is in the midst of one.
 	heldUp, applierBusy bool
 	maxConnections      int
+	// roomUntil is the index beyond which its backlog would be too long, or 0.
+	roomUntil uint64
 }
 
 func (r reading) drifted() bool { return len(r.lacking) > 0 || r.channel != r.wanted }
@@ -58,6 +61,7 @@ type watcher struct {
 	undeclared []string
 	// pause is the last wait between probes.
 	pause time.Duration
+	gauge brake.Gauge
 }
 
 // watch returns why the run must end.
@@ -204,6 +208,9 @@ func (w *watcher) probe(ctx context.Context) error {
 		now.channel, now.wanted = last.channel, last.wanted
 	} else if err := w.probeApplier(ctx, &now, promoted); err != nil {
 		return err
+	}
+	if room := w.gauge.Note(now.asked, history.PastMarkers(max(was, reached)), commit); !now.heldUp && !promoted {
+		now.roomUntil = room
 	}
 	now.maxConnections = seen.MaxConnections
 	e.settings.NoteDrift(w.undeclared)

@@ -108,12 +108,22 @@ const magicBytes = 4
 
 // NewRotate returns the event by which a source says that it goes on in a new file.
 func NewRotate(serverID uint32, file string) Event {
+	return newEvent(Rotate, serverID, 0, append(binary.LittleEndian.AppendUint64(nil, magicBytes), file...))
+}
+
+// NewHeartbeat returns the event by which a source says where its file ends.
+func NewHeartbeat(serverID uint32, file string, end uint32) Event {
+	return newEvent(Heartbeat, serverID, end, []byte(file))
+}
+
+func newEvent(kind Type, serverID, end uint32, body []byte) Event {
 	const artificial = 0x20
-	e := make(Event, headerBytes)
-	e[typeAt], e[flagsAt] = byte(Rotate), artificial
+	e := make(Event, headerBytes+len(body)+checksumBytes)
+	e[typeAt], e[flagsAt] = byte(kind), artificial
 	binary.LittleEndian.PutUint32(e[serverAt:], serverID)
-	e = append(binary.LittleEndian.AppendUint64(e, magicBytes), file...)
-	return append(e, make([]byte, checksumBytes)...).seal()
+	binary.LittleEndian.PutUint32(e[endAt:], end)
+	copy(e.body(), body)
+	return e.seal()
 }
 
 // ReadFormat returns the first event of a binlog file, as a source with that id would send it.

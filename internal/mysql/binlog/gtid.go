@@ -1,9 +1,12 @@
 package binlog
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -50,6 +53,38 @@ func ParseSet(text string) (Set, error) {
 		}
 	}
 	return set, nil
+}
+
+// DecodeSet reads a set as a replica sends it.
+func DecodeSet(data []byte) (Set, error) {
+	set, in := Set{}, bytes.NewReader(data)
+	read := func(value any) error { return binary.Read(in, binary.LittleEndian, value) }
+	var sources uint64
+	var source struct {
+		Name      UUID
+		Intervals uint64
+	}
+	err := read(&sources)
+	// The highest byte marks the format that has tags.
+	if sources>>56 != 0 {
+		return nil, ErrTagged
+	}
+	for ; err == nil && sources > 0; sources-- {
+		for err = read(&source); err == nil && source.Intervals > 0; source.Intervals-- {
+			var first, after uint64
+			err = errors.Join(read(&first), read(&after))
+			set[source.Name] = append(set[source.Name], Interval{first, after - 1})
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the GTIDs are cut short: %w", err)
+	}
+	return set, nil
+}
+
+// Has reports whether a transaction is in the set.
+func (s Set) Has(g GTID) bool {
+	return slices.ContainsFunc(s[g.Source], func(held Interval) bool { return held.First <= g.Number && g.Number <= held.Last })
 }
 
 // Highest is the last number that the set has from a source, or 0.

@@ -153,7 +153,28 @@ func (t *Tracker) Standing() (answered, inTransaction bool) {
 	if t.stage == lost {
 		return t.spoke, false
 	}
-	return t.stage == nothing && t.requests.between() && t.answers.between(), t.inTransaction
+	return t.Idle(), t.inTransaction
+}
+
+// Idle reports whether the server is sure to have answered every command.
+func (t *Tracker) Idle() bool {
+	return t.stage == nothing && t.requests.between() && t.answers.between()
+}
+
+// NextCommand returns the kind of command that the next bytes of an idle session begin, or 0.
+func (t *Tracker) NextCommand(p []byte) byte {
+	if len(p) <= wire.HeaderBytes || !t.Idle() {
+		return 0
+	}
+	return p[wire.HeaderBytes]
+}
+
+// Query frames a short one as this session's client would.
+func (t *Tracker) Query(text string) []byte {
+	if t.chosen&wire.QueryAttributes != 0 {
+		text = noAttributes + text
+	}
+	return append(append(binary.LittleEndian.AppendUint32(nil, uint32(1+len(text))), wire.ComQuery), text...)
 }
 
 func (t *Tracker) message(head []byte, long bool) {

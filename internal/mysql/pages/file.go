@@ -45,6 +45,7 @@ type tablespace struct {
 	identity         identity
 	id               uint32
 	pageBytes, pages int64
+	compressed       bool
 }
 
 func openTablespace(path string) (*tablespace, error) {
@@ -65,7 +66,7 @@ func openTablespace(path string) (*tablespace, error) {
 	const usualShift = 5
 	flags := binary.BigEndian.Uint32(header[flagsAt:])
 	t.id, t.pageBytes = binary.BigEndian.Uint32(header[spaceAt:]), 512<<cmp.Or(flags>>1&15, flags>>6&15, usualShift)
-	t.pages = info.Size() / t.pageBytes
+	t.pages, t.compressed = info.Size()/t.pageBytes, flags>>1&15 != 0
 	return t, nil
 }
 

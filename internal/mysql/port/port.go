@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cellmend/internal/freshness"
 	"cellmend/internal/mysql/exchange"
 	"cellmend/internal/mysql/wire"
 	"cellmend/internal/quiesce"
@@ -48,6 +49,14 @@ type Backend interface {
 	Settled() bool
 	// RefusedWrite says that the server has told a client that it is read-only. It does not wait.
 	RefusedWrite()
+	// SendLog answers a command that asks for the binlog.
+	SendLog(ctx context.Context, command []byte, to *wire.Conn) error
+}
+
+// Bound is how stale a follower's answers may be. With no Judge there is none.
+type Bound struct {
+	Judge        *freshness.Judge
+	MaxStaleness time.Duration
 }
 
 // Service is a Backend with its sessions, which end when its context does.
@@ -58,7 +67,9 @@ type Service struct {
 	settling *rounds
 	holder   holder
 	// Moves lets its transactions end before a planned move.
-	Moves   quiesce.Quiescer
+	Moves quiesce.Quiescer
+	// Bound may be set before it runs.
+	Bound   Bound
 	clients atomic.Int64
 }
 
@@ -88,6 +99,9 @@ func New(config *tls.Config, admit func(context.Context) (*Service, error)) *Por
 	newKey := func() (*rsa.PrivateKey, error) { return rsa.GenerateKey(rand.Reader, keyBits) }
 	return &Port{admit: admit, tls: config, key: sync.OnceValues(newKey)}
 }
+
+// Prepare does work that the first client would otherwise wait for, which takes about as long as a failover.
+func (p *Port) Prepare() { _, _ = p.key() } // A login meets the same error.
 
 // Serve takes clients until ctx ends, and then ends their sessions.
 func (p *Port) Serve(ctx context.Context, listener net.Listener) error {
@@ -135,6 +149,8 @@ func (p *Port) serve(ctx context.Context, pool *proxy.Pool, conn net.Conn) {
 		refuse(errUnavailable, err)
 		return
 	}
+	s := &session{pump: pump, service: service}
+	defer s.endSpan()
 	defer pump.Finish()
 	defer context.AfterFunc(ctx, pump.Close)()
 	socket, err := service.backend.Dial(pump.Context())
@@ -150,8 +166,8 @@ func (p *Port) serve(ctx context.Context, pool *proxy.Pool, conn net.Conn) {
 		return
 	}
 	lobby.Trust(conn)
-	tracker := exchange.NewTracker(chosen, service.gate == nil)
-	policy := &heldSession{session: &session{pump: pump, service: service, tracker: tracker}, from: conn.RemoteAddr()}
+	s.tracker = exchange.NewTracker(chosen, service.gate == nil)
+	policy := &heldSession{session: s, from: conn.RemoteAddr()}
 	defer service.holder.add(policy)()
 	pump.Run(proxy.End{Socket: client, Conn: secured}, proxy.End{Socket: server, Conn: server}, policy, nil)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 
+	"cellmend/internal/freshness"
 	"cellmend/internal/mysql/exchange"
 	"cellmend/internal/mysql/wire"
 	"cellmend/internal/readgate"
@@ -26,6 +27,12 @@ type session struct {
 	checked, later stretch
 	// left is why the server's connection has ended, if it has.
 	left error
+	// span is open on a follower with a bound on staleness, from a request until its answer has been heard.
+	span *freshness.Span
+	// amidAnswer says that the client has heard some of the span's answers.
+	amidAnswer bool
+	// consumer takes the session over once that has asked for the binlog.
+	consumer *consumer
 }
 
 // stretch is a part of what is held.
@@ -36,6 +43,18 @@ type stretch struct {
 }
 
 func (s *session) Request(p []byte) error {
+	if s.consumer != nil {
+		return s.consumer.takeRequest(p)
+	}
+	// The server would refuse these, since no client has its privilege for them.
+	switch command := s.tracker.NextCommand(p); {
+	case len(s.held) > 0:
+	case command == wire.ComBinlogDump || command == wire.ComBinlogDumpGTID:
+		s.consumer = &consumer{session: s, drained: make(chan struct{}, 1)}
+		return s.consumer.takeRequest(p)
+	case command == wire.ComRegisterReplica && whole(p):
+		return s.pump.ToClient(wire.Reply(wire.Success()))
+	}
 	read, refusal := s.tracker.Request(p)
 	if refusal != nil {
 		return s.refuse(refusal)
@@ -44,6 +63,9 @@ func (s *session) Request(p []byte) error {
 		if s.ticket = gate.Ticket(); read {
 			gate.Want(s.ticket, readgate.Read)
 		}
+	}
+	if bound := s.service.Bound; bound.Judge != nil && s.span == nil {
+		s.span = bound.Judge.Begin(bound.MaxStaleness)
 	}
 	return s.pump.ToServer(p)
 }
@@ -61,6 +83,9 @@ func (s *session) refuse(why error) error {
 }
 
 func (s *session) Answer(p []byte) error {
+	if s.consumer != nil {
+		return s.consumer.takeAnswer(p)
+	}
 	need := s.tracker.Answer(p)
 	if s.service.gate != nil && bytes.HasPrefix(p[min(len(p), wire.HeaderBytes):], []byte(readOnlyRefusal)) {
 		s.service.backend.RefusedWrite()
@@ -94,6 +119,10 @@ func (s *session) resume(failure error) {
 // confirm releases what has been settled, once the read gate is clear for it.
 func (s *session) confirm() error {
 	gate, ticket, need := s.service.gate, s.checked.ticket, s.checked.need
+	if s.span != nil {
+		s.pump.Go(s.releaseIfFresh)
+		return nil
+	}
 	if gate == nil || gate.Clear(ticket, need) {
 		return s.release()
 	}
@@ -109,11 +138,33 @@ func (s *session) confirm() error {
 	return nil
 }
 
+// releaseIfFresh waits for other members' word. A session that is refused ends, since the server has run what it asked.
+func (s *session) releaseIfFresh() {
+	stale := s.span.SoFar(s.pump.Context())
+	s.pump.Step(func() error {
+		if stale == nil {
+			return s.release()
+		}
+		if !s.amidAnswer {
+			stale = errors.Join(stale, s.pump.ToClient(wire.Reply(wire.Failure(errUnavailable, "08S01", "cellmend: "+stale.Error()))))
+		}
+		return stale
+	})
+}
+
+func (s *session) endSpan() {
+	if s.span != nil {
+		s.span.End()
+	}
+	s.span, s.amidAnswer = nil, false
+}
+
 func (s *session) release() error {
 	if err := s.pump.ToClient(s.held[:s.checked.bytes]); err != nil {
 		return err
 	}
 	s.held, s.checked = s.held[:copy(s.held, s.held[s.checked.bytes:])], stretch{}
+	s.amidAnswer = s.span != nil
 	if len(s.held) == 0 && cap(s.held) > proxy.ReadBytes {
 		s.held = nil
 	}
@@ -128,8 +179,11 @@ func (s *session) ServerLeft(why error) error {
 }
 
 func (s *session) Stepped() error {
-	if len(s.held) > 0 || s.pump.AnswersQueued() {
+	if s.consumer.stepped(); len(s.held) > 0 || s.pump.AnswersQueued() {
 		return nil
+	}
+	if s.tracker.Idle() {
+		s.endSpan()
 	}
 	return s.left
 }

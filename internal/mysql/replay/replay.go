@@ -68,11 +68,18 @@ func locate(ctx context.Context, session *server.Session, log *txlog.Log) (reach
 // ErrHungUp means that the server has stopped fetching.
 var ErrHungUp = errors.New("the server has hung up")
 
-// Send gives a server the transactions after one index and up to another. It calls moved as they go.
-func Send(feed *stream.Feed, log *txlog.Log, after, upTo uint64, moved func(bytes int)) error {
-	return log.Each(after, upTo, func(frames []byte) (err error) {
+// Stretch is the transactions after one index and up to another, except for some.
+type Stretch struct {
+	After, UpTo uint64
+	Except      binlog.Set
+}
+
+// Send gives a stretch of the log to a server. It calls moved as the transactions go.
+func Send(feed *stream.Feed, log *txlog.Log, stretch Stretch, moved func(bytes int)) error {
+	history := log.State().History
+	return log.Each(stretch.After, stretch.UpTo, func(frames []byte) (err error) {
 		for entry := range txlog.Entries(frames) {
-			if err == nil && len(entry.Transaction) > 0 {
+			if err == nil && len(entry.Transaction) > 0 && !stretch.Except.Has(history.GTIDAt(entry.Index)) {
 				err = feed.Send(entry.Transaction, moved)
 			}
 		}

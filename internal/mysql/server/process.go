@@ -120,6 +120,16 @@ func LockData(ctx context.Context, data string) (*os.File, error) {
 	return dir, nil
 }
 
+// RunsOn reports whether a server has a data directory.
+func RunsOn(data string) bool {
+	dir, err := os.Open(data)
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	return unix.Flock(int(dir.Fd()), unix.LOCK_SH|unix.LOCK_NB) != nil
+}
+
 func prepareRun(opts StartOptions) error {
 	// Without its file the server takes a new UUID, so it can't give out a GTID that a lost transaction has had.
 	if err := errors.Join(os.RemoveAll(opts.Run), os.RemoveAll(filepath.Join(opts.Data, UUIDFile))); err != nil {

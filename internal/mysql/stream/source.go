@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"strconv"
 	"strings"
@@ -33,16 +32,17 @@ const (
 type Source struct {
 	Password string
 	listener net.Listener
-	format   binlog.Event
+	// Format is the event with which each of its files begins.
+	Format binlog.Event
 }
 
-// NewSource listens. The format is the event with which each of its files begins.
+// NewSource listens.
 func NewSource(format binlog.Event) (*Source, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
-	return &Source{Password: rand.Text(), listener: lobby.Listener(listener, maxStrangers), format: format}, nil
+	return &Source{Password: rand.Text(), listener: lobby.Listener(listener, maxStrangers), Format: format}, nil
 }
 
 // Addr is where it listens.
@@ -66,21 +66,19 @@ func (s *Source) Serve(ctx context.Context, feed func(context.Context, *Feed)) {
 			ctx, hangUp := context.WithCancel(ctx)
 			defer hangUp()
 			context.AfterFunc(ctx, func() { conn.Close() })
-			f := &Feed{conn: wire.Conn{R: conn, W: conn, Limit: maxLogin}, format: s.format, sequence: math.MaxUint64}
-			if s.admit(&f.conn) != nil {
+			session := &wire.Conn{R: conn, W: conn, Limit: maxLogin}
+			if s.admit(session) != nil {
 				return
 			}
 			lobby.Trust(conn)
-			if f.conn.Limit = maxRequest; awaitDump(&f.conn) != nil {
+			if session.Limit = maxRequest; awaitDump(session) != nil {
 				return
 			}
 			sessions.Go(func() {
 				defer hangUp()
 				_, _ = io.Copy(io.Discard, conn) // It says nothing more, however it ends.
 			})
-			f.buffer = bufio.NewWriterSize(conn, bufferBytes)
-			f.conn.W = f.buffer
-			feed(ctx, f)
+			feed(ctx, NewFeed(session, s.Format))
 		})
 	}
 }
@@ -136,15 +134,18 @@ func awaitDump(conn *wire.Conn) error {
 	}
 }
 
-// Feed is one dump to the server.
+// Feed is one dump, to the server or to a client.
 type Feed struct {
-	conn   wire.Conn
+	conn   *wire.Conn
+	direct io.Writer
 	buffer *bufio.Writer
 	format binlog.Event
 	// files counts those that it has pretended to begin, and sequence is that of the last transaction.
 	files    int
 	sequence uint64
 	source   binlog.UUID
+	// offset is where the last event ended in its file.
+	offset uint32
 }
 
 // Send queues a transaction. It calls moved after each event, since a long transaction takes long.
@@ -155,8 +156,7 @@ func (f *Feed) Send(transaction []byte, moved func(bytes int)) error {
 	}
 	// An applier runs transactions side by side by their sequence numbers, which compare only within one file of one server.
 	if head.Sequence <= f.sequence || head.Source != f.source {
-		f.files++
-		if err := errors.Join(f.put(binlog.NewRotate(GuardID, fmt.Sprintf("guard.%06d", f.files))), f.put(f.format)); err != nil {
+		if err := f.beginFile(); err != nil {
 			return err
 		}
 	}
@@ -165,9 +165,17 @@ func (f *Feed) Send(transaction []byte, moved func(bytes int)) error {
 		if err := f.put(event); err != nil {
 			return err
 		}
+		f.offset = uint32(event.End(0))
 		moved(len(event))
 	}
 	return nil
+}
+
+func (f *Feed) file() string { return fmt.Sprintf("guard.%06d", f.files) }
+
+func (f *Feed) beginFile() error {
+	f.files, f.offset = f.files+1, uint32(f.format.End(0))
+	return errors.Join(f.put(binlog.NewRotate(GuardID, f.file())), f.put(f.format))
 }
 
 func (f *Feed) put(event binlog.Event) error { return f.conn.Write([]byte{wire.OK}, event) }

@@ -25,6 +25,7 @@ const (
 	ComQuery           = 0x03
 	ComPing            = 0x0e
 	ComBinlogDump      = 0x12
+	ComRegisterReplica = 0x15
 	ComPrepare         = 0x16
 	ComExecute         = 0x17
 	ComLongData        = 0x18

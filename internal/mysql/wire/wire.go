@@ -83,6 +83,9 @@ func (c *Conn) Write(parts ...[]byte) error {
 	}
 }
 
+// Answering numbers the next message as the first answer to a command that was read elsewhere.
+func (c *Conn) Answering() { c.next = 1 }
+
 // Begin is Write for the first message of an exchange.
 func (c *Conn) Begin(parts ...[]byte) error {
 	c.next = 0

@@ -1,0 +1,100 @@
+package mysql
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"cellmend/internal/mysql/home"
+	"cellmend/internal/mysql/mysqltest"
+	"cellmend/internal/mysql/server"
+)
+
+const allowReading = "create role binlog_reader; grant binlog_reader to admin"
+
+// readBinlog returns what mysqlbinlog prints of the replica's log.
+func (n *node) readBinlog(flags ...string) string {
+	n.t.Helper()
+	if _, err := exec.LookPath("mysqlbinlog"); err != nil {
+		n.t.Skip(err)
+	}
+	n.ask("select 1")
+	host, port, _ := net.SplitHostPort(n.addr)
+	usual := []string{"--no-defaults", "-v", "-h", host, "-P", port, "-u", server.AdminUser, "-p" + adminPassword,
+		"--read-from-remote-source=BINLOG-DUMP-GTIDS", "--to-last-log"}
+	said, _ := exec.CommandContext(n.t.Context(), "mysqlbinlog", append(append(usual, flags...), "")...).CombinedOutput()
+	return string(said)
+}
+
+func TestAConsumerGetsOnlyWhatHasAQuorumAndThatItLacks(t *testing.T) {
+	p := newPair(t)
+	p.primary.write(allowReading + "; create user plain identified by 'plain'")
+	has := "--exclude-gtids=" + p.primary.ask("select @@gtid_executed")
+	p.primary.write("insert into d.t values (2002, 0)")
+	p.settle()
+	p.failOver()
+	p.primary.write("insert into d.t values (3003, 0)")
+	p.settle()
+	write := p.hold("insert into d.t values (4004, 0)")
+	for _, n := range []*node{p.primary, p.follower} {
+		said := n.readBinlog(has)
+		for text, want := range map[string]bool{"create table": false, "@1=2002": true, "@1=3003": true, "@1=4004": false, "ERROR": false} {
+			if strings.Contains(said, text) != want {
+				t.Fatalf("it is wrong about %s:\n%s", text, said)
+			}
+		}
+	}
+	for refusal, flags := range map[string][]string{
+		"the role binlog_reader": {"-u", "plain", "-pplain"}, "by GTIDs": {"--read-from-remote-source=BINLOG-DUMP-NON-GTIDS"},
+	} {
+		if said := p.primary.readBinlog(flags...); !strings.Contains(said, refusal) || strings.Contains(said, "@1=") {
+			t.Fatalf("with %s it printed:\n%s", flags, said)
+		}
+	}
+	unanswered(t, write)
+}
+
+func TestAConsumerIsToldOfWhatHasBeenTrimmed(t *testing.T) {
+	p := newPair(t, func(o *Options) { o.SegmentBytes, o.KeepLog = 4<<10, 0 })
+	p.primary.write(allowReading)
+	var book ledger
+	defer book.write(p.primary)()
+	await(t, "the log is trimmed", func() bool { return p.primary.currentLog().State().Start > 0 })
+	if said := p.primary.readBinlog(); !strings.Contains(said, "no longer has") || strings.Contains(said, "@1=") {
+		t.Fatalf("it printed:\n%.2000s", said)
+	}
+}
+
+func TestAStockReplicaFollowsAShardThroughAFailover(t *testing.T) {
+	p := newPair(t)
+	p.primary.write(allowReading + "; create user r identified by 'r'; grant binlog_reader to r")
+	dir := t.TempDir()
+	must(t, os.CopyFS(dir, os.DirFS(template.dir)))
+	stock, err := mysqltest.Program(t).Start(t.Context(),
+		server.StartOptions{Data: filepath.Join(dir, home.Data), Run: filepath.Join(dir, home.Run), Settings: SmallServer()})
+	must(t, err)
+	defer stock.Close()
+	defer stock.Kill()
+	must(t, stock.AwaitAnswer(t.Context(), mysqltest.Patience, func() {}))
+	for range 2 {
+		p.primary.ask("select 1")
+		host, port, _ := net.SplitHostPort(p.primary.addr)
+		must(t, stock.Exec(t.Context(), "stop replica", fmt.Sprintf(`change replication source to source_host = '%s', source_port = %s,
+			source_user = 'r', source_password = 'r', source_ssl = 1, source_auto_position = 1`, host, port), "start replica"))
+		for _, idle := range []time.Duration{0, beatEvery + grace} {
+			time.Sleep(idle)
+			p.primary.write("update d.t set v = v + 1")
+			await(t, "the stock replica has it all", func() bool {
+				executed, err := stock.Show(t.Context(), "gtid_executed")
+				return err == nil && executed == p.primary.ask("select @@gtid_executed")
+			})
+		}
+		p.settle()
+		p.failOver()
+	}
+}

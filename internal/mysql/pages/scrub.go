@@ -1,0 +1,89 @@
+package pages
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cellmend/internal/sched"
+)
+
+const (
+	// A scrub rests after each scrubBytes, and so reads about 10 MB a second.
+	scrubBytes, scrubRest = 1 << 20, 100 * time.Millisecond
+	// A page that fails is read again this often, since the server may be writing it.
+	scrubTries = 20
+)
+
+// Scrub reads every page in a data directory, which the server does only when a query needs one.
+// It returns server.ErrDamaged at the first that fails its checksum. It passes over compressed pages.
+func Scrub(ctx context.Context, data string) error {
+	buffer := make([]byte, scrubBytes)
+	for _, name := range tablespaces(data) {
+		if err := scrubFile(ctx, data, name, buffer); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func scrubFile(ctx context.Context, data, name string, buffer []byte) error {
+	t, err := openTablespace(filepath.Join(data, name))
+	if err != nil {
+		return err
+	}
+	defer t.Close()
+	// Only a page that fails in the same way each time is damaged.
+	var suspect []byte
+	for at, tries := int64(0), 0; at < t.info.Size() && t.begun(name) && !t.compressed; {
+		n, err := t.ReadAt(buffer, at)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		_ = unix.Fadvise(int(t.Fd()), at, scrubBytes, unix.FADV_DONTNEED) // Without it the pages only stay cached.
+		pages := slices.Collect(slices.Chunk(buffer[:n-n%int(t.pageBytes)], int(t.pageBytes)))
+		switch bad := slices.IndexFunc(pages, corrupt); {
+		case bad < 0:
+			at, tries = at+scrubBytes, 0
+		case !slices.Equal(pages[bad], suspect):
+			suspect, tries = slices.Clone(pages[bad]), 0
+		case tries >= scrubTries:
+			return damage(name, fmt.Sprint("has a wrong checksum in page ", at/t.pageBytes+int64(bad)))
+		default:
+			tries++
+		}
+		if !sched.Rest(ctx, scrubRest) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// corrupt knows only the usual checksum, which stands at both ends of a page. The older kinds have two different ones, or a constant.
+func corrupt(page []byte) bool {
+	const typeAt, unsummedAt, bodyAt, trailerBytes, noChecksum = 24, 26, 38, 8, 0xdeadbeef
+	const firstTransformed, lastTransformed = 14, 17
+	order, trailer := binary.BigEndian, page[len(page)-trailerBytes:]
+	if kind := order.Uint16(page[typeAt:]); kind >= firstTransformed && kind <= lastTransformed {
+		return false
+	}
+	table := crc32.MakeTable(crc32.Castagnoli)
+	sum := crc32.Checksum(page[numberAt:unsummedAt], table) ^ crc32.Checksum(page[bodyAt:len(page)-trailerBytes], table)
+	switch first, second := order.Uint32(page), order.Uint32(trailer); {
+	case uint32(order.Uint64(page[changeAt:])) != order.Uint32(trailer[4:]):
+		return true
+	case first != second || first == noChecksum || order.Uint64(page[changeAt:]) == 0:
+		return false
+	default:
+		return first != sum
+	}
+}
