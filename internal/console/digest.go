@@ -54,7 +54,7 @@ func (c *Console) Read() *Reading {
 }
 
 // exposed reports whether a shard's term is from before the global store was last reopened.
-func exposed(term, epoch uint64) bool { return term != 0 && shard.Epoch(term) < epoch }
+func exposed(term, epoch uint64) bool { return term != 0 && shard.ReopenedSince(term, epoch) }
 
 func (c *Console) digest(request *api.DigestRequest) (*api.PackedDigest, error) {
 	if err := c.checkFleet(request.GetFleet()); err != nil {

@@ -61,6 +61,9 @@ func (r *reporter) status() *api.Status {
 	if r.leader != nil {
 		status.Followers = r.leader.Followers(true)
 	}
+	if status.GetAbandoned() != "" {
+		status.Position, status.Proven, status.LostData = nil, false, true // however long its log is, no term change may use it
+	}
 	return status
 }
 
@@ -86,6 +89,9 @@ func (r *reporter) steadyStatus() *api.Status {
 		StrandedBy:     r.notes.StrandedBy(),
 		Recall:         r.notes.Revocation(),
 		PrimaryOverdue: r.primaryOverdue(),
+	}
+	if why := r.promise.Abandoned(); why != nil {
+		status.Abandoned = why.Error()
 	}
 	r.follower.Describe(status)
 	r.db.Seen.Describe(status)
