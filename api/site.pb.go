@@ -355,7 +355,9 @@ type Era struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	// For an EraRequest: those of its shards' records that are newer than the asker's.
-	Records       []*Record `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	Records []*Record `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// For an EraRequest: the addresses of the global store that is in that era.
+	Store         string `protobuf:"bytes,3,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +404,13 @@ func (x *Era) GetRecords() []*Record {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *Era) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
 }
 
 // PromoteRequest makes a site's replicas the cohort of one shard, and is answered with a Repair.
@@ -676,10 +685,11 @@ const file_site_proto_rawDesc = "" +
 	"\tlag_bytes\x18\b \x01(\x04R\blagBytes\x12#\n" +
 	"\rsilent_micros\x18\t \x01(\x04R\fsilentMicros\";\n" +
 	"\x0fBeginEraRequest\x12(\n" +
-	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\"L\n" +
+	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\"b\n" +
 	"\x03Era\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12-\n" +
-	"\arecords\x18\x02 \x03(\v2\x13.cellmend.v1.RecordR\arecords\"\xe1\x01\n" +
+	"\arecords\x18\x02 \x03(\v2\x13.cellmend.v1.RecordR\arecords\x12\x14\n" +
+	"\x05store\x18\x03 \x01(\tR\x05store\"\xe1\x01\n" +
 	"\x0ePromoteRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12'\n" +

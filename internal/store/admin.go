@@ -222,11 +222,11 @@ func (a *Admin) Reopen(cell string) (epoch uint64, err error) {
 		_, told, unanswered = a.remembered() // except in a move, the clock stands in for a cell that does not answer
 	}
 	o, highest := owner{a.fleet, cell}, told.epoch
+	if cell == "" {
+		highest = max(highest, a.mirroredEra())
+	}
 	for range maxTries {
 		old, _, err := readMark(kv)
-		if err == nil && old == nil && cell == "" {
-			highest = max(highest, a.mirroredEra())
-		}
 		if err == nil && old != nil {
 			highest, err = max(highest, old.epoch), o.check(old)
 		}

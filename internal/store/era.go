@@ -30,12 +30,24 @@ func (l *link) leftBehind(found *storeIdentity) bool {
 	if found != nil && (found.id == restoredID || shard.Era(found.epoch) >= era) {
 		return false
 	}
-	return !slices.ContainsFunc([]memory{l.seen, l.told}, func(m memory) bool { return shard.Era(m.epoch) == era && !l.home.apart(m.home) })
+	return !slices.ContainsFunc(l.latestHomes(), func(h home) bool { return !l.home.apart(h) })
 }
 
-// abandon marks a store as left behind, which drops its locks and shuts out the agents that have yet to hear of the promotion.
+// latestHomes lists where a store of the latest era has been seen: by this agent, by its cell, or by an agent of another region.
+func (l *link) latestHomes() (homes []home) {
+	for _, m := range []memory{l.seen, l.told, l.reported} {
+		if shard.Era(m.epoch) == shard.Era(l.highestEpoch()) {
+			homes = append(homes, m.home)
+		}
+	}
+	return homes
+}
+
+// abandon refuses a store that was left behind. If the fleet is known to have another, it also marks this
+// one, which drops its locks and shuts out the agents that have yet to hear of the promotion. A record
+// alone does not show that, since the fleet's only store may have been emptied and opened in an old era.
 func (l *link) abandon(found *storeIdentity) error {
-	if found == nil {
+	if found == nil || len(l.latestHomes()) == 0 {
 		return fmt.Errorf("%w. If the fleet has no other, open this one with `cellmend store reopen`", ErrLeftBehind)
 	}
 	// If the mark has changed meanwhile, the era may be this store's own. The next probe shows which it is.
@@ -43,10 +55,15 @@ func (l *link) abandon(found *storeIdentity) error {
 	return err
 }
 
+// Era implements Global.
+func (g *global) Era() *api.Era {
+	return &api.Era{Number: shard.Era(g.link.seen.epoch), Store: string(g.link.home)}
+}
+
 // NoteEra implements Global.
-func (g *global) NoteEra(era uint64) {
-	if l := g.link; era > shard.Era(l.highestEpoch()) {
-		l.floor = shard.InEra(era, 0)
+func (g *global) NoteEra(era *api.Era) {
+	if l := g.link; era.GetNumber() > shard.Era(l.reported.epoch) {
+		l.reported = memory{epoch: shard.InEra(era.GetNumber(), 0), home: home(era.GetStore())}
 		l.hurry.Broadcast()
 	}
 }

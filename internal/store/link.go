@@ -74,6 +74,8 @@ type link struct {
 	mark *storeIdentity
 	// seen is this process's memory of the store, told its cell's, and attested the latest that a host has kept.
 	seen, told, attested memory
+	// reported is the era and home of the store that an agent of another region uses.
+	reported memory
 	// spoiled is the id of a mark under which the store was found to have gone
 	// backward, and floor an epoch that the evidence showed.
 	spoiled string
@@ -289,7 +291,7 @@ func (l *link) memories() []memory { return []memory{l.seen, l.told, l.attested}
 
 // highestEpoch is the highest that any memory, record or other evidence shows.
 func (l *link) highestEpoch() uint64 {
-	highest := max(l.seen.epoch, l.told.epoch, l.attested.epoch, l.floor)
+	highest := max(l.seen.epoch, l.told.epoch, l.attested.epoch, l.reported.epoch, l.floor)
 	if l.used != nil {
 		_, ofRecords := l.used()
 		highest = max(highest, ofRecords)

@@ -176,7 +176,9 @@ type Global interface {
 	AwaitEra(era uint64) bool
 	// NoteEra takes another agent's word that the fleet has reached an era. A store
 	// that has had no part in it is refused from then on. It does not yield.
-	NoteEra(era uint64)
+	NoteEra(era *api.Era)
+	// Era is the store's as last seen, for another agent's NoteEra. It does not yield.
+	Era() *api.Era
 	// Vouch notes that the store has forgotten no record after this one. That must have been found out in the
 	// epoch that is given, and the note holds only in that.
 	Vouch(record *api.Record, epoch uint64) error

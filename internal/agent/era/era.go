@@ -52,13 +52,11 @@ func (m *Messenger) repeat(step func()) {
 // Register serves the other agents' questions.
 func (m *Messenger) Register(mux *transport.Mux) { transport.Handle(mux, m.serve, transport.RoleAgent) }
 
-func (m *Messenger) era() uint64 { return shard.Era(m.Global.Epoch()) }
-
 func (m *Messenger) serve(_ transport.Peer, request *api.EraRequest) (*api.Era, error) {
 	if request.GetFleet() != m.Fleet || len(request.GetKnown()) > recordsAtOnce {
 		return nil, api.Refuse(api.Code_CODE_INVALID, "this agent gives up to %d records of fleet %q", recordsAtOnce, m.Fleet)
 	}
-	answer := &api.Era{Number: m.era()}
+	answer := m.Global.Era()
 	for _, known := range request.GetKnown() {
 		if record := m.Directory.Record(known.GetShard()); record.GetTerm() > known.GetTerm() {
 			answer.Records = append(answer.Records, record)
@@ -92,8 +90,8 @@ func (m *Messenger) catchUpWith(agent *api.Agent) {
 		}
 		return answer
 	}
-	era := ask(nil).GetNumber()
-	if era <= m.era() {
+	era := ask(nil)
+	if era.GetNumber() <= m.Global.Era().GetNumber() {
 		return
 	}
 	m.Global.NoteEra(era)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -74,6 +75,8 @@ type agentNode struct {
 	fleet   *fleet
 	process *sched.Process
 	agent   *agent.Agent // nil until the process has started
+	// leftStore is the global store in its configuration, if that is not the fleet's present one.
+	leftStore *simStore
 	// mode is the first shard's as this run has known it since modeSince.
 	mode      api.Mode
 	modeSince time.Time
@@ -93,7 +96,7 @@ func newFleet(seed uint64, shape Shape, verbose bool) *fleet {
 		f.shards = append(f.shards, newShard(f, fmt.Sprint("s", i+1)))
 	}
 	f.global, f.operator = newStore(f.world), f.world.NewProcess()
-	f.global.OnWrite(f.globalWrite)
+	f.watchGlobal()
 	for _, name := range slices.Compact(slices.Sorted(strings.SplitSeq(shape.Cohort+shape.Observers, ""))) {
 		c := &cell{name: name, store: newStore(f.world)}
 		f.cells = append(f.cells, c)
@@ -178,9 +181,10 @@ func (a *agentNode) start() {
 			self.Awaits = append(self.Awaits, other.name)
 		}
 		peer := transport.Peer{Name: a.name, Role: transport.RoleAgent, Cell: a.cell.name}
+		global := cmp.Or(a.leftStore, f.global)
 		session := store.Join(store.Options{
 			Sched: p, Fleet: fleetName, Agent: self, Notary: transport.PlainNotary(peer),
-			Global: f.global.client(p, a.name), Cells: f.cellStores(p, a.name),
+			Global: global.client(p, a.name), GlobalAt: []string{cmp.Or(global.addr, "global:1")}, Cells: f.cellStores(p, a.name),
 		})
 		a.agent = agent.New(agent.Options{
 			Sched: p, Fleet: fleetName, Self: self, Hosts: f.hosts(), Net: f.net.Dial(p, peer), Notary: transport.PlainNotary(peer),
@@ -234,8 +238,18 @@ func (f *fleet) shard(name string) *simShard {
 	return f.shards[slices.IndexFunc(f.shards, func(sh *simShard) bool { return sh.name == name })]
 }
 
+// watchGlobal shows the judges the global store's writes, for as long as it is the fleet's.
+func (f *fleet) watchGlobal() {
+	watched := f.global
+	watched.OnWrite(func(_ int64, events []store.Event) {
+		if f.global == watched {
+			f.globalWrite(events)
+		}
+	})
+}
+
 // globalWrite shows each judge a transaction of the global store.
-func (f *fleet) globalWrite(_ int64, events []store.Event) {
+func (f *fleet) globalWrite(events []store.Event) {
 	writes, locked := make([]store.Write, len(events)), 0
 	for i, event := range events {
 		switch writes[i] = store.Describe(event); writes[i].Kind {

@@ -86,6 +86,9 @@ func (g *generator) shape() Shape {
 
 // workable reports whether some member of a cohort could have a write quorum.
 func workable(cells string, k uint32, durability api.Durability) bool {
+	if durability == api.Durability_DURABILITY_CROSS_REGION {
+		cells = spannedRegion(cells)
+	}
 	return strings.ContainsFunc(cells, func(cell rune) bool {
 		ineligible := strings.Count(cells, string(cell))
 		if durability == api.Durability_DURABILITY_ANY {

@@ -20,6 +20,8 @@ type judge struct {
 
 	// commits are in the order that they happened, those since forgotten too.
 	commits []commit
+	// apart has the records that a lost region has committed in a store of its own.
+	apart []*api.Record
 	// holders has every term ever reserved, and lock is the one that holds the lock now.
 	holders map[uint64]string
 	lock    uint64
@@ -82,6 +84,9 @@ func (j *judge) recordOf(term uint64) *api.Record {
 		if c.record.GetTerm() == term {
 			return c.record
 		}
+	}
+	if i := slices.IndexFunc(j.apart, func(r *api.Record) bool { return r.GetTerm() == term }); i >= 0 {
+		return j.apart[i]
 	}
 	return nil
 }
@@ -179,7 +184,10 @@ func (j *judge) wroteRecord(record *api.Record, held uint64) {
 	case before != nil && !slices.EqualFunc(before.GetCohort(), record.GetCohort(), (*api.Member).EqualVT):
 		j.reached(CohortChanged)
 	}
-	if record.GetCause() == shard.WaivedCause {
+	switch record.GetCause() {
+	case shard.PromotedCause:
+		j.promoted(record)
+	case shard.WaivedCause:
 		j.waived(before, record)
 	}
 	j.shard.oracle.committed(before, record)
@@ -339,7 +347,9 @@ func (j *judge) followed(line *api.Trace) {
 	id, term := line.GetIdentity().GetReplica(), line.GetRecordTerm()
 	j.firstFollowed[id] = cmp.Or(j.firstFollowed[id], j.world.Now())
 	for _, c := range j.commits {
-		if c.record.GetTerm() > term && c.at.UnixNano() < line.GetAskedUnixNs() {
+		// A lost region follows its own primaries until it hears of the promotion.
+		unheard := len(c.record.GetForks()) > len(j.recordOf(term).GetForks())
+		if !unheard && c.record.GetTerm() > term && c.at.UnixNano() < line.GetAskedUnixNs() {
 			j.fail(P3, "%s was pointed at %s of term %s, after term %s was committed", id, line.GetPrimary(), shard.FormatTerm(term), shard.FormatTerm(c.record.GetTerm()))
 		}
 	}
@@ -365,7 +375,7 @@ func (j *judge) hasQuorum(record *api.Record, in func(id string) bool) bool {
 // eligible reports whether a member, which may be nil, is a follower that a write quorum can include.
 func (j *judge) eligible(record *api.Record, m *api.Member) bool {
 	primary := j.shard.replica(record.GetPrimary()).member()
-	return m != nil && m.GetId() != primary.GetId() && (m.GetCell() != primary.GetCell() || record.GetPolicy().GetDurability() == api.Durability_DURABILITY_ANY)
+	return m != nil && m.GetId() != primary.GetId() && counts(record.GetPolicy().GetDurability(), primary.GetCell(), m.GetCell())
 }
 
 func (j *judge) stored(id string, durable shard.Position) {

@@ -28,6 +28,8 @@ type load struct {
 	sent int64
 	// latency is the mean of about the last ten writes that were answered.
 	latency time.Duration
+	// closed, if set, picks the cells that an operator has closed to clients.
+	closed func(*cell) bool
 }
 
 // counter is what clients have been told of one key.
@@ -99,7 +101,8 @@ func (l *load) request() {
 
 func (l *load) target() *replica {
 	leading := slices.DeleteFunc(slices.Clone(l.shard.replicas), func(r *replica) bool {
-		return !r.running() || r.guard == nil || !r.engine.leading || r.machine.portsBlocked
+		shut := r.machine.portsBlocked || l.closed != nil && l.closed(r.machine.cell)
+		return !r.running() || r.guard == nil || !r.engine.leading || shut
 	})
 	if len(leading) == 0 {
 		return nil

@@ -44,16 +44,19 @@ func (f *fleet) deafen(c *cell) (undo func()) {
 
 // cutCell leaves a cell with only its own store.
 func (f *fleet) cutCell(c *cell, variant int) (undo func()) {
-	heal := f.net.separate(variant, func(n *node) bool { return n.cell == c }, func(n *node) bool { return n.cell != c })
+	return f.cutCells(func(other *cell) bool { return other == c }, variant)
+}
+
+// cutCells leaves some cells with only each other, and their own stores.
+func (f *fleet) cutCells(inside func(*cell) bool, variant int) (undo func()) {
+	heal := f.net.separate(variant, func(n *node) bool { return inside(n.cell) }, func(n *node) bool { return !inside(n.cell) })
 	cutStores := func(cut bool) {
 		for _, a := range f.agents {
-			if a.cell != c {
-				c.store.Partition(a.name, cut)
-				continue
+			if inside(a.cell) {
+				f.global.Partition(a.name, cut)
 			}
-			f.global.Partition(a.name, cut)
 			for _, other := range f.cells {
-				if other != c {
+				if inside(other) != inside(a.cell) {
 					other.store.Partition(a.name, cut)
 				}
 			}

@@ -97,6 +97,10 @@ const requestEvery = 120 * time.Millisecond
 // Run plays a scenario, and keeps a trace of it if verbose.
 func Run(s Scenario, verbose bool) Result {
 	return play(s.Seed, s.Shape, verbose, func(first *simShard) {
+		if s.Loss != nil {
+			first.loseRegion(s)
+			return
+		}
 		f := first.fleet
 		f.keepImages = slices.ContainsFunc(s.Events, func(e Event) bool { return e.Action.goesBack() })
 		f.takeImages()

@@ -28,6 +28,8 @@ type Scenario struct {
 	// GlobalLast keeps the global store down after the other faults have ended,
 	// until every replica has been repaired without it.
 	GlobalLast bool
+	// Loss, if set, is played in place of the storm.
+	Loss *SiteLoss `json:",omitempty"`
 }
 
 // Shape is the shard and what surrounds it.
@@ -36,6 +38,8 @@ type Shape struct {
 	Cohort, Observers string
 	K                 uint32
 	Durability        api.Durability
+	// FarCells are observers' cells that form a region of their own.
+	FarCells string `json:",omitempty"`
 	// Agents is the number in each cell.
 	Agents int
 	// OtherShards have the same shape, on the same machines.
@@ -131,10 +135,7 @@ func (s Shape) String() string {
 }
 
 func policyName(d api.Durability) string {
-	if d == api.Durability_DURABILITY_ANY {
-		return "any"
-	}
-	return "cross-cell"
+	return api.Word(d)
 }
 
 func (e Event) String() string {
@@ -157,6 +158,9 @@ func (s Scenario) String() string {
 	fmt.Fprintf(&b, "%v; timing seed %d\n", s.Shape, s.Seed)
 	for _, e := range s.Events {
 		fmt.Fprintf(&b, "  %v\n", e)
+	}
+	if s.Loss != nil {
+		return b.String() + fmt.Sprintf("  those are aimed at a site's promotion, after the loss of its region: %+v", *s.Loss)
 	}
 	fmt.Fprintf(&b, "  at %v: the faults end", s.Storm)
 	if s.GlobalLast {

@@ -57,6 +57,12 @@ func (sh *simShard) create() error {
 		Shard: sh.name, Revision: 1, Generation: 1, Engine: engineName, Slots: 1, ReplaceAfterMs: 2000, HostsChecked: true,
 		Policy: &api.Policy{Durability: shape.Durability, K: shape.K},
 	}
+	if shape.Durability == api.Durability_DURABILITY_CROSS_REGION {
+		sh.spec.Policy.Regions = spannedRegions()
+	}
+	if shape.FarCells != "" {
+		sh.spec.Policy.Regions = sh.nearAndFar()
+	}
 	for i, cellName := range strings.Split(shape.Cohort+shape.Observers, "") {
 		at := slices.IndexFunc(free, func(m *machine) bool { return m.cell.name == cellName })
 		m := free[at]

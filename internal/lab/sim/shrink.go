@@ -52,7 +52,7 @@ func simpler(s Scenario) (all []Scenario) {
 		try(true, func(c *Scenario) { c.Events = slices.Delete(c.Events, i, i+1) })
 	}
 	try(s.GlobalLast, func(c *Scenario) { c.GlobalLast = false })
-	try(s.Shape.Observers != "", func(c *Scenario) { c.Shape.Observers = c.Shape.Observers[1:] })
+	try(s.Shape.Observers != "" && s.Loss == nil, func(c *Scenario) { c.Shape.Observers = c.Shape.Observers[1:] })
 	try(s.Shape.OtherShards > 0, func(c *Scenario) { c.Shape.OtherShards-- })
 	try(s.Shape.FullHosts, func(c *Scenario) { c.Shape.FullHosts = false })
 	try(s.Shape.Agents > 1, func(c *Scenario) { c.Shape.Agents = 1 })
@@ -60,7 +60,7 @@ func simpler(s Scenario) (all []Scenario) {
 	try(s.Shape.SyncTime > 0, func(c *Scenario) { c.Shape.SyncTime = 0 })
 	try(s.Shape.RequestEvery > 0, func(c *Scenario) { c.Shape.RequestEvery = 0 })
 	smaller := s.Shape.Cohort[:len(s.Shape.Cohort)-1]
-	try(workable(smaller, s.Shape.K, s.Shape.Durability), func(c *Scenario) { c.Shape.Cohort = smaller })
+	try(s.Loss == nil && workable(smaller, s.Shape.K, s.Shape.Durability), func(c *Scenario) { c.Shape.Cohort = smaller })
 	try(s.Storm > time.Second, func(c *Scenario) { c.Storm = (c.Storm * 2 / 3).Round(time.Millisecond) })
 	return all
 }

@@ -11,6 +11,8 @@ import (
 // simStore is a simulated etcd cluster, and its backups.
 type simStore struct {
 	*store.Memory
+	// addr is where agents have a global store, in a scenario that has two.
+	addr    string
 	backups []backup
 	// The next transaction of the client named late arrives after lateBy, and that
 	// client is cut off until then.

@@ -76,7 +76,7 @@ func (t *truth) k() int { return int(t.record.GetPolicy().GetK()) }
 
 // counts reports whether a member could be in a write quorum of a primary's.
 func (t *truth) counts(primary, follower *copyState) bool {
-	return follower != primary && (t.record.GetPolicy().GetDurability() == api.Durability_DURABILITY_ANY || follower.machine.cell != primary.machine.cell)
+	return follower != primary && counts(t.record.GetPolicy().GetDurability(), primary.machine.cell.name, follower.machine.cell.name)
 }
 
 // hasFollowers reports whether k of the members that count for a primary pass a test.

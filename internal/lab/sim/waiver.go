@@ -63,10 +63,16 @@ type waiver struct {
 // replica that it does not name, and that a write quorum could have included.
 func (j *judge) waived(old, record *api.Record) {
 	j.reached(LossAccepted)
+	j.excuseAllBut(record, func(id string) bool {
+		return (id == old.GetPrimary() || j.eligible(old, shard.Member(old, id))) && !slices.Contains(record.GetWaived(), id)
+	})
+}
+
+// excuseAllBut lets a record lack any acknowledged entry but those on the disks of some replicas.
+func (j *judge) excuseAllBut(record *api.Record, keeps func(id string) bool) {
 	w := waiver{record.GetTerm(), map[uint64]uint64{}}
 	for at, index := range j.onDisk {
-		counts := at.replica == old.GetPrimary() || j.eligible(old, shard.Member(old, at.replica))
-		if counts && !slices.Contains(record.GetWaived(), at.replica) && !j.shard.replica(at.replica).everLost {
+		if keeps(at.replica) && !j.shard.replica(at.replica).everLost {
 			w.kept[at.term] = max(w.kept[at.term], index)
 		}
 	}
