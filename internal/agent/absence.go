@@ -109,7 +109,8 @@ func (r *replicaWatch) consultHost(unknown error) (pause time.Duration) {
 	} else if api.RefusalOf(err) != nil && !errors.Is(err, transport.ErrSilent) {
 		err = transport.ErrDown
 	}
-	if r.dropped || r.unreachable == nil || generation != r.generation {
+	overtaken := errors.Is(err, transport.ErrSilent) && r.hostHeard.After(start) && !r.hostSilent()
+	if r.dropped || r.unreachable == nil || generation != r.generation || overtaken {
 		return 0
 	}
 	now := a.Sched.Now()

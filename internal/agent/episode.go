@@ -45,6 +45,8 @@ type retryState struct {
 	since, seen, present time.Time
 	attempts             int
 	notBefore            time.Time
+	// reseeds counts the attempts that began a whole copy. A fault that relapses may do so in a new episode each time.
+	reseeds int
 	// refused is when an attempt at an operator's move was last refused before its lock, if the latest was.
 	refused time.Time
 }
@@ -128,6 +130,8 @@ type episode struct {
 	farStandIns []*api.Registration
 	farListed   time.Time
 
+	// witnesses are asked about a replica that seems yet to join its cohort.
+	witnesses witnesses
 	// reseeds counts the attempts that began a whole copy.
 	attempts, reseeds int
 	lastError         error

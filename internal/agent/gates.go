@@ -123,7 +123,7 @@ func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again ti
 	a := s.agent
 	d := &dueChange{s: s, agent: a, seen: seen, finding: finding, plan: a.planner(seen).For(finding), now: a.Sched.Now(), again: again}
 	return firstClosed(
-		d.enoughAnswers, d.patience, d.orders, d.drains, d.heldHungMember, d.globalStore,
+		d.enoughAnswers, d.neighboursDisks, d.patience, d.orders, d.drains, d.heldHungMember, d.globalStore,
 		d.healedCut, d.starvedCut, d.abandonedTerms, d.cooldown, d.openingTerm, d.backoff, d.destination,
 	)
 }
@@ -135,6 +135,18 @@ func (d *dueChange) enoughAnswers() *pause {
 	}
 	d.s.findFarStandIns(d.seen)
 	return &pause{api.Wait_WAIT_REPLICAS, blocked.Error(), d.again}
+}
+
+// neighboursDisks finds out whether a primary's slow disk is its whole machine's, which is given longer to recover.
+func (d *dueChange) neighboursDisks() *pause {
+	if !d.seen.BlamesDisk(d.finding) || d.s.replica(d.seen.Record.GetPrimary()) == nil {
+		return nil
+	}
+	verdicts, host := d.agent.verdicts, shard.Primary(d.seen.Record).GetHost()
+	if verdicts.PollDisk(host, d.s.name) && verdicts.NeighboursSync(host) == d.seen.NeighboursSync {
+		return nil
+	}
+	return &pause{api.Wait_WAIT_NONE, "other replicas of " + host + " to time their syncs", d.agent.Timing.Turn}
 }
 
 func (d *dueChange) patience() *pause {

@@ -220,6 +220,7 @@ func (s *shardWatch) addEvidence(seen *fault.Shard) {
 	primary := s.replica(seen.Record.GetPrimary())
 	seen.Drained, seen.Machines, seen.Timing = s.agent.unwanted(seen.Record, seen.Spec), s.agent.verdicts.Of, s.agent.Timing
 	seen.TermAge = s.agent.termAge(seen.Record)
+	seen.NeighboursSync = s.agent.verdicts.NeighboursSync(shard.Primary(seen.Record).GetHost())
 	seen.PrimaryStopped = primary != nil && seen.Answers[seen.Record.GetPrimary()] == nil && (primary.stopped() || primary.lostToken())
 	// The host's word may be from before the run that the record names was started.
 	seen.PrimaryExited = primary != nil && primary.stopped() &&

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"cellmend/internal/agent/verdict"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
+	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 )
 
@@ -63,6 +65,25 @@ func (a machinesParent) Drained(d verdict.Drain) {
 	took := a.Sched.Now().Sub(d.Began)
 	entry.StartedUnixNs, entry.Micros = entry.GetStartedUnixNs()-took.Nanoseconds(), took.Microseconds()
 	a.publish(entry)
+}
+
+func (a machinesParent) TimeSyncs(host, exceptShard string) (syncs []time.Duration) {
+	const enough = 7
+	var asked []*repairer
+	for _, name := range slices.Sorted(maps.Keys(a.shards)) {
+		for _, r := range a.shards[name].replicas {
+			if len(asked) < enough && name != exceptShard && r.member().GetHost() == host && r.answering() {
+				asked = append(asked, r)
+			}
+		}
+	}
+	sched.Each(a.Sched, asked, func(r *repairer) {
+		request, status := &api.StatusRequest{Target: r.identity(), WaitMs: 1, TimeSync: true}, new(api.Status)
+		if a.Net.Call(repair.Endpoint(r.member()), request, status, a.Timing.FirstAnswer()) == nil {
+			syncs = append(syncs, time.Duration(status.GetVitals().GetSyncMicros())*time.Microsecond)
+		}
+	})
+	return syncs
 }
 
 // electiveDestination names the host to which a plan would move the primary of a shard that serves, or returns "".

@@ -20,23 +20,38 @@ func (r *repairer) ordered(observed *fault.Replica, finding *fault.Finding, reme
 		return r.dismissed(observed.Record)
 	case finding.Ordered && remedy == finding.Remedy, finding.Name == fault.NotAsDeclared && observed.AwaitsDeclaration():
 		return true
-	case r.mayHaveJoined(observed):
-		return false
 	}
 	newcomer := reg.GetObserver() && r.yetToWork(observed) && (reg.GetReplaces() == "" || reg.GetRequested())
 	if remedy == fault.Mend && observed.Advancing() {
 		newcomer = false // it gets proven unaided, perhaps before the mend arrives
 	}
 	joiner := observed.Joining && shard.Member(observed.Record, r.member().GetId()) == nil
-	return newcomer || joiner || fault.Ordered(reg, observed.Record)
+	readied := newcomer || joiner || fault.Ordered(reg, observed.Record)
+	// No other mode stops a replica's repair, so none is worth the questions.
+	return readied && (r.shard.spec().GetMode() != api.Mode_MODE_OBSERVE_ONLY || !r.mayHaveJoined(observed))
 }
 
-// mayHaveJoined reports whether a term that fenced the replica may have been committed, though the agent has no record of it.
-// The order that it was to join would then have been carried out. Only the global store can say that a term has no record,
-// and only of the terms that it has given out since it last went back.
+// mayHaveJoined reports whether a term that takes the replica in may have been committed, though the agent has no record of it.
+// The order that it was to join would then have been carried out.
 func (r *repairer) mayHaveJoined(observed *fault.Replica) bool {
-	global := r.shard.agent.Global
-	return observed.Open() && (!global.Health().GetUp() || shard.Epoch(observed.Promised().GetTerm()) != global.Epoch())
+	if r.shard.mayHaveRecord(observed.Promised().GetTerm()) {
+		return true
+	}
+	w := r.askWitnesses()
+	// A committed term is known to a write quorum, so to k members beside this one.
+	unheard := w.silent >= max(int(r.shard.spec().GetPolicy().GetK()), 1)
+	complete := observed.Record != nil && r.shard.agent.storeRemembers(observed.Record.GetTerm())
+	return w.heard.IsZero() || r.shard.mayHaveRecord(w.promised) || unheard && !complete
+}
+
+// mayHaveRecord reports whether a term that is above the shard's known record may have a record of its own.
+func (s *shardWatch) mayHaveRecord(term uint64) bool {
+	return term > s.record().GetTerm() && !s.agent.storeRemembers(term)
+}
+
+// storeRemembers reports whether the global store is up, and has not gone back since it gave a term out.
+func (a *Agent) storeRemembers(term uint64) bool {
+	return a.Global.Health().GetUp() && shard.Epoch(term) == a.Global.Epoch()
 }
 
 // yetToWork reports whether the replica is known never to have worked. A whole run can pass between two looks at it,

@@ -228,6 +228,7 @@ func (r *repairer) repair(observed *fault.Replica, finding *fault.Finding, remed
 	wait, err := r.apply(remedy, try, target)
 	if r.copying != nil && r.copying.attempt == try {
 		try.letGo()
+		c.reseeds++
 	} else {
 		try.end(err)
 	}

@@ -15,6 +15,7 @@ const maxReseeds = 16
 
 func (r *repairer) reseed(try *attempt, target repair.Target) (*pause, error) {
 	a, entry, status := r.shard.agent, try.entry, r.status
+	failed := max(r.episode.reseeds, r.retries[entry.GetFault()].reseeds)
 	if r.ticket.Left() && len(a.reseeding) < maxReseeds {
 		r.ticket = a.copies.Take(a.hostsOf(r.member()), &r.changed)
 	}
@@ -35,7 +36,7 @@ func (r *repairer) reseed(try *attempt, target repair.Target) (*pause, error) {
 		return &pause{api.Wait_WAIT_REPLICAS, "other followers to form a write quorum without it", a.Timing.Pause}, nil
 	}
 	own := shard.PositionOf(status.GetPosition())
-	source := a.ReseedSource(target, own, r.episode.reseeds)
+	source := a.ReseedSource(target, own, failed)
 	betweenCopies := r.episode.reseeds > 0 && r.episode.attempts%2 == 1
 	if (source == nil || betweenCopies) && !setToFollow(status.GetSettings()) {
 		return nil, r.mend(try, target, nil) // settings wait neither for a peer nor for a copy that keeps failing

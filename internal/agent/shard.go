@@ -58,9 +58,9 @@ func (s *shardWatch) record() *api.Record { return s.agent.Directory.Record(s.na
 
 func (s *shardWatch) spec() *api.Spec { return s.agent.Directory.Spec(s.name) }
 
-// members lists the shard's cohort, and its other replicas in this cell.
+// members lists the shard's cohort, any that is to follow it, and its other replicas in this cell.
 func (s *shardWatch) members() []*api.Member {
-	members := slices.Clone(s.record().GetCohort())
+	members := repair.Union(s.record().GetCohort(), joining(s.record(), s.spec()))
 	for _, r := range s.replicas {
 		members = append(members, r.member())
 	}

@@ -37,7 +37,7 @@ func (r *repairer) awaitTurn(remedy fault.Remedy) *pause {
 		r.ready = a.Sched.Now()
 	}
 	if remedy == fault.Start && r.process.GetQueued() {
-		e.locked = time.Time{}
+		r.ready, e.locked = time.Time{}, time.Time{} // the turn counts from its leaving the queue
 		return &pause{api.Wait_WAIT_TURN, "its start, which is in its host's queue", a.Timing.Pause}
 	}
 	changing := func() bool {

@@ -82,7 +82,11 @@ func (r *replicaWatch) watch() {
 		case connected:
 			connected, pause = r.ask(a.delay.routine(a.Timing.Watch()), 0)
 		case r.hostSilent():
-			r.machine.Search(pause, r.consultCohort, search)
+			r.machine.Search(pause, r.consultCohort, func() bool {
+				// A question to a machine that had no power is lost without a word, and must not keep this one replica waiting.
+				defer r.machine.OnReturn(func() { r.consultHost(nil) })()
+				return search()
+			})
 		default:
 			if pause > 0 {
 				a.rest(&r.retry, pause)

@@ -2,6 +2,7 @@ package fault
 
 import (
 	"slices"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/shard"
@@ -67,8 +68,24 @@ func (s *Shard) Starved() bool {
 
 // sharesSlowDisk reports whether most of the primary's neighbours find their syncs about as slow as it does.
 func (s *Shard) sharesSlowDisk() bool {
-	m := s.primaryMachine()
-	return MostDisksSlow(m) && s.syncTime(s.Record.GetPrimary()) < margin*micros(m.GetReplicas().GetSyncMicros())
+	common := s.NeighboursSync
+	if m := s.primaryMachine(); MostDisksSlow(m) {
+		common = max(common, micros(m.GetReplicas().GetSyncMicros()))
+	}
+	return common > s.Timing.Guard(0).SlowSync() && s.syncTime(s.Record.GetPrimary()) < margin*common
+}
+
+// CommonSync returns the time that more than half of a primary's neighbours took to sync, or zero if they are too few to say. It sorts the times.
+func CommonSync(neighbours []time.Duration) time.Duration {
+	if slices.Sort(neighbours); len(neighbours)+1 < fewestDisks {
+		return 0
+	}
+	return neighbours[(len(neighbours)-1)/2]
+}
+
+// BlamesDisk reports whether a fault is that the primary is slow, and its syncs are too.
+func (s *Shard) BlamesDisk(f *Finding) bool {
+	return f.Name == primarySlow && SlowDisk(s.Timing, s.primary())
 }
 
 // evacuated reports whether the primary is to leave a sick machine. One that has lately left another may bring the trouble with it.

@@ -38,6 +38,8 @@ type Shard struct {
 	StalledFor time.Duration
 	// Machines, if set, returns the verdict on a host's machine, or nil.
 	Machines func(host string) *api.Machine
+	// NeighboursSync is how long most other replicas of the primary's machine have just taken to sync, if they were asked to.
+	NeighboursSync time.Duration
 	// Epoch is the global store's, and TermAge the time since the record was committed.
 	Epoch   uint64
 	TermAge time.Duration

@@ -18,7 +18,7 @@ func (h *Host) process(_ transport.Peer, request *api.ProcessRequest) (*api.Proc
 		return nil, err
 	}
 	// This comes first, so that a start which ends meanwhile shows as one or the other.
-	queued := h.queue.Has(request.GetTarget().GetReplica())
+	queued := h.startIsDue(request.GetTarget().GetReplica(), s)
 	process, err := h.describe(s, request.GetTarget())
 	if err != nil {
 		return nil, err

@@ -109,6 +109,8 @@ type Host struct {
 // seat is a replica's name on this host. It outlasts a retirement, as its promise does.
 type seat struct {
 	busy *sched.Limiter
+	// starting is when the start that is under way began, or zero.
+	starting time.Time
 	// replica is nil unless it is placed.
 	replica *api.Registration
 	// stored is set once this run has made the placement durable. The run

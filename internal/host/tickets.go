@@ -6,6 +6,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/host/queue"
+	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 )
 
@@ -33,7 +34,8 @@ func (h *Host) serveStart(from transport.Peer, request *api.StartRequest) (*api.
 	if err := h.checkCell(from); err != nil && change.GetToken().GetSeq() != 0 {
 		return nil, err
 	}
-	if _, err := h.find(change.GetTarget()); err != nil {
+	s, err := h.find(change.GetTarget())
+	if err != nil {
 		return nil, err
 	}
 	if wait := time.Duration(request.GetWaitMs()) * time.Millisecond; wait > 0 {
@@ -46,5 +48,14 @@ func (h *Host) serveStart(from transport.Peer, request *api.StartRequest) (*api.
 		}
 		defer h.queue.Leave(id)
 	}
+	if s.starting.IsZero() {
+		s.starting = h.opts.Sched.Now()
+		defer func() { s.starting = time.Time{} }()
+	}
 	return h.start(from, request)
+}
+
+// startIsDue reports whether a replica's start waits in the queue or is under way. On a slow disk one outlasts its place there.
+func (h *Host) startIsDue(id string, s *seat) bool {
+	return h.queue.Has(id) || h.opts.Sched.Now().Sub(s.starting) < timing.Default().Change()
 }

@@ -28,3 +28,16 @@ If the global store is reopened between a failed bootstrap and the next try, and
 
 `TestReplicaWhoseJoiningTheStoresForgotIsNotStartedInObserveOnly` in internal/lab/sim fails without the fix.
 `TestReplicaThatDiesInABootstrapIsStartedInObserveOnly` shows that the mode still stops no bootstrap.
+
+## It came back: the replica forgot too
+
+In seeds 20254600 and 20272517 the replica's own machine was rolled back to before its first fence, as the stores were emptied. Its token then showed nothing, and the fix above had
+only the token to go by. That was a fix of one case, and not of the kind: the agent still took a want of evidence for proof.
+
+Under `observe-only`, an agent now asks the rest of the cohort, or their hosts, before it treats a replica as yet to join (agent/witnesses.go). A committed term is known to k members beside
+the replica. If that many are silent, the repair waits, unless the shard has a record that a live global store still vouches for.
+
+Writing the test showed a second way. For a shard with no record, the agent read the orders only on its own cell's hosts. If those had gone back too, it never learned of the mode.
+It now reads them on the hosts of the spec's cohort as well.
+
+`TestReplicaThatForgotItsOwnJoiningIsNotStartedInObserveOnly` failed before the first change, and with the first alone.

@@ -79,6 +79,20 @@ func (m *Machine) Search(pause time.Duration, meanwhile func(), look func() (ask
 	m.move()
 }
 
+// OnReturn runs a function in a coroutine of its own if a host that is silent answers before cancel is called.
+func (m *Machine) OnReturn(returned func()) (cancel func()) {
+	cancelled := false
+	if m.HostSilent() {
+		m.sched.Go(func() {
+			over := func() bool { return cancelled || !m.HostSilent() }
+			if sched.Until(m.sched, &m.hostReturned, m.timing.FirstAnswer(), over) && !cancelled {
+				returned()
+			}
+		})
+	}
+	return func() { cancelled = true }
+}
+
 // untilTurn is how long a search in line is to wait before it checks again, or nothing if its turn has come.
 func (m *Machine) untilTurn(search *sched.Signal) time.Duration {
 	places, gap := searchesAtOnce, time.Duration(0)

@@ -14,7 +14,7 @@ import (
 	"cellmend/internal/transport"
 )
 
-// Parent is what Machines needs of its agent. No method may yield.
+// Parent is what Machines needs of its agent. Only TimeSyncs may yield.
 type Parent interface {
 	// Hosts lists those of the agent's cell by name, and Agents those of every cell.
 	Hosts() []*api.Host
@@ -25,6 +25,8 @@ type Parent interface {
 	Changed(m *api.Machine)
 	// Drained is told of the end of a drain that has moved some primary.
 	Drained(d Drain)
+	// TimeSyncs has a few of a machine's replicas, other than one shard's, time a sync now.
+	TimeSyncs(host, exceptShard string) []time.Duration
 }
 
 // Options are all that Machines needs.
@@ -64,6 +66,7 @@ type machine struct {
 	silent bool
 
 	slack machineSlack
+	disk  diskPoll
 	past  past
 	// draining is set while its primaries are to leave, and drain while they are leaving.
 	draining bool
@@ -126,7 +129,9 @@ func (ms *Machines) gather() (own []*api.Machine) {
 			m.measuring = true
 			ms.Sched.Go(func() { ms.measure(m) })
 		}
-		own = append(own, &api.Machine{Host: host.GetName(), Cell: ms.Cell, Load: m.load, Replicas: replicas[host.GetName()]})
+		v := &api.Machine{Host: host.GetName(), Cell: ms.Cell, Load: m.load, Replicas: replicas[host.GetName()]}
+		ms.checkDisk(v)
+		own = append(own, v)
 	}
 	return own
 }

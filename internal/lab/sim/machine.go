@@ -28,8 +28,8 @@ type machine struct {
 	process     *sched.Process
 	// processor is its replicas', unless the fleet has only one. It is free until something occupies it.
 	processor *sched.Processor
-	// stolen is the part of its processor's time that a hypervisor has taken, which first did so at firstRobbed.
-	stolen, firstRobbed time.Duration
+	// stolen is the part of its processor's time that a hypervisor has taken. Its latest spell ran from robbedSince to lastRobbed.
+	stolen, robbedSince, lastRobbed time.Duration
 	// pressedBy is the action that keeps its processor occupied now, if any does. The present wait ends at pressedUntil.
 	pressedBy    Action
 	pressedUntil time.Duration

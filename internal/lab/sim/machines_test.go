@@ -229,3 +229,27 @@ func TestHostThatIsLateOrSilentDeposesNobody(t *testing.T) {
 		s.expectNoTermChange()
 	})
 }
+
+// Busy primaries say at once that their syncs are slow. Followers with little to do may never find out.
+func TestSlowDiskThatPassesMovesNoPrimaryOfAMachineWithManyFollowers(t *testing.T) {
+	t.Parallel()
+	for _, primaries := range []int{1, 3} {
+		tell(t, manyShards("abc", 9), func(s story) {
+			m := s.primary().machine
+			for _, sh := range s.shards[primaries:] {
+				s.agents[0].command(func(a *agent.Agent) (*api.Repair, error) { return a.Switchover(sh.name, "", operatorName, 0) })
+			}
+			for _, sh := range s.shards[:primaries] {
+				sh.load.start(requestEvery)
+			}
+			s.run(3 * time.Second)
+			for _, lasts := range []time.Duration{2000, 2300, 2600, 2900, 3200} {
+				undo := s.slowDisks(m.placed(), 150*time.Millisecond)
+				s.run(lasts * time.Millisecond)
+				undo()
+				s.run(8500 * time.Millisecond)
+				s.expect(s.primariesOn(m) == primaries, "%d of %d primaries are left", s.primariesOn(m), primaries)
+			}
+		})
+	}
+}

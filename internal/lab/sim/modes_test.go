@@ -183,3 +183,35 @@ func TestReplicaThatDiesInABootstrapIsStartedInObserveOnly(t *testing.T) {
 		s.until(10*time.Second, "the shard serves", s.servesAfter(1))
 	}))
 }
+
+// The replica's machine goes back to before its first term, as every store does. Only the other members know that it has joined.
+func TestReplicaThatForgotItsOwnJoiningIsNotStartedInObserveOnly(t *testing.T) {
+	t.Parallel()
+	for _, variant := range []int{fromImages, emptied} {
+		for _, dead := range [][]string{{"b1"}, {"a1", "b1", "c1"}} {
+			passes(t, play(1, spread("abc"), true, func(sh *simShard) {
+				s := story{sh, t}
+				s.until(time.Second, "b1 runs", func() bool { return s.replica("b1").status().GetBootId() != 0 })
+				s.keepImages = true
+				s.takeImages()
+				s.keepImages = false
+				s.until(time.Second, "b1 follows", func() bool { return s.term() == 1 && s.follows("b1")() })
+				s.setMode(api.Mode_MODE_OBSERVE_ONLY)
+				s.run(time.Second)
+				s.hitFor(ForgetOrders, "b1", variant, 100*time.Millisecond)
+				s.hitFor(OldMachine, "b1", 0, time.Millisecond)
+				s.run(50 * time.Millisecond)
+				for _, id := range dead {
+					s.hit(Kill, id, 0)
+				}
+				s.run(50 * time.Millisecond)
+				s.hit(KillAgent, "a1", 0)
+				s.hit(KillAgent, "c1", 0)
+				s.run(15 * time.Second)
+				s.expect(!s.replica("b1").running(), "b1 was started")
+				s.calm()
+				s.recovers()
+			}))
+		}
+	}
+}

@@ -86,9 +86,7 @@ func (s strike) onProcessors() (undo func()) {
 func (f *fleet) press(action Action, wait time.Duration, machines ...*machine) (undo func()) {
 	machines = slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m.pressedBy != "" })
 	for _, m := range machines {
-		if m.pressedBy = action; action == RobMachine {
-			m.firstRobbed = cmp.Or(m.firstRobbed, f.world.Elapsed())
-		}
+		m.pressedBy = action
 	}
 	var occupy func()
 	occupy = func() {
@@ -98,7 +96,7 @@ func (f *fleet) press(action Action, wait time.Duration, machines ...*machine) (
 			}
 			m.pressedUntil = f.world.Elapsed() + wait
 			if m.processor.Occupy(wait); action == RobMachine {
-				m.stolen += wait
+				m.rob(wait)
 			}
 		}
 		if len(machines) > 0 {
@@ -114,7 +112,16 @@ func (f *fleet) press(action Action, wait time.Duration, machines ...*machine) (
 	}
 }
 
+// rob counts a wait as stolen. Thefts with only short breaks between them are one spell.
+func (m *machine) rob(wait time.Duration) {
+	now := m.fleet.world.Elapsed()
+	if m.stolen == 0 || now-m.lastRobbed > 3*time.Second {
+		m.robbedSince = now
+	}
+	m.stolen, m.lastRobbed = m.stolen+wait, now
+}
+
 // sick reports whether a machine has been robbed for longer than a shortage that passes, with a margin for the agents' sampling.
 func (m *machine) sick() bool {
-	return m.pressedBy == RobMachine && m.fleet.world.Elapsed()-m.firstRobbed > 3*time.Second
+	return m.pressedBy == RobMachine && m.fleet.world.Elapsed()-m.robbedSince > 3*time.Second
 }
