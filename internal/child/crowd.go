@@ -84,10 +84,10 @@ func (c *Crowd) Expect(backends int) {
 
 // Arrive is called before a client connects. In a storm of logins it lets the weighing catch up.
 func (c *Crowd) Arrive() {
-	if c.room.Add(-1) <= 0 {
+	if c.room.Add(-1) <= 0 || c.present.Load() {
 		sched.Nudge(c.filled)
+		c.weigh()
 	}
-	c.weigh()
 	c.arrived.Store(time.Now().UnixMilli())
 }
 
