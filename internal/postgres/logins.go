@@ -82,11 +82,14 @@ func (p timedPort) Admit(ctx context.Context, client front.Client) (gate front.G
 	}
 	p.e.logins.clients.Add(1)
 	context.AfterFunc(ctx, func() { p.e.logins.clients.Add(-1) }) // ctx ends with the session
-	feedPacer{p.e}.Hurry()
 	watched := new(searchGate)
 	if client.Gateway == nil { // a gateway follows the agents, and does not search
 		p.slowSearch(ctx, client, watched)
 	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	feedPacer{p.e}.Hurry()
 	err = p.e.logins.rules.Pass(func() error { watched.Gate, err = p.port.Admit(ctx, client); return err })
 	return watched, err
 }
@@ -141,7 +144,9 @@ func (p timedPort) slowSearch(ctx context.Context, client front.Client, gate *se
 	context.AfterFunc(ctx, func() { end(gate.use(client.Session, leading)) })
 	rested := time.Now().Add(rest)
 	if p.awaitTermChange(ctx); rest > 0 {
-		sched.Rest(ctx, time.Until(rested))
+		ctx, cancel := context.WithDeadline(ctx, rested)
+		defer cancel()
+		_ = p.e.await(ctx, func() bool { return p.e.leading != leading }) // a new role is news to the caller
 	}
 }
 

@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// A caller searches in a loop once so many of its sessions in a row were searches, and it came back within loopGap after each.
+	// A caller searches in a loop once so many of its sessions in a row were searches, and it has come back within loopGap of one.
 	loopAfter, loopGap = 2, 800 * time.Millisecond
+	// A caller's searches are remembered for this long after the last, since its next doubt will start the same loop.
+	rememberedFor = time.Minute
 	// A session that outlasts briefFor is no search, and smallestPool of those are a pool.
 	briefFor, smallestPool = 2500 * time.Millisecond, 2
 	// A server starts a process in two or three milliseconds. If two in a row take slowStart, the machine is swamped for about swampedFor.
@@ -55,7 +57,9 @@ const (
 
 type loop struct {
 	searches int
-	ended    time.Time
+	// quick says that the caller has come back within loopGap, which a health check does not.
+	quick bool
+	ended time.Time
 }
 
 // NoteStart takes how long the server took to start a process for a client.
@@ -78,11 +82,12 @@ func (s *Searches) Begin(caller Caller) (rest time.Duration, end func(Use)) {
 	}
 	// Only one login continues a loop, so the caller's others are not held up.
 	last := s.loops[caller]
-	if delete(s.loops, caller); time.Since(last.ended) > loopGap {
-		last.searches = 0
+	if delete(s.loops, caller); time.Since(last.ended) > rememberedFor {
+		last = loop{}
 	}
+	last.quick = last.quick || time.Since(last.ended) <= loopGap
 	switch {
-	case last.searches < loopAfter || time.Now().After(s.swampedUntil):
+	case last.searches < loopAfter || !last.quick || time.Now().After(s.swampedUntil):
 	case caller.OfStandby:
 		rest = standbyRest
 	case s.lasting[caller] >= smallestPool:
@@ -94,9 +99,10 @@ func (s *Searches) Begin(caller Caller) (rest time.Duration, end func(Use)) {
 		case !brief.Stop():
 			s.addLasting(caller, -1)
 		case use == Search:
-			s.noteLoop(caller, last.searches+1)
+			last.searches++
+			s.noteLoop(caller, last)
 		case use == Unused && last.searches > 0:
-			s.noteLoop(caller, last.searches)
+			s.noteLoop(caller, last)
 		}
 	}
 }
@@ -109,13 +115,14 @@ func (s *Searches) addLasting(caller Caller, more int) {
 	}
 }
 
-func (s *Searches) noteLoop(caller Caller, searches int) {
+func (s *Searches) noteLoop(caller Caller, latest loop) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.loops) >= maxCallers {
-		maps.DeleteFunc(s.loops, func(_ Caller, l loop) bool { return time.Since(l.ended) > loopGap })
+		maps.DeleteFunc(s.loops, func(_ Caller, l loop) bool { return time.Since(l.ended) > rememberedFor })
 	}
 	if len(s.loops) < maxCallers {
-		s.loops[caller] = loop{searches, time.Now()}
+		latest.ended = time.Now()
+		s.loops[caller] = latest
 	}
 }

@@ -70,6 +70,26 @@ func TestACallerThatKeepsGivingUpIsLetInInTheEnd(t *testing.T) {
 	})
 }
 
+func TestACallerThatHasSearchedInALoopRestsAtItsNextDoubt(t *testing.T) {
+	for later, want := range map[time.Duration]time.Duration{rememberedFor / 2: standbyRest, 2 * rememberedFor: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			var s Searches
+			caller := Caller{OfStandby: true}
+			for range loopAfter {
+				_, end := s.Begin(caller)
+				end(Search)
+			}
+			time.Sleep(later)
+			s.NoteStart(time.Second)
+			s.NoteStart(time.Second)
+			rest, end := s.Begin(caller)
+			if end(Unused); rest != want {
+				t.Errorf("after %v it rests for %v", later, rest)
+			}
+		})
+	}
+}
+
 func TestSearchesRemembersABoundedNumberOfCallers(t *testing.T) {
 	var s Searches
 	for n := range 2 * maxCallers {
