@@ -132,6 +132,7 @@ type PlacedShard struct {
 	// The hold or mode that restrains its agents, in words. Empty if there is none.
 	Restraint     string `protobuf:"bytes,5,opt,name=restraint,proto3" json:"restraint,omitempty"`
 	Removed       bool   `protobuf:"varint,6,opt,name=removed,proto3" json:"removed,omitempty"`
+	Group         string `protobuf:"bytes,44,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +207,13 @@ func (x *PlacedShard) GetRemoved() bool {
 		return x.Removed
 	}
 	return false
+}
+
+func (x *PlacedShard) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
 }
 
 // PlacedReplica is one replica in a Placement.
@@ -667,14 +675,15 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\v2\x18.cellmend.v1.PlacedShardR\x06shards\x12-\n" +
 	"\x05hosts\x18\x02 \x03(\v2\x17.cellmend.v1.PlacedHostR\x05hosts\x12\x1f\n" +
 	"\vstale_cells\x18\x03 \x03(\tR\n" +
-	"staleCells\"\xd8\x01\n" +
+	"staleCells\"\xee\x01\n" +
 	"\vPlacedShard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x06health\x18\x02 \x01(\x0e2\x13.cellmend.v1.HealthR\x06health\x12\x18\n" +
 	"\aprimary\x18\x03 \x01(\tR\aprimary\x126\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1a.cellmend.v1.PlacedReplicaR\breplicas\x12\x1c\n" +
 	"\trestraint\x18\x05 \x01(\tR\trestraint\x12\x18\n" +
-	"\aremoved\x18\x06 \x01(\bR\aremoved\"\x9b\x02\n" +
+	"\aremoved\x18\x06 \x01(\bR\aremoved\x12\x14\n" +
+	"\x05group\x18, \x01(\tR\x05group\"\x9b\x02\n" +
 	"\rPlacedReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x16\n" +

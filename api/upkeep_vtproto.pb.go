@@ -81,6 +81,7 @@ func (m *PlacedShard) CloneVT() *PlacedShard {
 	r.Primary = m.Primary
 	r.Restraint = m.Restraint
 	r.Removed = m.Removed
+	r.Group = m.Group
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*PlacedReplica, len(rhs))
 		for k, v := range rhs {
@@ -333,6 +334,9 @@ func (this *PlacedShard) EqualVT(that *PlacedShard) bool {
 		return false
 	}
 	if this.Removed != that.Removed {
+		return false
+	}
+	if this.Group != that.Group {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -650,6 +654,15 @@ func (m *PlacedShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Group) > 0 {
+		i -= len(m.Group)
+		copy(dAtA[i:], m.Group)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Group)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Removed {
 		i--
@@ -1197,6 +1210,10 @@ func (m *PlacedShard) SizeVT() (n int) {
 	}
 	if m.Removed {
 		n += 2
+	}
+	l = len(m.Group)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1761,6 +1778,38 @@ func (m *PlacedShard) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Removed = bool(v != 0)
+		case 44:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Group", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Group = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -65,6 +65,14 @@ func startFleet(t *testing.T) *fleet { return startFleetWith(t, nil) }
 
 // startFleetWith has every group declare some settings.
 func startFleetWith(t *testing.T, settings map[string]string) *fleet {
+	return startFleetAs(t, func(topology lab.Topology) {
+		if settings != nil {
+			topology.Declare(settings)
+		}
+	})
+}
+
+func startFleetAs(t *testing.T, declare func(lab.Topology)) *fleet {
 	postgres, err := server.FindPrograms()
 	if err != nil {
 		t.Skip(err)
@@ -75,9 +83,8 @@ func startFleetWith(t *testing.T, settings map[string]string) *fleet {
 	}
 	topology, err := lab.Uniform(3, 2, 6)
 	must(t, err)
-	if topology.Engine = lab.Postgres; settings != nil {
-		topology.Declare(settings)
-	}
+	topology.Engine = lab.Postgres
+	declare(topology)
 	l, err := lab.Up(t.Context(), lab.Options{Dir: openDir(t), Programs: programs, Topology: topology})
 	must(t, err)
 	t.Cleanup(func() { must(t, l.Down()) })

@@ -26,7 +26,7 @@ func operatorCommands() []*cobra.Command {
 		statusCommand(), faultsCommand(), explainCommand(), historyCommand(), routesCommand(),
 		switchoverCommand(), failoverCommand(), regionCommand(), replaceCommand(),
 		holdCommand(), releaseCommand(), drainCommand(), undrainCommand(),
-		rollCommand(), rebalanceCommand(), removeCommand(),
+		rollCommand(), rebalanceCommand(), removeCommand(), backupCommand(), restoreCommand(),
 	}
 }
 

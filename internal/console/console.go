@@ -33,6 +33,7 @@ type Agent interface {
 	Move(shard, replica, to, by string) (*api.Repair, error)
 	Restart(shard, replica string, bootID uint64, by string) (*api.Repair, error)
 	Remove(shard, by string, lost bool) (*api.Repair, error)
+	RestoreShard(request *api.RestoreRequest, by string) (*api.Repair, error)
 	Obey(hold *api.Hold)
 }
 
@@ -130,6 +131,9 @@ func (c *Console) Register(mux *transport.Mux) {
 	transport.Handle(mux, c.removeShard, operator)
 	transport.Handle(mux, c.removeHost, operator)
 	siteAPI{c}.register(mux)
+	transport.Handle(mux, c.relayBackup, operator)
+	transport.Handle(mux, c.relayRestoreStep, operator)
+	transport.Handle(mux, c.restore, operator)
 
 	transport.Handle(mux, anyone(c.digest), agent)
 	transport.Handle(mux, anyone(c.cellHistory), agent)

@@ -148,6 +148,9 @@ func glance(s *api.Sighting) *api.Glance {
 	if declared := status.GetDeclared(); declared.GetRevision() > 0 {
 		g.Declared = declared
 	}
+	if backups := status.GetBackups(); backups.SizeVT() > 0 {
+		g.Backups = backups
+	}
 	// These are no trouble by themselves, but bear on the shard's.
 	suggestive := status.GetPrimaryTrouble() != "" || status.GetPrimaryPort() != "" || status.GetPrimaryPortDoubted() || len(status.GetVitals().GetLinks()) > 0 || status.GetBacklogged()
 	if g.GetCondition() == api.Condition_CONDITION_IDLE || troubled(status) || suggestive {

@@ -35,7 +35,7 @@ func (c *Console) overview(request *api.OverviewRequest) (*api.Overview, error) 
 		overview.Gateways = c.Gateways()
 	}
 	c.Sched.Outside(func() {
-		overview.Cells, overview.Stores, overview.Groups = v.cellLines(c.Config), v.storeLines(c.Config), v.groupLines()
+		overview.Cells, overview.Stores, overview.Groups = v.cellLines(c.Config), v.storeLines(c.Config), v.groupLines(overview.GetNowUnixMs())
 		overview.Builds, overview.Failovers = v.buildLines(c.Config), v.failovers(c.Config, overview.GetHolds())
 		for _, cell := range overview.GetCells() {
 			if cell.GetUnknownReplicas() > 0 || !v.anyAgent(cell.GetName(), (*agentReport).ready) {
@@ -174,7 +174,7 @@ func (s *shardView) tally(line *api.CellLine, r replicaView, working, primary bo
 	}
 }
 
-func (v *view) groupLines() []*api.GroupLine {
+func (v *view) groupLines(nowMs int64) []*api.GroupLine {
 	var lines []*api.GroupLine
 	byName := map[string]*api.GroupLine{}
 	for _, s := range v.shards {
@@ -187,6 +187,7 @@ func (v *view) groupLines() []*api.GroupLine {
 			lines, byName[line.GetName()] = append(lines, line), line
 		}
 		line.Shards++
+		s.countBackups(line, nowMs)
 	}
 	slices.SortFunc(lines, func(a, b *api.GroupLine) int { return strings.Compare(a.GetName(), b.GetName()) })
 	return lines

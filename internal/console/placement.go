@@ -54,7 +54,7 @@ func (c *Console) Placement(*api.PlacementRequest) (*api.Placement, error) {
 
 func (v *view) placed(s *shardView, holds repair.Holds) *api.PlacedShard {
 	line, leaders := v.line(s), bestLeaders(s.record, s.spec, holds)
-	placed := &api.PlacedShard{Name: s.name, Health: line.GetHealth(), Primary: line.GetPrimary(), Removed: shard.Removed(s.record)}
+	placed := &api.PlacedShard{Group: s.spec.GetGroup(), Name: s.name, Health: line.GetHealth(), Primary: line.GetPrimary(), Removed: shard.Removed(s.record)}
 	if mode := s.spec.GetMode(); mode == api.Mode_MODE_OBSERVE_ONLY {
 		placed.Restraint = fmt.Sprintf("group %s is in mode %s", s.spec.GetGroup(), api.Word(mode))
 	}

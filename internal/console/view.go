@@ -54,6 +54,7 @@ type replicaView struct {
 	fresh    bool
 	slowDisk bool
 	declared *api.Declared
+	backups  *api.Backups
 	// primaryShutOut means that a follower does not have its primary's word that new clients can write.
 	primaryShutOut bool
 }
@@ -141,6 +142,7 @@ func replicaOf(g *api.Glance, cell string, fresh bool) replicaView {
 	return replicaView{
 		id: g.GetReplica(), cell: cell, host: g.GetHost(), condition: g.GetCondition(), term: g.GetTerm(), build: g.GetBuild(),
 		status: g.GetStatus(), fresh: fresh, slowDisk: g.GetSlowDisk(), declared: g.GetDeclared(), primaryShutOut: g.GetPrimaryShutOut(),
+		backups: g.GetBackups(),
 	}
 }
 

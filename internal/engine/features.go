@@ -13,6 +13,7 @@ type Features struct {
 	RoomKeeper       RoomKeeper
 	Quiescer         Quiescer
 	Greeter          Greeter
+	BackupKeeper     BackupKeeper
 }
 
 // Declarer is implemented by an engine whose database can be described in a fleet file.
@@ -70,4 +71,16 @@ type Greeter interface {
 type Quiescer interface {
 	// Quiesce yields for about as long as the request allows.
 	Quiesce(request *api.QuiesceRequest) (*api.Transactions, error)
+}
+
+// BackupKeeper is implemented by an engine that takes backups by itself, and can bring one back beside its present data.
+type BackupKeeper interface {
+	// Backups and Backup do not yield. The result of Backups is never nil, and is not modified later.
+	Backups() *api.Backups
+	Backup(request *api.BackupRequest) (*api.BackupReport, error)
+	// RestoreStep leaves the log and the database as they are. It may overlap with anything.
+	RestoreStep(request *api.RestoreStepRequest) (*api.Preparation, error)
+	// Install is like a CopyWriter's Finish, for prepared data. Every entry of the new log has that term, and the old data is kept aside.
+	// A repeat does nothing.
+	Install(term uint64, request *api.InstallRequest) error
 }

@@ -96,6 +96,9 @@ func (r *reporter) steadyStatus() *api.Status {
 	r.follower.Describe(status)
 	r.db.Seen.Describe(status)
 	status.Quiesces = r.db.Features.Quiescer != nil
+	if keeper := r.db.Features.BackupKeeper; keeper != nil {
+		status.Backups = keeper.Backups()
+	}
 	if r.db.Features.LocalKeeper != nil {
 		status.Unshared = new(api.Unshared)
 	}

@@ -70,6 +70,8 @@ type Options struct {
 	Sched *sched.Real
 	// Dir is the replica's data directory.
 	Dir string
+	// HostDir is shared by the replicas of the host. It is Dir if it is empty.
+	HostDir string
 	// Shard names the fleet and the shard. Data that another has opened is not taken up.
 	Shard string
 	// Disk holds Dir, and FreeSpace says how much room is left in a directory of it.
@@ -109,6 +111,7 @@ type Engine struct {
 	files          *integrity.Checker
 	rebuilder      *rebuild.Rebuilder
 	archive        *archive.Archive
+	backups        *backupKeeper
 	access         *access.Keeper
 	settings       *settings.Keeper
 	commitDefaults *settings.CommitDefaults
@@ -197,7 +200,7 @@ func Open(opts Options, gate engine.Gate) (*Engine, error) {
 		e.changing.Lock()
 		defer e.changing.Unlock()
 		if err = e.openSettings(); err == nil {
-			e.rebuilder = newRebuilder(e)
+			e.rebuilder, e.backups = newRebuilder(e), newBackupKeeper(e)
 			err = e.load(func() error { return nil })
 		}
 		if err != nil {
@@ -320,6 +323,7 @@ func (e *Engine) Close() error {
 	defer e.changing.Unlock()
 	e.leadership.stop()
 	e.supervision.stop()
+	e.backups.preparer.Close()
 	e.session.Close()
 	e.releaseLog()
 	return e.home.Close()
@@ -351,7 +355,7 @@ func (e *Engine) State() engine.State {
 func (e *Engine) reportLog(state *engine.State) {
 	state.End = e.ledger.position(e.end)
 	state.Durable, state.Terms = e.ledger.position(e.durable()), e.ledger.termsUpTo(e.end)
-	state.HasClientData = len(e.ledger.erasUpTo(e.end)) > 1
+	state.HasClientData = len(e.ledger.erasUpTo(e.end)) > 1 || len(e.ledger.Restores) > 0
 	switch {
 	case e.server.fault != "" || e.ledger.Data != sound:
 	case !e.server.Up:

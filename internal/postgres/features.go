@@ -12,6 +12,7 @@ func (e *Engine) Features() engine.Features {
 		LeisurelyApplier: feedPacer{e},
 		RoomKeeper:       &e.room,
 		Quiescer:         moves{e},
+		BackupKeeper:     e.backups,
 		Greeter:          e.slots,
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"cellmend/internal/postgres/archive"
+	"cellmend/internal/postgres/restore"
 	"cellmend/internal/postgres/sealed"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/slots"
@@ -70,6 +71,8 @@ type ledger struct {
 	// Archived is the archive's mark as it was last saved. The log is kept from there on.
 	Archived archive.Mark `json:"archived,omitzero"`
 	slots.Stored
+	// Restores are those that led to this history, oldest first.
+	Restores []restore.Made `json:"restores,omitempty"`
 	// Led says that the server was told to promote, so pg_wal may be ahead of the log.
 	Led bool `json:"led"`
 	// Unsignalled says that it has stopped leading, and its standby.signal has yet to be written.
@@ -108,7 +111,20 @@ func (l *ledger) termsUpTo(end wal.LSN) []shard.Position {
 	return terms
 }
 
-func (l *ledger) encode() []byte { return sealed.EncodeAs(versionOf(l.Eras), l) }
+// lastRestore is the one that began this history, or zero. The ledger may be nil.
+func (l *ledger) lastRestore() restore.Made {
+	if l == nil {
+		return restore.Made{}
+	}
+	return restore.Last(l.Restores)
+}
+
+func (l *ledger) encode() []byte {
+	if len(l.Restores) > 0 {
+		return sealed.EncodeAs(sealed.RestoredVersion, l)
+	}
+	return sealed.EncodeAs(versionOf(l.Eras), l)
+}
 
 func decodeLedger(content []byte) (*ledger, error) {
 	l := new(ledger)

@@ -309,7 +309,7 @@ func (p *promotion) startLeading(ctx context.Context) error {
 		func(ctx context.Context) { in.keepRelaying(ctx, relay, process.RelayName, opened) },
 		func(ctx context.Context) { e.commits.Run(ctx, process, e.serverWAL(opened.Timeline)) },
 		func(ctx context.Context) { e.archive.Lead(ctx, opened.Timeline, opened.Begin) },
-		e.unlogged.Watch, e.keepRoom, e.slots.KeepPublishing, p.keepOpening, p.checkpoint)
+		e.unlogged.Watch, e.keepRoom, e.slots.KeepPublishing, e.backups.taker.Lead, p.keepOpening, p.checkpoint)
 	var refusal error
 	err := e.awaitServer(ctx, func() bool { refusal = e.server.relayRefusal; return refusal != nil || e.durable() > opened.Begin })
 	return errors.Join(err, refusal)

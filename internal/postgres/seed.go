@@ -163,10 +163,15 @@ func (v view) boundBySlots(at wal.LSN) wal.LSN {
 
 // makeCurrent puts dir, which is on disk, in the place of the present data.
 func (e *Engine) makeCurrent(dir string) error {
+	return e.replaceData(func() error { return e.backups.place(dir) })
+}
+
+// replaceData stops the server, has place exchange the data, and takes up the result.
+func (e *Engine) replaceData(place func() error) error {
 	e.leadership.stop()
 	e.supervision.stop()
 	defer e.holdLog()()
 	e.set(func() { e.rewrites, e.replayLimit = e.rewrites+1, e.commit+1 }) // admits nobody
 	e.front.Drop()
-	return e.load(func() error { return errors.Join(e.settings.ForgetOverrides(), e.home.Replace(dir, current)) })
+	return e.load(func() error { return errors.Join(e.settings.ForgetOverrides(), place()) })
 }

@@ -64,6 +64,7 @@ func (r settingsReplica) Declared() *api.Declared { return r.e.settings.Declared
 
 // Declare implements engine.Declarer.
 func (r settingsReplica) Declare(given *api.Declaration) error {
+	defer r.e.backups.taker.Replan()
 	return r.e.outside(func() error { return r.e.settings.Declare(r.e.life, given) })
 }
 

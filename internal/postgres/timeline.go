@@ -26,27 +26,46 @@ func (l *ledger) opened() []era {
 // timelineOf returns the number that a promotion in term must give its timeline. It
 // rises by one for each term, so two promotions that know nothing of each other differ.
 func (l *ledger) timelineOf(term uint64) uint32 {
-	opened := l.opened()
-	last := opened[len(opened)-1]
-	number, at := uint64(last.Timeline), last.Term
-	if len(opened) == 1 {
-		number++ // the first timeline's term has a promotion too
-	}
-	for _, next := range append(slices.Clone(l.Eras[slices.Index(l.Eras, last):]), era{Term: term}) {
-		if epoch := shard.Epoch(next.Term); epoch != shard.Epoch(at) {
-			number, at = (number/epochGap+2)*epochGap, shard.EpochStart(epoch)
+	number, at := l.lastNumbered()
+	for _, next := range append(slices.Clone(l.Eras), era{Term: term}) {
+		if next.Term > at {
+			number, at = timelineAfter(number, at, next.Term), next.Term
 		}
-		number, at = number+next.Term-at, next.Term
 	}
-	return uint32(number)
+	return number
+}
+
+// lastNumbered returns the latest timeline whose number is settled, and the term that it belongs to.
+func (l *ledger) lastNumbered() (number uint32, term uint64) {
+	opened := l.opened()
+	switch last, restored := opened[len(opened)-1], l.lastRestore(); {
+	case last.Term == restored.Term:
+		return restored.Timeline, last.Term
+	case len(opened) == 1:
+		return last.Timeline + 1, last.Term // the first timeline's term has a promotion too
+	default:
+		return last.Timeline, last.Term
+	}
+}
+
+// timelineAfter returns the number of a later term, given that of an earlier one.
+func timelineAfter(number uint32, earlier, later uint64) uint32 {
+	if epoch := shard.Epoch(later); epoch != shard.Epoch(earlier) {
+		number, earlier = (number/epochGap+2)*epochGap, shard.EpochStart(epoch)
+	}
+	return number + uint32(later-earlier)
+}
+
+// upTo returns the timelines of a log that ends at end.
+func (l *ledger) upTo(end wal.LSN) *ledger {
+	return &ledger{Eras: l.erasUpTo(end), Restores: l.Restores}
 }
 
 // promotion returns the eras that a promotion in term adds to a log that ends at
 // end: an empty one for each number that it skips, and then its own.
 func (l *ledger) promotion(term uint64, end wal.LSN) []era {
-	kept := ledger{Eras: l.erasUpTo(end)}
 	var eras []era
-	for timeline, own := l.eraAt(end).Timeline+1, kept.timelineOf(term); timeline <= own; timeline++ {
+	for timeline, own := l.eraAt(end).Timeline+1, l.upTo(end).timelineOf(term); timeline <= own; timeline++ {
 		eras = append(eras, era{Term: term, Timeline: timeline, Begin: end})
 	}
 	return eras

@@ -64,6 +64,7 @@ func Overview(o *api.Overview) string {
 	p.table("STORE STATE FOR PROBLEM", stores)
 	p.gateways(o)
 	p.table("GROUP SHARDS MODE POLICY PREFERS", groups)
+	p.groupBackups(o)
 	p.table("BUILD AGENTS HOSTS REPLICAS", builds)
 	if err := operator.TooOld(o); err != nil {
 		p.gap()

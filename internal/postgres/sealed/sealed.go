@@ -11,9 +11,11 @@ import (
 )
 
 // Every file has FirstVersion but a ledger that lists a kept era. That has KeptVersion, since a reader of the first would misread it.
+// A ledger that lists a restore has RestoredVersion, since an earlier reader would use timelines that the old history has.
 const (
-	FirstVersion = 1
-	KeptVersion  = 2
+	FirstVersion    = 1
+	KeptVersion     = 2
+	RestoredVersion = 3
 )
 
 // ErrDamaged means that a file is not as it was written.
@@ -43,8 +45,8 @@ func Decode(what string, content []byte, value any) error {
 
 // CheckVersion refuses one that this build can't read. Its error names the content as what.
 func CheckVersion(what string, version byte) error {
-	if version != FirstVersion && version != KeptVersion {
-		return fmt.Errorf("%s has format version %d: this build reads versions %d and %d", what, version, FirstVersion, KeptVersion)
+	if version < FirstVersion || version > RestoredVersion {
+		return fmt.Errorf("%s has format version %d: this build reads versions %d to %d", what, version, FirstVersion, RestoredVersion)
 	}
 	return nil
 }

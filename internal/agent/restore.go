@@ -1,0 +1,19 @@
+package agent
+
+import (
+	"cellmend/api"
+	"cellmend/internal/shard"
+)
+
+// RestoreShard puts the data that a shard's members have prepared in the place of the shard's, whatever the holds and mode.
+func (a *Agent) RestoreShard(request *api.RestoreRequest, by string) (*api.Repair, error) {
+	name, point := request.GetShard(), request.GetPoint()
+	if err := a.mayChangeTerm(name); err != nil {
+		return nil, err
+	}
+	seen := a.inspectAll(name, a.Timing.Answer())
+	entry := &api.Repair{Fault: shard.RestoreCause, Scope: api.Scope_SCOPE_SHARD, Shard: name, By: by, Detail: "to " + point.Words()}
+	return entry, a.record(entry, func() error {
+		return a.Restore(entry, a.planner(seen), a.attempt(seen), point, request.GetLastRestore())
+	})
+}

@@ -1,0 +1,268 @@
+package upkeep
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+)
+
+const (
+	// restoreTries is how often a restore is begun before a shard that keeps its old history is given up on.
+	restoreTries = 3
+	// outcomeTime is how long a shard that shows no sign of a restore gets to serve, before that is tried again.
+	outcomeTime = 5 * time.Second
+)
+
+// Restoring is one run of a restore. Prepare changes nothing that a shard serves, and Commit needs the operator's consent.
+type Restoring struct {
+	*Job
+	Point *api.RestorePoint
+	// Again restores a shard whose present history began with a restore to the same point.
+	Again bool
+}
+
+// ShardRestore says how the restore of one shard stands.
+type ShardRestore struct {
+	Shard string `json:"shard"`
+	// Prepared names the members that have the data ready. LastCommit is when its last transaction ended, if that is known.
+	Prepared   []string  `json:"prepared"`
+	LastCommit time.Time `json:"lastCommit,omitzero"`
+	// Restored says that the shard serves the restored data, and Already that an earlier run did that.
+	Restored bool `json:"restored"`
+	Already  bool `json:"already"`
+
+	// lastRestore is the term of the restore that began the history which is to be replaced, or 0.
+	lastRestore uint64
+}
+
+// serving returns the shard's primary if it takes writes.
+func serving(report *api.ShardReport) *api.Sighting {
+	if seen := sighting(report, report.GetInspection().GetRecord().GetPrimary()); seen.GetUnreachable() == "" && seen.GetStatus().GetServing() {
+		return seen
+	}
+	return nil
+}
+
+// restoredOf returns the restore that began the history of the highest log.
+func restoredOf(report *api.ShardReport) *api.Restored {
+	return shard.LongestLog(report.GetInspection().GetReplicas()).GetStatus().GetBackups().GetRestored()
+}
+
+func (r *Restoring) isOwn(made *api.Restored) bool {
+	return made != nil && made.GetPoint().GetUnixMicros() == r.Point.GetUnixMicros()
+}
+
+// Prepare has each shard's members recover the data beside their own, which shows that the point can be reached.
+func (r *Restoring) Prepare(ctx context.Context, shards []string) ([]*ShardRestore, error) {
+	return eachShard(shards, func(name string) (*ShardRestore, error) {
+		s := &ShardRestore{Shard: name, Prepared: []string{}}
+		var report *api.ShardReport
+		err := r.awaitShard(ctx, name, func(now *api.ShardReport) error {
+			report, s.lastRestore, s.Already = now, restoredOf(now).GetTerm(), r.isOwn(restoredOf(now)) && !r.Again
+			if s.Already && serving(now) == nil {
+				return waitFor("%s to serve the data of an earlier run: see `cellmend explain %[1]s`, or add --again", name)
+			}
+			return nil
+		})
+		switch s.Restored = s.Already && err == nil; {
+		case err != nil || s.Already:
+			return s, err
+		case r.Point.Latest() && serving(report) != nil:
+			return s, errors.New("it takes writes, so it has more than its archive does: give a time")
+		}
+		return s, r.prepare(ctx, s, report)
+	})
+}
+
+// archive has a primary that serves put all that it has committed in the archive. If that fails, the archive may still have enough.
+func (r *Restoring) archive(ctx context.Context, report *api.ShardReport) {
+	primary := serving(report).GetMember()
+	if primary == nil {
+		return
+	}
+	request := &api.RestoreStepRequest{Step: api.RestoreStep_RESTORE_STEP_ARCHIVE, Id: rand.Uint64()}
+	err := r.await(ctx, func() error {
+		said, err := r.Client.RestoreStep(ctx, report.GetShard(), primary, request)
+		if said.GetWork() != nil {
+			return waitFor("%s to archive its last WAL", primary.GetId())
+		} else if said.GetFailure() != "" {
+			return errors.New(said.GetFailure())
+		}
+		return err
+	})
+	if err != nil && !final(err) {
+		r.say("the archive of %s may lack its last writes: %v", report.GetShard(), err)
+	}
+}
+
+// prepare waits until no member is at work, and a write quorum has the same data. Any other is reseeded after the restore.
+func (r *Restoring) prepare(ctx context.Context, s *ShardRestore, report *api.ShardReport) error {
+	record, work := report.GetInspection().GetRecord(), r.follower()
+	if record == nil {
+		return errors.New("it has never had a primary")
+	}
+	r.archive(ctx, report)
+	request := &api.RestoreStepRequest{Step: api.RestoreStep_RESTORE_STEP_PREPARE, Id: rand.Uint64(), Point: r.Point}
+	return r.await(ctx, func() error {
+		said, errs := r.stepAll(ctx, s.Shard, record.GetCohort(), request)
+		var working, failure, silence error
+		for _, m := range record.GetCohort() {
+			switch id := m.GetId(); {
+			case final(errs[id]):
+				return errs[id]
+			case errs[id] != nil:
+				silence = waitFor("%s (%v)", id, errs[id])
+			case said[id].GetWork() != nil:
+				working = work.wait(id, said[id].GetWork())
+			case said[id].GetPrepared() == nil:
+				failure = fmt.Errorf("on %s, %s", id, cmp.Or(said[id].GetFailure(), "the prepared data has gone"))
+			}
+		}
+		if working != nil {
+			return working
+		}
+		if !s.agree(record, said) {
+			return cmp.Or(failure, silence, errors.New("its members have recovered different data: run it with --cancel, and then again"))
+		}
+		if missing := cmp.Or(failure, silence); missing != nil {
+			r.say("%s goes on without a member, which will be reseeded: %v", s.Shard, missing)
+		}
+		return nil
+	})
+}
+
+// agree notes the members that have the same data and could form a write quorum, and reports whether any could.
+func (s *ShardRestore) agree(record *api.Record, said map[string]*api.Preparation) bool {
+	for _, leader := range record.GetCohort() {
+		data := said[leader.GetId()].GetPrepared()
+		has := func(id string) bool { return data.Same(said[id].GetPrepared()) }
+		if !shard.HasQuorum(&api.Record{Primary: leader.GetId(), Cohort: record.GetCohort(), Policy: record.GetPolicy()}, has) {
+			continue
+		}
+		s.Prepared = nil
+		for _, m := range record.GetCohort() {
+			if has(m.GetId()) {
+				s.Prepared = append(s.Prepared, m.GetId())
+			}
+		}
+		if micros := data.GetLastCommitUnixMicros(); micros != 0 {
+			s.LastCommit = time.UnixMicro(micros).UTC()
+		}
+		return true
+	}
+	return false
+}
+
+// stepAll sends a request to some replicas at once.
+func (j *Job) stepAll(ctx context.Context, name string, to []*api.Member, request *api.RestoreStepRequest) (map[string]*api.Preparation, map[string]error) {
+	var asking sync.WaitGroup
+	var mu sync.Mutex
+	said, errs := map[string]*api.Preparation{}, map[string]error{}
+	for _, m := range to {
+		asking.Go(func() {
+			answer, err := j.Client.RestoreStep(ctx, name, m, request)
+			mu.Lock()
+			defer mu.Unlock()
+			said[m.GetId()], errs[m.GetId()] = answer, err
+		})
+	}
+	asking.Wait()
+	return said, errs
+}
+
+// Commit puts the prepared data in place, and returns once each shard serves it or has failed.
+func (r *Restoring) Commit(ctx context.Context, prepared []*ShardRestore) error {
+	var names []string
+	byName := map[string]*ShardRestore{}
+	for _, s := range prepared {
+		if !s.Restored {
+			names, byName[s.Shard] = append(names, s.Shard), s
+		}
+	}
+	_, err := eachShard(names, func(name string) (any, error) { return nil, r.commit(ctx, byName[name]) })
+	return err
+}
+
+// commit goes by what the shard serves, and not by the agent's answer. A restore that is cut short after its fence is finished or undone
+// by the next term change, according to the replicas that answer.
+func (r *Restoring) commit(ctx context.Context, s *ShardRestore) error {
+	var failure error
+	for range restoreTries {
+		// Consent may have taken long. This archives the writes made meanwhile, so that a later restore can bring them back.
+		var report *api.ShardReport
+		err := r.awaitShard(ctx, s.Shard, func(now *api.ShardReport) error { report = now; return nil })
+		if err == nil && r.Point.Latest() && serving(report) != nil {
+			err = errors.New("it has begun to take writes again, so it was left as it is")
+		}
+		if err == nil && !r.Point.Latest() {
+			err = r.prepare(ctx, s, report)
+		}
+		if err != nil {
+			return err
+		}
+		r.say("%s is being fenced and restored", s.Shard)
+		_, failure = r.Client.Restore(ctx, s.Shard, r.Point, s.lastRestore)
+		if err := r.awaitOutcome(ctx, s); err != nil || s.Restored {
+			return err
+		}
+	}
+	return fmt.Errorf("it is not restored: %w", cmp.Or(failure, errors.New("the replicas that took the restored data failed")))
+}
+
+func (r *Restoring) awaitOutcome(ctx context.Context, s *ShardRestore) error {
+	began := time.Now()
+	return r.awaitShard(ctx, s.Shard, func(report *api.ShardReport) error {
+		made, primary := restoredOf(report), serving(report)
+		installed := r.isOwn(made) && made.GetTerm() > s.lastRestore
+		s.Restored = installed && primary.GetStatus().GetBackups().GetRestored().EqualVT(made)
+		if s.Restored || !installed && (primary != nil || time.Since(began) > outcomeTime) {
+			return nil
+		}
+		wait := waitFor("%s to take writes: see `cellmend explain %[1]s`", s.Shard)
+		for _, seen := range report.GetInspection().GetReplicas() {
+			wait.progress += seen.GetStatus().GetRecovered() + seen.GetStatus().GetVitals().GetReceivedBytes()
+		}
+		return wait
+	})
+}
+
+// CancelRestores stops any preparation, and deletes its data. It returns the replicas that were told.
+func (j *Job) CancelRestores(ctx context.Context, shards []string) ([]string, error) {
+	return j.tidy(ctx, shards, api.RestoreStep_RESTORE_STEP_CANCEL, func(b *api.Backups) bool { return b != nil })
+}
+
+// DiscardOld deletes the data that restores have replaced. It returns the replicas that had any.
+func (j *Job) DiscardOld(ctx context.Context, shards []string) ([]string, error) {
+	return j.tidy(ctx, shards, api.RestoreStep_RESTORE_STEP_DISCARD_OLD, (*api.Backups).GetKeepsOldData)
+}
+
+func (j *Job) tidy(ctx context.Context, shards []string, step api.RestoreStep, needs func(*api.Backups) bool) ([]string, error) {
+	done, err := eachShard(shards, func(name string) (done []string, failures error) {
+		report, err := j.Client.Shard(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		for _, seen := range report.GetInspection().GetReplicas() {
+			id := seen.GetMember().GetId()
+			if seen.GetUnreachable() != "" {
+				failures = errors.Join(failures, fmt.Errorf("%s does not answer, so run this again once it does", id))
+			} else if !needs(seen.GetStatus().GetBackups()) {
+				continue
+			} else if _, err := j.Client.RestoreStep(ctx, name, seen.GetMember(), &api.RestoreStepRequest{Step: step}); err != nil {
+				failures = errors.Join(failures, fmt.Errorf("%s: %w", id, err))
+			} else {
+				done = append(done, id)
+			}
+		}
+		return done, failures
+	})
+	return append([]string{}, slices.Concat(done...)...), err
+}

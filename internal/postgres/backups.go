@@ -1,0 +1,68 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+
+	"cellmend/api"
+	"cellmend/internal/postgres/backups"
+	"cellmend/internal/postgres/restore"
+)
+
+// backupKeeper is the engine as an engine.BackupKeeper, and as packages backups and restore see it.
+type backupKeeper struct {
+	e        *Engine
+	taker    *backups.Keeper
+	preparer *restore.Preparer
+	old      restore.OldData
+}
+
+func newBackupKeeper(e *Engine) *backupKeeper {
+	k, hostDir := &backupKeeper{e: e, old: restore.OldData{Home: e.home}}, cmp.Or(e.opts.HostDir, e.opts.Dir)
+	k.taker = backups.New(backups.Options{
+		Replica: k, Home: e.home, Data: currentData, TurnFile: filepath.Join(hostDir, "backup-turns"), Log: e.opts.Log,
+	})
+	// A restore has turns of its own, so that it never waits behind hours of backups.
+	k.preparer = restore.Open(restore.Options{
+		Replica: k, Home: e.home, Programs: e.opts.Programs, TurnFile: filepath.Join(hostDir, "restore-turns"),
+		FreeSpace: e.opts.FreeSpace, Log: e.opts.Log,
+	})
+	if err := k.old.Tidy(k.restoredIn); err != nil {
+		e.opts.Log.Warn("what a restore left could not be deleted", "error", err)
+	}
+	return k
+}
+
+// Backups implements engine.BackupKeeper.
+func (k *backupKeeper) Backups() *api.Backups {
+	status := cmp.Or(k.taker.Status().CloneVT(), new(api.Backups))
+	status.KeepsOldData, status.Prepared = k.old.Kept(), k.preparer.Occupied()
+	k.e.get(func() {
+		if made := k.e.ledger.lastRestore(); made.Term != 0 {
+			status.Restored = &api.Restored{Point: &api.RestorePoint{UnixMicros: made.To}, AtUnixMicros: made.At, Term: made.Term}
+		}
+	})
+	return status
+}
+
+// Backup implements engine.BackupKeeper.
+func (k *backupKeeper) Backup(request *api.BackupRequest) (*api.BackupReport, error) {
+	return k.taker.Serve(request)
+}
+
+func (k *backupKeeper) Snapshot() (now backups.Snapshot) {
+	cluster := k.Cluster()
+	k.e.get(func() { now.Serving = k.e.leading && k.e.commits.Serving() })
+	now.System, now.FirstTimeline, now.Notes = cluster.System, restore.Last(cluster.Lineage.Restores).Timeline, cluster.Notes()
+	return now
+}
+
+func (k *backupKeeper) Settings() []string { return k.e.settings.ServerSettings() }
+
+func (k *backupKeeper) Archives(ctx context.Context) (bool, error) {
+	row, err := k.e.session.Row(ctx, "select current_setting('archive_mode')")
+	return err == nil && row[0] != "off", err
+}
+
+func (k *backupKeeper) Changed() { k.e.announce(func() {}) }

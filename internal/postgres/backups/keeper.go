@@ -1,0 +1,196 @@
+package backups
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"cellmend/api"
+	"cellmend/internal/backupplan"
+	"cellmend/internal/postgres/pgbackrest"
+	"cellmend/internal/postgres/server"
+)
+
+// requestNote marks a backup with the request that asked for it, so that a later primary knows that request to be served.
+const requestNote = "cellmend-request"
+
+// maxRequests bounds those that wait, and those whose failure is remembered.
+const maxRequests = 16
+
+// Snapshot is the state of a replica at one moment.
+type Snapshot struct {
+	// Serving says that it is a primary with a write quorum.
+	Serving bool
+	System  uint64
+	// FirstTimeline is the lowest of the present history, if a restore began that.
+	FirstTimeline uint32
+	// Notes are what a restore needs beside the data, in case every replica has lost its own.
+	Notes map[string]string
+}
+
+// Replica is what a Keeper asks of the engine.
+type Replica interface {
+	Snapshot() Snapshot
+	// Settings returns the operator's, each as name=value.
+	Settings() []string
+	// Archives reports whether the running server's archive_mode is on.
+	Archives(ctx context.Context) (bool, error)
+	// Changed is told that Status has a new answer.
+	Changed()
+}
+
+// Options configure a Keeper.
+type Options struct {
+	Replica Replica
+	Home    *server.Home
+	// Data is the name of the server's data directory in the home.
+	Data string
+	// TurnFile is shared by the host's replicas.
+	TurnFile string
+	Log      *slog.Logger
+}
+
+// Keeper takes one replica's backups while that leads.
+type Keeper struct {
+	opts     Options
+	progress pgbackrest.Progress
+	terms    chan context.Context
+	stirred  chan struct{}
+	status   atomic.Pointer[api.Backups]
+
+	// mu guards the rest, and is never held across I/O.
+	mu   sync.Mutex
+	term *term
+}
+
+// term is what a primary knows of its backups.
+type term struct {
+	// listed says that contents has been read.
+	listed   bool
+	contents pgbackrest.Contents
+	failure  error
+	requests []*request
+}
+
+// request is an operator's, that no backup has served yet.
+type request struct {
+	id      uint64
+	full    bool
+	failure error
+}
+
+// New returns a Keeper, which must be Run.
+func New(opts Options) *Keeper {
+	return &Keeper{opts: opts, terms: make(chan context.Context), stirred: make(chan struct{}, 1)}
+}
+
+// Run does the work of each term in turn, until ctx and the last term have ended.
+func (k *Keeper) Run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case leading := <-k.terms:
+			both, end := context.WithCancel(ctx)
+			stop := context.AfterFunc(leading, end)
+			k.lead(both)
+			stop()
+			end()
+		}
+	}
+}
+
+// Lead says that the replica leads until ctx ends. Run does the work, so that the end of a term waits for no repository that hangs.
+func (k *Keeper) Lead(ctx context.Context) {
+	select {
+	case k.terms <- ctx:
+	case <-ctx.Done():
+	}
+}
+
+// Replan says that the plan may have changed.
+func (k *Keeper) Replan() { k.stir() }
+
+func (k *Keeper) stir() {
+	select {
+	case k.stirred <- struct{}{}:
+	default:
+	}
+}
+
+// Status returns what a primary says of its backups, or nil. It does not wait, and its result is not modified later.
+func (k *Keeper) Status() *api.Backups { return k.status.Load() }
+
+func (k *Keeper) locked(use func()) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	use()
+}
+
+// Serve answers an operator's request. It does not wait.
+func (k *Keeper) Serve(asked *api.BackupRequest) (*api.BackupReport, error) {
+	if _, err := backupplan.Needed(k.opts.Replica.Settings()); err != nil {
+		return nil, api.Refuse(api.Code_CODE_INVALID, "%v", err)
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	t := k.term
+	if t == nil {
+		return nil, api.Refuse(api.Code_CODE_NOT_LEADING, "it is not the primary")
+	}
+	report := &api.BackupReport{Listed: t.listed, Work: k.progress.Work()}
+	for _, b := range t.contents.Backups {
+		report.Backups = append(report.Backups, &api.Backup{
+			Label: b.Label, Full: b.Full, BeganUnixMs: b.Began.UnixMilli(), EndedUnixMs: b.Ended.UnixMilli(),
+			Bytes: b.Bytes, StoredBytes: b.StoredBytes, Request: requestOf(b), Damaged: b.Damaged,
+		})
+	}
+	switch known := slices.IndexFunc(t.requests, func(r *request) bool { return r.id == asked.GetId() }); {
+	case asked.GetId() == 0:
+		report.Failure = words(t.failure)
+	case known >= 0:
+		report.Failure = words(t.requests[known].failure)
+	case t.served(asked.GetId()):
+	case len(t.requests) == maxRequests && t.requests[0].failure == nil:
+		return nil, api.Refuse(api.Code_CODE_BUSY, "%d backups have been asked for already", maxRequests)
+	default:
+		t.requests = append(t.requests[max(0, len(t.requests)+1-maxRequests):], &request{id: asked.GetId(), full: asked.GetFull()})
+		k.stir()
+	}
+	return report, nil
+}
+
+func requestOf(b pgbackrest.Backup) uint64 {
+	id, _ := strconv.ParseUint(b.Notes[requestNote], 16, 64) // most have none
+	return id
+}
+
+func (t *term) served(id uint64) bool {
+	return slices.ContainsFunc(t.contents.Backups, func(b pgbackrest.Backup) bool { return requestOf(b) == id && !b.Damaged })
+}
+
+// waiting returns the oldest request that has been neither served nor failed, or nil.
+func (t *term) waiting() *request {
+	t.requests = slices.DeleteFunc(t.requests, func(r *request) bool { return t.served(r.id) })
+	if i := slices.IndexFunc(t.requests, func(r *request) bool { return r.failure == nil }); i >= 0 {
+		return t.requests[i]
+	}
+	return nil
+}
+
+func words(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}
+
+var (
+	errNotServing = errors.New("the primary has lost its write quorum")
+	errNoArchive  = errors.New("the primary has yet to restart with archive_mode on: run `cellmend roll`")
+	errForeign    = errors.New("the repository holds another cluster under this shard's name: declare another path, or move that one away")
+)

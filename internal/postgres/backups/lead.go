@@ -1,0 +1,221 @@
+package backups
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/backupplan"
+	"cellmend/internal/postgres/pgbackrest"
+	"cellmend/internal/sched"
+)
+
+const (
+	// A primary looks every servingPoll whether it serves, while it waits for that or has work. It gives the work up after servingPatience.
+	servingPoll, servingPatience = 200 * time.Millisecond, 5 * time.Second
+	// settleTime lets a new primary's clients go first.
+	settleTime = time.Second
+	// A failed attempt is repeated after firstRetry, and then less often. No rest is longer than longestRest, since the clock may be set.
+	firstRetry, longestRest = 5 * time.Second, 15 * time.Minute
+)
+
+// lead takes backups until ctx ends.
+func (k *Keeper) lead(ctx context.Context) {
+	t := new(term)
+	k.locked(func() { k.term = t })
+	defer k.publish(nil)
+	defer k.locked(func() { k.term = nil })
+	for rest, retry := settleTime, firstRetry; k.rest(ctx, rest); {
+		plan, err := backupplan.In(k.opts.Replica.Settings())
+		if rest = longestRest; plan == nil {
+			if k.publish(nil); err != nil {
+				k.opts.Log.Error("no backups are taken", "error", err)
+			}
+			continue
+		}
+		if !k.opts.Replica.Snapshot().Serving {
+			rest = servingPoll
+			continue
+		}
+		r := &round{Keeper: k, term: t, plan: plan}
+		next := plan.Due(time.Now()).Add(plan.Every)
+		switch err := k.whileServing(ctx, r.run); {
+		case ctx.Err() != nil || errors.Is(err, errNotServing):
+			rest = 0
+		case r.conclude(err):
+			rest = 0
+		case err != nil:
+			rest, retry = retry, min(2*retry, longestRest, max(plan.Every, firstRetry))
+		default:
+			rest, retry = min(time.Until(next), longestRest), firstRetry
+		}
+	}
+}
+
+// rest reports whether the term goes on.
+func (k *Keeper) rest(ctx context.Context, length time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-k.stirred:
+	case <-time.After(length):
+	}
+	return ctx.Err() == nil
+}
+
+// whileServing ends the work if the primary is cut off, since it may then have a successor that it does not know of.
+func (k *Keeper) whileServing(ctx context.Context, work func(context.Context) error) error {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	watcher.Go(func() {
+		for served := time.Now(); sched.Rest(ctx, servingPoll); {
+			if k.opts.Replica.Snapshot().Serving {
+				served = time.Now()
+			} else if time.Since(served) > servingPatience {
+				end(errNotServing)
+			}
+		}
+	})
+	return work(ctx)
+}
+
+func (k *Keeper) publish(status *api.Backups) {
+	if !k.status.Swap(status).EqualVT(status) {
+		k.opts.Replica.Changed()
+	}
+}
+
+// round reads the repository, and takes one backup if any is due or asked for.
+type round struct {
+	*Keeper
+	term *term
+	plan *backupplan.Shard
+	// request is the one that it serves, or nil.
+	request *request
+}
+
+func (r *round) repository() pgbackrest.Repository {
+	return pgbackrest.Repository{Home: r.opts.Home, Plan: r.plan, Data: r.opts.Data, Progress: &r.progress}
+}
+
+func (r *round) run(ctx context.Context) error {
+	r.progress.Begin("reading the repository")
+	defer r.progress.Begin("")
+	contents, err := r.list(ctx)
+	if r.locked(func() { r.request = r.term.waiting() }); err != nil {
+		return err
+	}
+	now := r.opts.Replica.Snapshot()
+	switch {
+	case contents.System == 0:
+		err = r.repository().Create(ctx)
+	case contents.System != now.System:
+		err = errForeign
+	}
+	if err != nil {
+		return err
+	}
+	last, lastFull := newest(contents.Backups, now.FirstTimeline)
+	if r.request == nil && !last.Before(r.plan.Due(time.Now())) {
+		return nil
+	}
+	if archives, err := r.opts.Replica.Archives(ctx); err != nil {
+		return err
+	} else if !archives {
+		return errNoArchive
+	}
+	full := lastFull.Before(r.plan.FullDue(time.Now()))
+	if r.request != nil {
+		full, now.Notes[requestNote] = full || r.request.full, strconv.FormatUint(r.request.id, 16)
+	}
+	return r.take(ctx, full, now.Notes)
+}
+
+// newest returns when the last good backup began, and the last good full one. Those from before a restore don't count.
+func newest(backups []pgbackrest.Backup, firstTimeline uint32) (last, lastFull time.Time) {
+	for _, b := range backups {
+		if b.Damaged || b.Timeline < firstTimeline {
+			continue
+		}
+		if last = b.Began; b.Full {
+			lastFull = b.Began
+		}
+	}
+	return last, lastFull
+}
+
+func (r *round) take(ctx context.Context, full bool, notes map[string]string) error {
+	release, err := pgbackrest.Turn(ctx, r.opts.TurnFile, r.plan.PerHost, &r.progress)
+	if err != nil {
+		return err
+	}
+	defer release()
+	repo := r.repository()
+	r.progress.Begin("copying the files")
+	r.opts.Log.Info("a backup begins", "full", full)
+	if err := repo.Backup(ctx, full, notes); err != nil {
+		return err
+	}
+	r.progress.Begin("deleting what is no longer kept")
+	contents, err := repo.List(ctx)
+	if err != nil {
+		return err
+	}
+	// A damaged backup must not take a good one's place in the retention, nor pass its pages on to the next.
+	if n := len(contents.Backups); n > 0 && contents.Backups[n-1].Damaged {
+		damaged := errors.New("the backup found pages whose checksums are wrong: switch over, and replace this replica")
+		return errors.Join(damaged, repo.Delete(ctx, contents.Backups[n-1].Label))
+	}
+	r.opts.Log.Info("the backup is whole")
+	unexpired := repo.Expire(ctx)
+	_, err = r.list(ctx)
+	return errors.Join(unexpired, err)
+}
+
+func (r *round) list(ctx context.Context) (pgbackrest.Contents, error) {
+	contents, err := r.repository().List(ctx)
+	if err != nil {
+		return contents, err
+	}
+	own := contents
+	if contents.System != r.opts.Replica.Snapshot().System {
+		own = pgbackrest.Contents{}
+	}
+	r.locked(func() { r.term.contents, r.term.listed = own, true })
+	r.report()
+	return contents, nil
+}
+
+// conclude notes how the round ended, and reports whether another request waits.
+func (r *round) conclude(failure error) (more bool) {
+	if failure != nil {
+		r.opts.Log.Warn("a backup failed", "error", failure)
+		failure = fmt.Errorf("%.1000s", failure.Error())
+	}
+	r.locked(func() {
+		if r.term.failure = failure; r.request != nil {
+			r.request.failure = failure
+		}
+		more = r.term.waiting() != nil
+	})
+	r.report()
+	return more
+}
+
+func (r *round) report() {
+	status := &api.Backups{EveryMs: uint64(r.plan.Every.Milliseconds())}
+	var backups []pgbackrest.Backup
+	r.locked(func() { backups, status.Failure = r.term.contents.Backups, words(r.term.failure) })
+	if last, _ := newest(backups, r.opts.Replica.Snapshot().FirstTimeline); !last.IsZero() {
+		status.LastGoodUnixMs = last.UnixMilli()
+	}
+	if len(backups) > 0 {
+		status.EarliestUnixMs = backups[0].Ended.Add(time.Second).UnixMilli()
+	}
+	r.publish(status)
+}

@@ -1,0 +1,168 @@
+package pgbackrest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"cellmend/internal/backupplan"
+	"cellmend/internal/postgres/server"
+)
+
+// Program is looked for on the PATH.
+const Program = "pgbackrest"
+
+// maxComplaint bounds what is quoted of an error, in bytes.
+const maxComplaint = 600
+
+// Repository is a shard's, as one replica reaches it.
+type Repository struct {
+	Home *server.Home
+	Plan *backupplan.Shard
+	// Data is the name in Home of the data directory that is backed up, or restored into.
+	Data string
+	// Progress is told how far each copy has got.
+	Progress *Progress
+}
+
+// ErrAbsent means that the archive has no such file.
+var ErrAbsent = errors.New("the archive lacks it")
+
+// percentDone is in the line that pgBackRest logs for each file.
+var percentDone = regexp.MustCompile(`, (\d+)(?:\.\d+)?%\)`)
+
+func (r Repository) options() []string {
+	return append(r.Plan.Options(), "--log-level-file=off", "--no-log-timestamp")
+}
+
+// onData are the options of a command that works on the data. The locks are the home's own, since one machine may have two of a shard's replicas.
+func (r Repository) onData() []string {
+	return []string{"--pg1-path=" + r.Home.Arg(r.Data), r.lockOption()}
+}
+
+func (r Repository) lockOption() string { return "--lock-path=" + r.Home.Arg("run") }
+
+func (r Repository) onServer() []string {
+	return append(r.onData(), "--pg1-socket-path="+server.SocketDir, "--pg1-user="+server.GuardRole)
+}
+
+func (r Repository) copying() []string {
+	return []string{"--log-level-console=detail", fmt.Sprint("--process-max=", r.Plan.Processes)}
+}
+
+// do runs a command, and follows its progress.
+func (r Repository) do(ctx context.Context, command string, env []string, args ...[]string) error {
+	return r.run(ctx, command, env, slices.Concat(args...), func(line string) {
+		if match := percentDone.FindStringSubmatch(line); match != nil {
+			percent, _ := strconv.Atoi(match[1]) // digits
+			r.Progress.Reach(percent)
+		}
+	})
+}
+
+// read runs a command, and returns what it printed.
+func (r Repository) read(ctx context.Context, command string, args ...string) (printed []byte, err error) {
+	quiet := []string{"--log-level-console=off", "--log-level-stderr=error"}
+	err = r.run(ctx, command, nil, append(quiet, args...), func(line string) { printed = fmt.Appendln(printed, line) })
+	return printed, err
+}
+
+func (r Repository) run(ctx context.Context, command string, env, args []string, use func(line string)) error {
+	var complaint string
+	err := r.Home.RunTool(ctx, server.Tool{
+		Program: Program, Args: slices.Concat(r.options(), []string{command}, args), Env: env,
+		Line: func(line string) {
+			// Only an error's first line is kept. The rest may list the headers of a request, and viewers see the error.
+			if _, said, failed := strings.Cut(line, "ERROR: "); failed && complaint == "" {
+				complaint = said
+			}
+			use(line)
+		},
+	})
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case errors.Is(err, exec.ErrNotFound):
+		return errors.New("pgBackRest is not installed on this machine, or is not on its host's PATH")
+	case complaint != "":
+		return fmt.Errorf("pgbackrest %s: %s", command, quote(complaint))
+	}
+	return fmt.Errorf("pgbackrest %s: %w", command, err)
+}
+
+// configLine is where pgBackRest quotes a line of its configuration that it can't parse. That may be a key.
+var configLine = regexp.MustCompile(`(at line \d+): .*`)
+
+// quote gives what may be shown of an error of pgBackRest's.
+func quote(complaint string) string {
+	first, _, _ := strings.Cut(complaint, "\n")
+	first = configLine.ReplaceAllString(first, "$1 of the credentials file")
+	return strings.ToValidUTF8(first[:min(len(first), maxComplaint)], "?")
+}
+
+// Create readies the repository for the running primary's cluster. It fails if the repository is another cluster's.
+func (r Repository) Create(ctx context.Context) error {
+	return r.do(ctx, "stanza-create", r.Home.GuardEnv(r.Data), r.onServer())
+}
+
+// Backup takes one of the running primary, and returns once the archive has the WAL that it needs. No note may have a colon.
+func (r Repository) Backup(ctx context.Context, full bool, notes map[string]string) error {
+	// A backup is never resumed, since a deposed primary may still be writing to the last one's folder. Files are compared
+	// by their contents, since the last backup may be of another replica, whose sizes and times say nothing of this one's.
+	how := []string{"--type=incr", "--no-resume", "--delta", "--start-fast", "--no-expire-auto", "--repo1-bundle", backupplan.Compression}
+	if full {
+		how[0] = "--type=full"
+	}
+	var annotations []string
+	for _, name := range slices.Sorted(maps.Keys(notes)) {
+		annotations = append(annotations, name+"="+notes[name])
+	}
+	env := append(r.Home.GuardEnv(r.Data), "PGBACKREST_ANNOTATION="+strings.Join(annotations, ":")) // out of the list of processes
+	return r.do(ctx, "backup", env, r.onServer(), r.copying(), r.retention(), how)
+}
+
+func (r Repository) retention() []string {
+	if r.Plan.KeepFull > 0 {
+		return []string{fmt.Sprint("--repo1-retention-full=", r.Plan.KeepFull)}
+	}
+	return []string{fmt.Sprint("--repo1-retention-full=", r.Plan.KeepDays), "--repo1-retention-full-type=time"}
+}
+
+// Expire deletes the backups and the WAL that the plan no longer keeps.
+func (r Repository) Expire(ctx context.Context) error {
+	return r.do(ctx, "expire", nil, r.retention(), []string{r.lockOption()})
+}
+
+// Delete deletes one backup, and nothing else.
+func (r Repository) Delete(ctx context.Context, label string) error {
+	return r.do(ctx, "expire", nil, []string{"--set=" + label, r.lockOption()})
+}
+
+// Restore puts a backup's files in the empty data directory, and syncs them.
+func (r Repository) Restore(ctx context.Context, label string) error {
+	return r.do(ctx, "restore", nil, r.onData(), r.copying(), []string{"--set=" + label, "--type=none"})
+}
+
+// Fetch copies a file of the archive to a name in the home, or returns ErrAbsent.
+func (r Repository) Fetch(ctx context.Context, file, to string) error {
+	err := r.do(ctx, "archive-get", nil, r.onData(), []string{file, r.Home.Arg(to)})
+	if exit, ended := errors.AsType[*exec.ExitError](err); ended && exit.ExitCode() == 1 {
+		return fmt.Errorf("%s: %w", file, ErrAbsent)
+	}
+	return err
+}
+
+// RestoreCommand is a server's way to Fetch. A failure ends the server. It would otherwise take the file for absent, and
+// turn to an earlier timeline's segment, which may go on into a history that the shard has left.
+func (r Repository) RestoreCommand() string {
+	here := []string{"--pg1-path=/proc/self/cwd", "--lock-path=/proc/self/cwd", "archive-get", "%f", "%p"}
+	return strings.Join(slices.Concat([]string{Program}, r.options(), here), " ") + " || exit $(( $? == 1 ? 1 : 126 ))"
+}

@@ -1,0 +1,121 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/postgres/archive"
+	"cellmend/internal/postgres/restore"
+	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
+)
+
+const (
+	// closingQuery commits a transaction, since a recovery knows that it has reached a time only from a later one.
+	closingQuery                 = `select pg_logical_emit_message(true, 'cellmend', 'restore')`
+	archivePoll, archivePatience = 50 * time.Millisecond, 15 * time.Second
+)
+
+// RestoreStep implements engine.BackupKeeper.
+func (k *backupKeeper) RestoreStep(request *api.RestoreStepRequest) (report *api.Preparation, err error) {
+	k.e.opts.Sched.Outside(func() {
+		if request.GetStep() == api.RestoreStep_RESTORE_STEP_DISCARD_OLD {
+			report, err = new(api.Preparation), k.old.Discard()
+		} else {
+			report, err = k.preparer.Step(k.e.life, request)
+		}
+	})
+	k.e.gate.Changed()
+	return report, err
+}
+
+// Install implements engine.BackupKeeper.
+func (k *backupKeeper) Install(term uint64, request *api.InstallRequest) error {
+	e := k.e
+	lineage, err := restore.DecodeLineage(request.GetLineage())
+	if err != nil {
+		return err
+	}
+	return e.change("putting the restored data in place", func() error {
+		if e.look().lastRestore().Term == term {
+			return nil
+		}
+		return k.preparer.Take(request.GetPrepared(), func(result *restore.Result, dir string) error {
+			book := restoredLedger(result, lineage, restore.Made{To: result.Point, At: request.GetAtUnixMicros(), Term: term})
+			if err := e.home.Put(filepath.Join(dir, ledgerFile), book.encode()); err != nil {
+				return err
+			}
+			e.opts.Log.Warn("restored data takes the place of the present data", "to", request.GetPrepared().GetPoint().Words())
+			return e.replaceData(func() error { return k.old.Replace(dir, current, term) })
+		})
+	})
+}
+
+// restoredLedger begins a history. All of its log has the restore's term, and its next timeline is above any that the old one may have used.
+func restoredLedger(result *restore.Result, lineage restore.Lineage, made restore.Made) *ledger {
+	made.Timeline = max(timelineAfter(lineage.Timeline, lineage.Term, made.Term), lineage.Archived+1)
+	book := &ledger{
+		System: result.Cluster.System, Secret: result.Cluster.Secret, SegmentSize: result.SegmentSize, Ancestry: result.Ancestry,
+		Sealed: result.End, Data: sound, Restores: lineage.With(made),
+		// The old history's timelines look skipped from this one. The archive must keep their true history files.
+		Archived: archive.Mark{Segment: result.SegmentSize.Floor(result.End), Timeline: max(lineage.Timeline, lineage.Archived), Checked: true},
+	}
+	for _, branch := range result.Branches {
+		book.Eras = append(book.Eras, era{Term: made.Term, Timeline: branch.Timeline, Begin: branch.Begin})
+	}
+	return book
+}
+
+// place puts a whole copy in the place of the current data. A replica that missed a restore keeps its old data, as the others did.
+func (k *backupKeeper) place(dir string) error {
+	own := k.e.look().ledger
+	if term := k.restoredIn(dir); own != nil && term > own.lastRestore().Term {
+		return k.old.Replace(dir, current, term)
+	}
+	return k.e.home.Replace(dir, current)
+}
+
+func (k *backupKeeper) restoredIn(dir string) uint64 {
+	book, _ := readLedger(k.e.home, dir) // with none, it knows of no restore
+	return book.lastRestore().Term
+}
+
+func (k *backupKeeper) Cluster() restore.Cluster {
+	v := k.e.look()
+	if v.ledger == nil {
+		return restore.Cluster{}
+	}
+	lineage := restore.Lineage{Restores: v.Restores}
+	lineage.Timeline, lineage.Term = v.upTo(v.end).lastNumbered()
+	return restore.Cluster{System: v.System, Secret: v.Secret, Lineage: lineage}
+}
+
+func (k *backupKeeper) Accept(ctx context.Context, data string, system uint64, log *wal.Log) error {
+	return k.e.rebuilder.Accept(ctx, data, system, log)
+}
+
+// Archive gives up on an archive that stands still.
+func (k *backupKeeper) Archive(ctx context.Context) error {
+	e := k.e
+	ctx, cancel := sched.WhileAdvancing(ctx, archivePatience, func() uint64 { return uint64(e.archive.Mark().Segment) })
+	defer cancel()
+	session := e.home.NewSession()
+	defer session.Close()
+	if _, err := session.Row(ctx, closingQuery); err != nil {
+		return err
+	}
+	row, err := session.Row(ctx, "select pg_switch_wal()")
+	if err != nil {
+		return err
+	}
+	end, err := wal.ParseLSN(row[0])
+	for err == nil && e.archive.Mark().Segment < end {
+		if !sched.Rest(ctx, archivePoll) {
+			return errors.New("the archive does not take the primary's last WAL")
+		}
+	}
+	return err
+}

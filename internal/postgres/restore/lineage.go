@@ -1,0 +1,157 @@
+package restore
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"cellmend/api"
+	"cellmend/internal/postgres/pgbackrest"
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
+)
+
+const (
+	// Each backup has these notes. The number is the format's version.
+	lineageNote, secretNote = "cellmend-lineage-1", "cellmend-secret-1"
+	// maxMade bounds the restores that are remembered.
+	maxMade = 64
+)
+
+// Made is a restore that has been made.
+type Made struct {
+	// To is its point, and At when it was made, in microseconds of Unix time.
+	To int64 `json:"to"`
+	At int64 `json:"at"`
+	// Term is that of the restored log, and Timeline the number that a promotion in that term takes.
+	Term     uint64 `json:"term"`
+	Timeline uint32 `json:"timeline"`
+}
+
+// Last returns the latest of some restores, or zero.
+func Last(made []Made) Made {
+	if len(made) == 0 {
+		return Made{}
+	}
+	return made[len(made)-1]
+}
+
+// Lineage is what a new history must know of the ones before it.
+type Lineage struct {
+	// Timeline is the number that belongs to Term. Each later term has the next.
+	Term     uint64 `json:"term"`
+	Timeline uint32 `json:"timeline"`
+	// Archived is the highest timeline of which the archive has a file, if that has been looked for.
+	Archived uint32 `json:"archived,omitempty"`
+	// Restores are oldest first.
+	Restores []Made `json:"restores,omitempty"`
+}
+
+// Encode gives the lineage as it travels.
+func (l Lineage) Encode() []byte {
+	encoded, _ := json.Marshal(l) // of plain fields
+	return encoded
+}
+
+// DecodeLineage undoes Encode.
+func DecodeLineage(encoded []byte) (l Lineage, err error) {
+	if err = json.Unmarshal(encoded, &l); err != nil {
+		err = fmt.Errorf("reading a lineage: %w", err)
+	}
+	return l, err
+}
+
+// With returns the restores, and one more.
+func (l Lineage) With(next Made) []Made {
+	return append(slices.Clone(l.Restores[max(0, len(l.Restores)+1-maxMade):]), next)
+}
+
+// bound is above each timeline of the history that was the shard's at a point, and no higher than any of a later one.
+func (l Lineage) bound(point *api.RestorePoint) uint32 {
+	for _, made := range l.Restores {
+		if !point.Latest() && point.GetUnixMicros() < made.At {
+			return made.Timeline
+		}
+	}
+	return math.MaxUint32
+}
+
+// Cluster is what a replica keeps of its shard beside the data. It is zero if the replica has lost that.
+type Cluster struct {
+	System  uint64
+	Secret  server.Secret
+	Lineage Lineage
+}
+
+// Notes returns those that let a backup be restored once every replica has lost its Cluster.
+func (c Cluster) Notes() map[string]string {
+	return map[string]string{lineageNote: base64.RawURLEncoding.EncodeToString(c.Lineage.Encode()), secretNote: string(c.Secret)}
+}
+
+// within completes a replica's own Cluster from a repository.
+func (c Cluster) within(contents pgbackrest.Contents) (Cluster, error) {
+	if c.System != 0 && c.System != contents.System {
+		return c, errors.New("the repository holds another cluster under this shard's name")
+	}
+	for _, b := range slices.Backward(contents.Backups) {
+		encoded, _ := base64.RawURLEncoding.DecodeString(b.Notes[lineageNote]) // a backup that was taken by hand has none
+		if noted, err := DecodeLineage(encoded); err == nil && noted.Term > c.Lineage.Term {
+			return Cluster{contents.System, server.Secret(b.Notes[secretNote]), noted}, nil
+		}
+	}
+	if c.System == 0 {
+		return c, errors.New("this replica has lost its data, and the repository has no backup that cellmend took")
+	}
+	return c, nil
+}
+
+// Branch is a timeline, from where it left its parent.
+type Branch struct {
+	Timeline uint32  `json:"timeline"`
+	Begin    wal.LSN `json:"begin"`
+}
+
+// descent is a timeline's ancestors, oldest first, and then itself.
+type descent []Branch
+
+// parseDescent reads a timeline's history file.
+func parseDescent(timeline uint32, history string) (descent, error) {
+	var line descent
+	var begin wal.LSN
+	for text := range strings.Lines(history) {
+		if text = strings.TrimSpace(text); text == "" || text[0] == '#' {
+			continue
+		}
+		var parent, high, low uint32
+		if _, err := fmt.Sscanf(text, "%d %X/%X", &parent, &high, &low); err != nil {
+			return nil, fmt.Errorf("the history of timeline %d has the line %q: %w", timeline, text, err)
+		}
+		line, begin = append(line, Branch{parent, begin}), wal.LSN(high)<<32|wal.LSN(low)
+	}
+	return append(line, Branch{timeline, begin}), nil
+}
+
+// at returns the timeline of the byte at an address.
+func (d descent) at(address wal.LSN) (timeline uint32) {
+	for _, branch := range d {
+		if branch.Begin <= address {
+			timeline = branch.Timeline
+		}
+	}
+	return timeline
+}
+
+// between returns the branches that have a byte from one address up to another. The first is cut to begin at the first address.
+func (d descent) between(from, to wal.LSN) []Branch {
+	branches := []Branch{{d.at(from), from}}
+	for _, branch := range d {
+		if from < branch.Begin && branch.Begin < to {
+			branches = append(branches, branch)
+		}
+	}
+	return branches
+}

@@ -1,0 +1,310 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"cellmend/api"
+	"cellmend/internal/backupplan"
+	"cellmend/internal/postgres/pgbackrest"
+	"cellmend/internal/postgres/sealed"
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
+)
+
+const (
+	// homeDir is a home within the replica's, so that neither's server is taken for a leftover of the other's.
+	homeDir = "restoring"
+	// Within that, resultDir is laid out as a replica's current data is. resultFile describes it, and is written last.
+	resultDir  = "result"
+	resultData = resultDir + "/data"
+	resultLog  = resultDir + "/log"
+	resultFile = "prepared"
+)
+
+// Result describes prepared data, as it is stored.
+type Result struct {
+	// Point and LastCommit are in microseconds of Unix time, as in api.Prepared.
+	Point       int64           `json:"point"`
+	LastCommit  int64           `json:"last_commit"`
+	Cluster     Cluster         `json:"cluster"`
+	SegmentSize wal.SegmentSize `json:"segment_size"`
+	// The log has these Branches up to End. Ancestry is the history file of the first.
+	Branches []Branch `json:"branches"`
+	End      wal.LSN  `json:"end"`
+	Ancestry string   `json:"ancestry"`
+}
+
+func (r *Result) message() *api.Prepared {
+	if r == nil {
+		return nil
+	}
+	return &api.Prepared{
+		Point: &api.RestorePoint{UnixMicros: r.Point}, Index: uint64(r.End), LastCommitUnixMicros: r.LastCommit,
+		Branch: fmt.Sprintf("timeline %d of cluster %d", r.Branches[len(r.Branches)-1].Timeline, r.Cluster.System),
+	}
+}
+
+// Replica is what a Preparer asks of the engine.
+type Replica interface {
+	Cluster() Cluster
+	// Settings returns the operator's, each as name=value.
+	Settings() []string
+	// Archive returns once the archive has a transaction that is later than the call. It fails unless the replica leads.
+	Archive(ctx context.Context) error
+	// Accept makes data in the replica's home a standby that takes all its WAL from a log.
+	Accept(ctx context.Context, data string, system uint64, log *wal.Log) error
+	// Changed is told that Occupied has a new answer.
+	Changed()
+}
+
+// Options configure a Preparer.
+type Options struct {
+	Replica Replica
+	// Home is the replica's, and Programs the directory of PostgreSQL's programs, if one is named.
+	Home     *server.Home
+	Programs string
+	// TurnFile is shared by the host's replicas.
+	TurnFile  string
+	FreeSpace func(dir string) (uint64, error)
+	Log       *slog.Logger
+}
+
+// Preparer takes the steps of a restore that leave a replica's present data as it is.
+type Preparer struct {
+	opts Options
+	// stepping guards the jobs, and is held to take the result.
+	stepping             sync.Mutex
+	archiving, preparing *job
+
+	// mu guards the result, and is never held across I/O.
+	mu     sync.Mutex
+	result *Result
+}
+
+// job is a step that goes on in the background.
+type job struct {
+	id       uint64
+	point    *api.RestorePoint
+	progress pgbackrest.Progress
+	cancel   context.CancelFunc
+	// failure is set before ended is closed.
+	failure error
+	ended   chan struct{}
+}
+
+func (j *job) running() bool {
+	if j == nil {
+		return false
+	}
+	select {
+	case <-j.ended:
+		return false
+	default:
+		return true
+	}
+}
+
+func (j *job) stop() {
+	if j != nil {
+		j.cancel()
+		<-j.ended
+	}
+}
+
+func begin(ctx context.Context, request *api.RestoreStepRequest, step string, work func(context.Context, *job) error) *job {
+	j := &job{id: request.GetId(), point: request.GetPoint(), ended: make(chan struct{})}
+	ctx, j.cancel = context.WithCancel(ctx)
+	j.progress.Begin(step)
+	go func() {
+		defer close(j.ended)
+		defer j.cancel()
+		j.failure = work(ctx, j)
+	}()
+	return j
+}
+
+// Open takes up what an earlier run prepared, and deletes what one left unfinished.
+func Open(opts Options) *Preparer {
+	p := &Preparer{opts: opts, result: new(Result)}
+	content, err := opts.Home.ReadFile(filepath.Join(homeDir, resultFile))
+	if err != nil || sealed.Decode("the prepared restore", content, p.result) != nil {
+		if err := p.discard(); err != nil {
+			opts.Log.Warn("an unfinished restore could not be deleted", "error", err)
+		}
+	}
+	return p
+}
+
+// Close waits for the jobs, and keeps any result.
+func (p *Preparer) Close() {
+	p.stepping.Lock()
+	defer p.stepping.Unlock()
+	p.archiving.stop()
+	p.preparing.stop()
+}
+
+func (p *Preparer) locked(use func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	use()
+}
+
+// Occupied reports whether there is prepared data. It does not wait.
+func (p *Preparer) Occupied() (occupied bool) {
+	p.locked(func() { occupied = p.result != nil })
+	return occupied
+}
+
+// Step begins what a request asks for, unless that has been begun, and says how it stands. The work lasts no longer than life.
+func (p *Preparer) Step(life context.Context, request *api.RestoreStepRequest) (_ *api.Preparation, err error) {
+	p.stepping.Lock()
+	defer p.stepping.Unlock()
+	switch request.GetStep() {
+	case api.RestoreStep_RESTORE_STEP_ASK:
+	case api.RestoreStep_RESTORE_STEP_ARCHIVE:
+		if _, err := p.plan(request); err != nil {
+			return nil, err
+		}
+		if p.archiving == nil || p.archiving.id != request.GetId() {
+			p.archiving.stop()
+			archive := func(ctx context.Context, _ *job) error { return p.opts.Replica.Archive(ctx) }
+			p.archiving = begin(life, request, "archiving its last WAL", archive)
+		}
+		return p.report(p.archiving), nil
+	case api.RestoreStep_RESTORE_STEP_PREPARE:
+		err = p.prepare(life, request)
+	case api.RestoreStep_RESTORE_STEP_CANCEL:
+		p.preparing.stop()
+		p.preparing, err = nil, p.discard()
+	default:
+		err = api.Refuse(api.Code_CODE_INVALID, "this replica does not know that step of a restore")
+	}
+	return p.report(p.preparing), err
+}
+
+func (p *Preparer) plan(request *api.RestoreStepRequest) (*backupplan.Shard, error) {
+	plan, err := backupplan.Needed(slices.Concat(p.opts.Replica.Settings(), request.GetDeclaration().GetSettings()))
+	if err != nil {
+		return nil, api.Refuse(api.Code_CODE_INVALID, "%v", err)
+	}
+	return plan, nil
+}
+
+func (p *Preparer) report(j *job) *api.Preparation {
+	report := new(api.Preparation)
+	if j.running() {
+		report.Work = j.progress.Work()
+		return report
+	}
+	if j != nil && j.failure != nil {
+		report.Failure = strings.ToValidUTF8(j.failure.Error(), "?")
+	}
+	var result *Result
+	p.locked(func() { result = p.result })
+	lineage := p.opts.Replica.Cluster().Lineage
+	if result != nil {
+		if lineage.Term < result.Cluster.Lineage.Term {
+			lineage = result.Cluster.Lineage
+		}
+		lineage.Archived = result.Cluster.Lineage.Archived
+	}
+	report.Prepared, report.Lineage = result.message(), lineage.Encode()
+	return report
+}
+
+// prepare keeps the work of an earlier request for the same time, since the past does not change. The end of the archive does.
+func (p *Preparer) prepare(life context.Context, request *api.RestoreStepRequest) error {
+	point, last := request.GetPoint(), p.preparing
+	underWay := last.running() && last.point.GetUnixMicros() == point.GetUnixMicros()
+	var ready bool
+	p.locked(func() { ready = p.result != nil && p.result.Point == point.GetUnixMicros() })
+	if last != nil && last.id == request.GetId() {
+		return nil
+	}
+	if (underWay || ready) && !point.Latest() {
+		if last != nil {
+			last.id = request.GetId()
+		}
+		return nil
+	}
+	plan, err := p.plan(request)
+	if err != nil {
+		return err
+	}
+	last.stop()
+	p.locked(func() { p.result = nil })
+	p.preparing = begin(life, request, "reading the repository", func(ctx context.Context, j *job) error {
+		defer p.opts.Replica.Changed()
+		err := p.recover(ctx, plan, j)
+		if err != nil {
+			p.opts.Log.Warn("a restore could not be prepared", "to", point.Words(), "error", err)
+			return errors.Join(err, p.discard())
+		}
+		p.opts.Log.Info("a restore is prepared", "to", point.Words())
+		return nil
+	})
+	return nil
+}
+
+func (p *Preparer) recover(ctx context.Context, plan *backupplan.Shard, j *job) error {
+	if err := p.discard(); err != nil {
+		return err
+	}
+	home, err := server.OpenHome(p.opts.Home.Path(homeDir), p.opts.Programs)
+	if err != nil {
+		return err
+	}
+	defer home.Close()
+	if err := errors.Join(home.MakeDir(resultDir), home.MakeData(resultData), home.MakeData(fetchedDir)); err != nil {
+		return err
+	}
+	repo := pgbackrest.Repository{Home: home, Plan: plan, Data: resultData, Progress: &j.progress}
+	result, err := (&recovery{opts: p.opts, home: home, repo: repo, point: j.point}).run(ctx)
+	if err == nil {
+		err = home.Put(resultFile, sealed.Encode(result))
+	}
+	if err == nil {
+		p.locked(func() { p.result = result })
+	}
+	return err
+}
+
+// discard deletes the description first, so that a crash leaves none beside half the data.
+func (p *Preparer) discard() error {
+	if err := p.forget(); err != nil {
+		return err
+	}
+	return p.opts.Home.RemoveAll(homeDir)
+}
+
+func (p *Preparer) forget() error {
+	p.locked(func() { p.result = nil })
+	name := filepath.Join(homeDir, resultFile)
+	if described, err := p.opts.Home.Exists(name); !described {
+		return err
+	}
+	return errors.Join(p.opts.Home.Remove(name), p.opts.Home.Sync(homeDir))
+}
+
+// Take passes use the prepared data and its name in the replica's home, if that is the data which is wanted. It is then prepared no longer.
+func (p *Preparer) Take(wanted *api.Prepared, use func(result *Result, dir string) error) error {
+	p.stepping.Lock()
+	defer p.stepping.Unlock()
+	var result *Result
+	if p.locked(func() { result = p.result }); result == nil || !result.message().Same(wanted) {
+		return api.Refuse(api.Code_CODE_INVALID, "this replica has not prepared that data")
+	}
+	p.preparing.stop()
+	p.preparing = nil
+	if err := p.forget(); err != nil {
+		return err
+	}
+	return errors.Join(use(result, filepath.Join(homeDir, resultDir)), p.discard())
+}

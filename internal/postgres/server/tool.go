@@ -1,0 +1,102 @@
+package server
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+)
+
+// bulkNiceness lets the machine's servers go ahead of a backup or a restore, for its processors and its disks.
+const bulkNiceness = 5
+
+// Tool is a program on the PATH that works on a home's files at length.
+type Tool struct {
+	Program   string
+	Args, Env []string
+	// Line is given each line that it writes, to either stream.
+	Line func(string)
+}
+
+// RunTool runs one to its end, as the server's user.
+func (l *Launcher) RunTool(ctx context.Context, tool Tool) error {
+	path, err := exec.LookPath(tool.Program)
+	if err != nil {
+		return err
+	}
+	cmd := l.commandIn(ctx, filepath.Dir(path), filepath.Base(path), tool.Args...)
+	cmd.Env = append(cmd.Env, tool.Env...)
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) } // its workers too
+	return runByLine(cmd, tool.Line)
+}
+
+// GuardEnv returns libpq's variables for a Tool that logs in as GuardRole, to the server of that data.
+func (l *Launcher) GuardEnv(data string) []string {
+	_, options, _ := strings.Cut(strings.ReplaceAll(strings.TrimSuffix(asGuard, "'"), `\\`, `\`), "options='")
+	if l.Version(data) >= loginTriggersSince {
+		options += " -c event_triggers=off -c transaction_timeout=0"
+	}
+	return []string{"PGPASSWORD=" + l.connector.password(), "PGOPTIONS=" + options}
+}
+
+// Recover runs a server that takes no clients on restored data, until it ends by itself. The pinned settings outrank
+// the operator's and the data's own. The error has the server's last words. No other server of this home may be running.
+func (l *Launcher) Recover(ctx context.Context, data string, settings, pinned []string, line func(string)) error {
+	l.suit(ctx, data)
+	err := errors.Join(l.configure(data, settings), l.RemoveAll("run/.s.PGSQL.5432.lock"), l.RemoveBars(data),
+		l.allowTablespaces(data), l.Put(filepath.Join(data, "recovery.signal"), nil))
+	if err != nil {
+		return err
+	}
+	marked, err := openMarked(l.Root)
+	if err != nil {
+		return err
+	}
+	// It shares the machine's memory with the replica's own server.
+	cmd := l.command(ctx, "postgres", l.arguments(data, slices.Concat(pinned, []string{
+		"hot_standby=off", "archive_mode=off", "lc_messages=C", "shared_buffers=128MB", "huge_pages=off",
+	}))...)
+	cmd.ExtraFiles, cmd.SysProcAttr.Pdeathsig = []*os.File{marked}, syscall.SIGQUIT
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
+	var words lastWords
+	err = runByLine(cmd, func(text string) { _, _ = words.Write([]byte(text + "\n")); line(text) })
+	if err != nil && words.err() != nil {
+		err = words.err()
+	}
+	return errors.Join(err, marked.Close(), l.sweep())
+}
+
+// runByLine returns once the program and all that it started have ended.
+func runByLine(cmd *exec.Cmd, line func(string)) error {
+	runtime.LockOSThread() // as in runThen
+	defer runtime.UnlockOSThread()
+	output, err := cmd.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	cmd.Stderr = cmd.Stdout
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, cmd.Process.Pid, bulkNiceness) // it may have ended, or be nicer already
+	for lines := bufio.NewReader(output); err == nil; {
+		var text string
+		if text, err = lines.ReadString('\n'); text != "" {
+			line(strings.TrimSuffix(text, "\n"))
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return errors.Join(cmd.Wait(), err)
+}
+
+// SocketDir is where a Tool finds its home's server.
+const SocketDir = inherited + "/run"

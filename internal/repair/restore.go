@@ -1,0 +1,167 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"cellmend/api"
+	"cellmend/internal/fault"
+	"cellmend/internal/shard"
+)
+
+// A restore is a term change whose step 3 gives the members a new log in place of the highest one. That log is of the reserved term, and
+// so is higher than any of the old history. Later term changes, followers and reseeds therefore need to know nothing of restores.
+// docs/protocol.md has the argument, under rule 7.
+
+// restore is one run of that.
+type restore struct {
+	*termChange
+	// order is what each member is sent, but for its token. ready says which of them have prepared that data.
+	order *api.InstallRequest
+	ready map[string]bool
+}
+
+// Restore puts the data that a shard's members have prepared for a point in the place of the shard's.
+// lastRestore is the term of the shard's previous one, as the operator knew it.
+func (t *Tools) Restore(entry *api.Repair, p Planner, try Attempt, point *api.RestorePoint, lastRestore uint64) error {
+	plan := p.plan(command(shard.RestoreCause, fault.Elect), false, p.presentTeam())
+	plan.Options = slices.DeleteFunc(plan.Options, func(o Option) bool { return o.WholeCopy })
+	r := &restore{termChange: &termChange{Tools: t, Attempt: try, plan: *plan, watch: t.stopwatch(entry), seen: Answers(p.Answers).Fenceable()}}
+	entry.OldPrimary = plan.Record.GetPrimary()
+	if err := r.checkPrepared(point, lastRestore); err != nil {
+		return api.Refuse(api.Code_CODE_UNAVAILABLE, "refused: %v. Nothing was changed", err)
+	}
+	if err := r.reserve(); err != nil {
+		return err
+	}
+	defer r.lock.Release()
+	defer func() { r.ended = true }()
+	if r.lock.Reopened() {
+		return api.Refuse(api.Code_CODE_UNAVAILABLE,
+			"refused: the global store was reopened, so %s may have a newer cohort than is known. Try again once it is no longer exposed", plan.Shard)
+	}
+	r.token = &api.Token{Term: r.lock.Term(), Holder: r.lock.Holder()}
+	entry.Lock, entry.Token = "global", r.token
+	r.watch.lap("lock")
+	return r.replaceLog(entry)
+}
+
+// checkPrepared is step 0. Of the members that are ready, the one with the highest log knows most of the old history, so the others must agree with it.
+func (r *restore) checkPrepared(point *api.RestorePoint, lastRestore uint64) error {
+	members := r.seen.of(r.plan.Involved())
+	slices.SortStableFunc(members, func(x, y *api.Member) int { return position(r.seen[y.GetId()]).Compare(position(r.seen[x.GetId()])) })
+	if i := slices.IndexFunc(members, func(m *api.Member) bool { return r.seen[m.GetId()].GetBackups() == nil }); i >= 0 {
+		return fmt.Errorf("the program of %s knows no restores", members[i].GetId())
+	}
+	if len(members) > 0 && r.seen[members[0].GetId()].GetBackups().GetRestored().GetTerm() != lastRestore {
+		return errors.New("the shard has been restored meanwhile")
+	}
+	preparations := r.askPreparations(members)
+	r.ready = map[string]bool{}
+	for _, m := range members {
+		said := preparations[m.GetId()]
+		if prepared := said.GetPrepared(); r.order == nil && prepared != nil && prepared.GetPoint().GetUnixMicros() == point.GetUnixMicros() {
+			r.order = &api.InstallRequest{Prepared: prepared, Lineage: said.GetLineage()}
+		}
+		r.ready[m.GetId()] = r.order.GetPrepared().Same(said.GetPrepared())
+	}
+	if _, blocked := r.plan.Next(r.asRestored(r.seen)); blocked != nil {
+		return fmt.Errorf("too few members answer with the restored data ready: %w", blocked)
+	}
+	return r.superseded(r.seen)
+}
+
+func (r *restore) askPreparations(members []*api.Member) map[string]*api.Preparation {
+	preparations := map[string]*api.Preparation{}
+	r.round(members, func(m *api.Member) (*api.Status, error) {
+		said, question := new(api.Preparation), &api.RestoreStepRequest{Target: shard.Identity(r.Fleet, r.plan.Shard, m)}
+		err := r.Net.Call(Endpoint(m), question, said, r.stepDeadline())
+		if err == nil {
+			preparations[m.GetId()] = said
+		}
+		return r.seen[m.GetId()], err
+	}).Linger(r.stepDeadline())
+	return maps.Clone(preparations)
+}
+
+// asRestored gives answers as the plan is to judge them. No old write is sought, so any fenced member covers its write quorums,
+// whatever it has forgotten. And only the restored data counts, whatever is wrong with the old.
+func (r *restore) asRestored(answers Answers) Answers {
+	judged := Answers{}
+	for _, m := range answers.of(r.plan.Involved()) {
+		a := answers[m.GetId()].CloneVT()
+		a.Proven, a.LostData, a.Disk, a.Unready, a.Damage = true, false, api.Disk_DISK_OK, "", ""
+		if !r.ready[m.GetId()] {
+			a.Unready = "it lacks the restored data"
+			a.Damage = a.Unready
+		}
+		judged[m.GetId()] = a
+	}
+	return judged
+}
+
+// replaceLog takes steps 2 to 6.
+func (r *restore) replaceLog(entry *api.Repair) error {
+	fenced, err := r.fenceAll()
+	if err != nil {
+		return err
+	}
+	installed, err := r.install(fenced)
+	if err != nil {
+		return err
+	}
+	fenced = r.asRestored(fenced)
+	next, blocked := r.plan.Next(fenced)
+	if blocked != nil {
+		return blocked
+	}
+	if installed, err = r.recheck(next, fenced, installed); err != nil {
+		return err
+	}
+	r.outlastLease()
+	if err := r.commit(next, installed); err != nil {
+		return err
+	}
+	entry.Replica = next.GetPrimary()
+	return r.announce(next)
+}
+
+func (r *restore) fenceAll() (Answers, error) {
+	defer r.watch.lap("fence")
+	members := r.seen.of(r.plan.Involved())
+	round := r.round(members, func(m *api.Member) (*api.Status, error) {
+		status, err := r.send(m, &api.FenceRequest{Change: r.change(m, r.plan.Record), Peers: members})
+		if err == nil {
+			r.lease.hear(r.Sched.Now(), status, m.GetId() == r.plan.Record.GetPrimary())
+		}
+		return status, err
+	})
+	round.Linger(r.stepDeadline())
+	r.plan.fenced = true
+	if !r.plan.allows(r.asRestored(round.Answers)) {
+		return nil, r.failure("fence", round)
+	}
+	return maps.Clone(round.Answers), r.superseded(round.Answers)
+}
+
+// install returns the members that have the restored log, which are then the only ones that count as ready.
+func (r *restore) install(fenced Answers) (Answers, error) {
+	defer r.watch.lap("install")
+	r.order.AtUnixMicros = r.Sched.Wall().UnixMicro()
+	members := slices.DeleteFunc(fenced.of(r.plan.Involved()), func(m *api.Member) bool { return !r.ready[m.GetId()] })
+	round := r.round(members, func(m *api.Member) (*api.Status, error) {
+		request := r.order.CloneVT()
+		request.Change = r.change(m, r.plan.Record)
+		return r.send(m, request)
+	})
+	round.Linger(r.stepDeadline())
+	for _, m := range members {
+		r.ready[m.GetId()] = round.Answers.has(m.GetId())
+	}
+	if !r.plan.allows(r.asRestored(fenced)) {
+		return nil, r.failure("restore", round)
+	}
+	return maps.Clone(round.Answers), nil
+}
