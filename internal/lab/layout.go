@@ -218,7 +218,7 @@ func (l *layout) config() *config.Config {
 	}
 	for _, p := range l.Parts {
 		if len(cfg.Cells) == 0 || p.Kind == Host && p.Name == p.Cell+"-host1" {
-			cfg.Cells = append(cfg.Cells, config.Cell{Name: p.Cell})
+			cfg.Cells = append(cfg.Cells, config.Cell{Name: p.Cell, Region: l.Topology.RegionOf(p.Cell)})
 		}
 		cell := &cfg.Cells[len(cfg.Cells)-1]
 		switch p.Kind {

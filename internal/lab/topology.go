@@ -52,7 +52,8 @@ type Topology struct {
 
 // Cell is one cell of a Topology.
 type Cell struct {
-	Name string
+	Name   string
+	Region string `json:",omitempty"`
 	// Hosts get the replicas. SpareHosts get only replacements.
 	Hosts, SpareHosts    int
 	Agents, StoreMembers int
@@ -139,7 +140,7 @@ func (t Topology) Shards() []Shard {
 func (t Topology) Replicas() int {
 	total := 0
 	for _, group := range t.Groups {
-		total += group.Shards * (group.Size() + sum(group.Observers))
+		total += group.Shards * (group.Size() + sum(group.Observers) + sum(group.Sites))
 	}
 	return total
 }
@@ -201,4 +202,12 @@ func (t Topology) defaultHosts(cell string) int {
 		hosts = max(hosts, group.Placement[cell]+(group.Cohort+spread-1)/spread+group.Observers[cell])
 	}
 	return min(hosts, maxPartsPerCell/2)
+}
+
+// RegionOf names a cell's region, if it has one.
+func (t Topology) RegionOf(cell string) string {
+	if i := slices.IndexFunc(t.Cells, func(c Cell) bool { return c.Name == cell }); i >= 0 {
+		return t.Cells[i].Region
+	}
+	return ""
 }

@@ -52,6 +52,7 @@ func Dirs(dirs ...string) (*Summary, error) {
 			heap.Pop(&sources)
 		}
 	}
+	j.schedule.judgeCommitsBefore(unending)
 	for _, s := range all {
 		j.closeSource(s)
 	}
@@ -256,7 +257,7 @@ func (j *judge) closeSource(s *source) {
 	} else if s.end == nil {
 		j.hole(s.dir+" stops before the end of the drill", PromiseNames()...)
 	}
-	tally, err := Ops(filepath.Join(s.dir, history.OpsFile), s.Begin.Start)
+	tally, err := j.schedule.excused.Ops(filepath.Join(s.dir, history.OpsFile), s.Begin.Start)
 	if errors.Is(err, fs.ErrNotExist) && s.tally != nil {
 		tally, err = s.tally, nil
 	}

@@ -204,7 +204,7 @@ func (h *harms) awaySince(replica string, at int64) (since int64, gone bool) {
 // has fenced anyone must be finished, whatever has healed since.
 func (h *harms) needed(last, next commit, tries []int64) bool {
 	was, is := last.record, next.record
-	if was.Generation != is.Generation || was.Primary == is.Primary && !slices.Equal(was.Cohort, is.Cohort) {
+	if was.Generation != is.Generation || movedBack(was, is) || was.Primary == is.Primary && !slices.Equal(was.Cohort, is.Cohort) {
 		return true
 	}
 	// A reopening leaves each shard exposed until its next commit, which need not move the primary.

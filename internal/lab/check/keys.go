@@ -85,17 +85,17 @@ func (c *counter) close(*ledger) *anomaly { return nil }
 // entrySlot judges a key that has one writer at a time.
 type entrySlot struct {
 	last history.Op
-	// maybe is a later write of unknown outcome, after which there are none.
-	maybe uint64
+	// maybe has the later writes of unknown outcome. Only a site's promotion leaves more than one, or any write after them.
+	maybe []uint64
 }
 
 func (e *entrySlot) add(op history.Op, _ *ledger) *anomaly {
 	switch {
 	case op.Verb == history.Write && op.Outcome == history.Acknowledged:
-		e.last = op
+		e.last, e.maybe = op, nil
 	case op.Verb == history.Write && op.Outcome == history.Unknown:
-		e.maybe = op.Value
-	case op.Verb == history.Write || op.Value == e.last.Value || e.maybe != 0 && op.Value == e.maybe:
+		e.maybe = append(e.maybe, op.Value)
+	case op.Verb == history.Write || op.Value == e.last.Value || slices.Contains(e.maybe, op.Value):
 	case e.last.Value == 0:
 		return &anomaly{text: "it holds a value that was refused or never written", ops: []history.Op{op}}
 	default:

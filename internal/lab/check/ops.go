@@ -14,7 +14,10 @@ import (
 
 // Ops judges P5 over one machine's operations. No other machine writes its keys.
 // Times are reported from start.
-func Ops(path string, start int64) (*history.Tally, error) {
+func Ops(path string, start int64) (*history.Tally, error) { return Excused(nil).Ops(path, start) }
+
+// Ops is the function of that name, but asks nothing of the writes that are excused.
+func (e Excused) Ops(path string, start int64) (*history.Tally, error) {
 	reader, err := history.OpenOps(path)
 	if err != nil {
 		return nil, err
@@ -29,7 +32,7 @@ func Ops(path string, start int64) (*history.Tally, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
-		l.add(op)
+		l.add(e.weaken(reader.Names.Shards[op.Shard], op))
 	}
 }
 

@@ -26,6 +26,7 @@ type schedule struct {
 	open     map[faultID]*openFault
 	harms    harms
 	thefts   thefts
+	excused  Excused
 	touched  map[string]bool
 	current  map[string]commit
 	waiting  []commit
@@ -66,7 +67,7 @@ type commit struct {
 func newSchedule(s *Summary, c clock) *schedule {
 	return &schedule{clock: c, Summary: s, open: map[faultID]*openFault{}, tries: map[string]map[uint64]int64{}, promotions: map[shardTerm]int64{},
 		harms:  harms{clock: c, harmed: map[string][]*spell{}, hindered: map[string][]*spell{}, slowed: map[place][]*spell{}},
-		thefts: thefts{}, touched: map[string]bool{}, current: map[string]commit{}}
+		thefts: thefts{}, excused: Excused{}, touched: map[string]bool{}, current: map[string]commit{}}
 }
 
 func (s *schedule) fault(machine *source, at int64, f *history.Fault) {
@@ -230,6 +231,7 @@ func (s *schedule) judgeCommitsBefore(limit int64) {
 		}
 		text := fmt.Sprintf("%s went from term %d under %s to term %d under %s (%s)", next.shard,
 			last.record.Term, last.record.Primary, next.record.Term, next.record.Primary, next.record.Cause)
+		s.excused.note(&s.harms, last, next)
 		needless := !s.harms.needed(last, next, tries)
 		if needless && s.thefts.drains(last.record, next.record, next.began) {
 			needless = false

@@ -43,6 +43,7 @@ type fleetSection struct {
 
 type cellSection struct {
 	Name       config.Word `yaml:"name"`
+	Region     config.Word `yaml:"region"`
 	CellCounts `yaml:",inline"`
 }
 
@@ -126,6 +127,7 @@ type targetSection struct {
 	Role     config.Word `yaml:"role"`
 	Name     config.Word `yaml:"name"`
 	Cell     config.Word `yaml:"cell"`
+	Region   config.Word `yaml:"region"`
 	Host     config.Word `yaml:"host"`
 	Shard    config.Word `yaml:"shard"`
 	Group    config.Word `yaml:"group"`

@@ -155,7 +155,7 @@ func recordOf(r *api.Record) *history.Record {
 		Term: r.GetTerm(), Epoch: shard.Epoch(r.GetTerm()),
 		Primary: r.GetPrimary(), Cell: shard.Primary(r).GetCell(), Host: shard.Primary(r).GetHost(),
 		Cohort: ids(r.GetCohort()), Eligible: ids(shard.Eligible(r)), K: shard.K(r),
-		Generation: r.GetGeneration(), Waived: len(r.GetWaived()) > 0, Cause: r.GetCause(),
+		Generation: r.GetGeneration(), Waived: len(r.GetWaived()) > 0 || r.GetSite() != nil, Cause: r.GetCause(),
 		Committed: time.UnixMilli(r.GetCommittedUnixMs()).UnixNano(),
 	}
 }

@@ -143,6 +143,7 @@ func (r *reader) readFleet() error {
 		r.names[string(cell.Name)] = kindCell
 		t.Cells = append(t.Cells, lab.Cell{
 			Name:         string(cell.Name),
+			Region:       string(cell.Region),
 			Hosts:        cmp.Or(r.overrides.Hosts, cell.Hosts.or(r.size, f.Hosts.or(r.size, 0))),
 			SpareHosts:   cell.SpareHosts.or(r.size, f.SpareHosts.or(r.size, 0)),
 			Agents:       cmp.Or(r.overrides.Agents, cell.Agents.or(r.size, f.Agents.or(r.size, 0))),

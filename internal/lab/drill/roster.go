@@ -106,7 +106,8 @@ func (r *roster) matching(t *target, from []unit) []unit {
 		if t.kind == string(lab.Replica) && t.role != "" && u.parts[0].Observer != (t.role == roleObserver) {
 			return false
 		}
-		return is(t.name, u.name) && is(t.cell, u.cell) && is(t.host, u.host) && is(t.shard, u.shard) &&
+		inPlace := is(t.cell, u.cell) && (t.cells == nil || slices.Contains(t.cells, u.cell))
+		return is(t.name, u.name) && inPlace && is(t.host, u.host) && is(t.shard, u.shard) &&
 			(t.group == "" || string(r.groups[u.shard].Name) == t.group)
 	})
 }

@@ -29,6 +29,8 @@ const (
 type target struct {
 	kind, role                     string
 	name, cell, host, shard, group string
+	// cells are those of the target's region, if it names one.
+	cells []string
 	// These three name sets.
 	set, shardsOf, except string
 	// With neither count nor share, all that match are picked.
@@ -69,6 +71,14 @@ func (r *reader) readTarget(path string, w *targetSection, s *step, usual string
 			return nil, err
 		}
 	}
+	for _, cell := range r.Topology.Cells {
+		if w.Region != "" && cell.Region == string(w.Region) {
+			t.cells = append(t.cells, cell.Name)
+		}
+	}
+	if w.Region != "" && len(t.cells) == 0 {
+		return nil, r.Errorf(path+".region", "the fleet has no region called %q", w.Region)
+	}
 	implied := r.impliedKind(t)
 	if t.name != "" && implied == "" {
 		return nil, r.Errorf(path+".name", "the fleet has nothing called %q", t.name)
@@ -87,7 +97,7 @@ func (r *reader) readTarget(path string, w *targetSection, s *step, usual string
 	case implied != "" && implied != t.kind && (implied != string(lab.Host) || t.kind != kindMachine):
 		return nil, r.Errorf(path+".kind", "the rest of this target picks a %s, not a %s", implied, t.kind)
 	case ofShards && !replicas && t.kind != kindShard, t.host != "" && !replicas && t.kind != string(lab.Host) && t.kind != kindMachine,
-		t.cell != "" && (t.kind == kindShard || t.kind == kindFleet):
+		(t.cell != "" || t.cells != nil) && (t.kind == kindShard || t.kind == kindFleet):
 		return nil, r.Errorf(path, "a %s can't be picked that way; give another kind", t.kind)
 	case r.Has(path+".count") && t.count == 0 && w.Count.or(len(Sizes()), 0) == 0, r.Has(path+".share") && t.share == 0, t.count > 0 && t.share > 0:
 		return nil, r.Errorf(path, "give a count or a share above zero, or neither for all that match")
