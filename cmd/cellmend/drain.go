@@ -15,12 +15,14 @@ func drainCommand() *cobra.Command {
 	var (
 		reason  string
 		timeout time.Duration
+		grace   graceFlag
 	)
 	c := newOperatorCommand(&cobra.Command{
 		Use:   "drain HOST|CELL",
 		Short: "Move primaries away from a host or a cell, and keep them away",
 		Long: `Move primaries away, a few at a time, and return when none is left. A drained
-host's replicas are not replaced while it is down.
+host's replicas are not replaced while it is down. Long transactions are named
+first, and each open one gets --grace to end.
 
 It is refused if, with this place switched off as well as any that is already
 drained or unreachable, a shard would have no possible primary or write quorum,
@@ -35,11 +37,14 @@ The moves need the global store, and go on if this command is interrupted.`,
 		for _, line := range op.LongTransactionsIn(ctx, args[0]) {
 			fmt.Fprintln(op.notes, text.Clean(line))
 		}
-		if err := op.order(ctx, &api.HoldRequest{Kind: api.HoldKind_HOLD_KIND_PRIMARIES, Scope: args[0], Reason: reason}); err != nil {
+		drain := &api.HoldRequest{Kind: api.HoldKind_HOLD_KIND_PRIMARIES, Scope: args[0], Reason: reason}
+		drain.GraceMs = uint32(grace.given.Milliseconds())
+		if err := op.order(ctx, drain); err != nil {
 			return err
 		}
-		return awaitDrain(ctx, op, args[0], timeout)
+		return awaitDrain(ctx, op, args[0], grace.lengthen(timeout))
 	})
+	grace.addTo(c.Command)
 	c.Flags().StringVar(&reason, "reason", "", "why, for whoever finds the drain later")
 	c.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "stop waiting when no primary has moved for this long")
 	return c.Command

@@ -17,6 +17,8 @@ import (
 // newJobCommand is an operator command that takes many steps.
 func newJobCommand(command *cobra.Command, complete nameKinds, run func(context.Context, *operation, *upkeep.Job, []string) error) operatorCommand {
 	patience := command.Flags().Duration("timeout", 2*time.Minute, "stop when a step has made no progress for this long")
+	var grace graceFlag
+	grace.addTo(command)
 	return newOperatorCommand(command, complete, func(ctx context.Context, op *operation, args []string) error {
 		if *patience <= 0 {
 			return errors.New("--timeout must be a positive time, such as 2m")
@@ -24,7 +26,8 @@ func newJobCommand(command *cobra.Command, complete nameKinds, run func(context.
 		if err := op.CheckLevels(ctx); err != nil {
 			return err
 		}
-		return run(ctx, op, &upkeep.Job{Client: op.Client, Patience: *patience, Progress: func(line string) { fmt.Fprintln(op.notes, text.Clean(line)) }}, args)
+		progress := func(line string) { fmt.Fprintln(op.notes, text.Clean(line)) }
+		return run(ctx, op, &upkeep.Job{Client: op.Client, Patience: grace.lengthen(*patience), Grace: grace.given, Progress: progress}, args)
 	})
 }
 

@@ -68,7 +68,9 @@ func (a *Agent) Switchover(name, to, by string, grace time.Duration) (*api.Repai
 		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "the primary of %s is not leading, so this would be a failover; see `cellmend explain %[1]s`", name)
 	}
 	plan := a.planner(seen).Switchover(to)
-	plan.Grace = grace
+	if grace > 0 {
+		plan.Grace = grace
+	}
 	return a.command(seen, plan, by)
 }
 

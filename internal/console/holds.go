@@ -57,7 +57,7 @@ func (c *Console) hold(from transport.Peer, request *api.HoldRequest) (*api.Hold
 		now := c.Sched.Wall()
 		hold := &api.Hold{
 			Kind: request.GetKind(), Scope: request.GetScope(), Released: request.GetRelease(),
-			Reason: request.GetReason(), By: by, SinceUnixMs: now.UnixMilli(),
+			Reason: request.GetReason(), By: by, SinceUnixMs: now.UnixMilli(), GraceMs: request.GetGraceMs(),
 		}
 		if request.GetForMs() > 0 {
 			hold.UntilUnixMs = now.UnixMilli() + request.GetForMs()

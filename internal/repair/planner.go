@@ -137,7 +137,7 @@ func (p Planner) movesByChoice(team *Team) bool {
 func (p Planner) begin(f *fault.Finding, elective bool, team *Team) *Plan {
 	plan := &Plan{Shard: cmp.Or(p.Record.GetShard(), p.Spec.GetShard()), Record: p.Record, Cause: f.Name, Elective: elective, Suspect: f.Suspect && !p.untold()}
 	plan.heirs, plan.ordered = p.heirs(), f.Ordered || f.Remedy == fault.ChangeCohort
-	plan.seen = p.Answers
+	plan.seen, plan.Grace = p.Answers, p.Holds.grace(shard.Primary(p.Record))
 	plan.evacuates = f.Remedy == fault.Depose && f.Ordered
 	if f.Streaks() && p.TermAge < p.Timing.Relapse() {
 		plan.Streak = p.Record.GetStreak() + 1

@@ -5,10 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/shard"
 )
+
+// grace is the longest that a drain of a primary's host or cell gives its transactions, or zero.
+func (holds Holds) grace(primary *api.Member) time.Duration {
+	if holds == nil {
+		return 0
+	}
+	const drain = api.HoldKind_HOLD_KIND_PRIMARIES
+	return time.Duration(max(holds(drain, primary.GetHost()).GetGraceMs(), holds(drain, primary.GetCell()).GetGraceMs())) * time.Millisecond
+}
 
 // quiesce has the primary that an elective change moves hold new transactions, and returns once the open ones have ended.
 // It changes no promise and no log, so the fence is as safe without it.

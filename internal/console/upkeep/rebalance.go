@@ -136,7 +136,7 @@ func (j *Job) switchOver(ctx context.Context, name, to string) error {
 		j.say("%s", line)
 	}
 	return j.await(ctx, func() error {
-		_, err := j.Client.Switchover(ctx, name, to, 0)
+		_, err := j.Client.Switchover(ctx, name, to, j.Grace)
 		if api.Refused(err, api.Code_CODE_BUSY) {
 			return waitFor("a turn (%v)", err)
 		}

@@ -35,6 +35,8 @@ type Job struct {
 	Client *operator.Client
 	// Patience bounds each wait in which nothing changes.
 	Patience time.Duration
+	// Grace is how long each open transaction may still take when its primary moves, or zero for the default.
+	Grace time.Duration
 	// Progress is told of each step, one at a time.
 	Progress func(line string)
 
@@ -167,6 +169,7 @@ func catchingUp(report *api.ShardReport) (progress uint64) {
 // drain begins or ends a host's drain, and notes that in host. It is refused if anyone has changed the drain since host was seen.
 func (j *Job) drain(ctx context.Context, host *api.PlacedHost, order *api.HoldRequest) error {
 	if !order.GetRelease() {
+		order.GraceMs = uint32(j.Grace.Milliseconds())
 		for _, line := range j.Client.LongTransactionsIn(ctx, host.GetName()) {
 			j.say("%s", line)
 		}
