@@ -15,6 +15,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cellmend/api"
 	"cellmend/internal/lab"
@@ -36,6 +37,8 @@ func TestMoves(t *testing.T) {
 		create table visits(at text default set_config('app.default', 'd', false));
 		alter table visits enable row level security; create policy p on visits using (set_config('app.policy', 'p', false) = 'p');
 		grant all on enter, visits to public;
+		create sequence tickets; create function seed() returns void language sql as 'select setseed(0.5)';
+		create function shuffle() returns void language plpgsql as $$begin perform seed(); end$$;
 		create function grab() returns void language plpgsql as $$begin perform pg_advisory_lock(7); end$$`)
 	for _, part := range []struct {
 		name string
@@ -197,7 +200,13 @@ func (d door) testBusyClients(t *testing.T) {
 		t.Log(d.switchOver(t))
 	}
 	host := shard.Primary(d.record(t, "s0001")).GetHost()
-	output(t, d.Command(t.Context(), "drain", host))
+	// It would not end within the default grace.
+	patient := execute(t, d.connect(t, "s0001"), "begin", "select pg_sleep(0.1)")
+	slept := patient.PgConn().Exec(t.Context(), "select pg_sleep(6.5); commit")
+	if said := output(t, d.Command(t.Context(), "drain", host, "--grace", "1m")); !strings.Contains(said, "has a long transaction") {
+		t.Errorf("the drain named no long transaction: %s", said)
+	}
+	must(t, slept.Close())
 	output(t, d.Command(t.Context(), "undrain", host))
 	allGoOn()
 	for name, stop := range stops {
@@ -244,6 +253,9 @@ func (d door) testSessionState(t *testing.T) {
 		"an advisory lock":   "select grab()",
 		"its time zone":      "prepare p as select '2020-01-01'::timestamptz",
 		"a LISTEN":           "listen news",
+		"seeded random":      "select Shuffle()",
+		"has loaded dblink":  "load 'dblink'",
+		"currval or lastval": "do $$begin perform lastval(); exception when others then null; end$$",
 		"a temporary object": "create function pg_temp.f() returns int return 1",
 		"a cursor":           "declare c cursor with hold for select 1",
 		"name is computed":   "select set_config('app' || '.x', '1', false)",
@@ -254,9 +266,19 @@ func (d door) testSessionState(t *testing.T) {
 	execute(t, stay["its time zone"], "set time zone 'Asia/Tokyo'")
 	host, port, _ := net.SplitHostPort(shard.Primary(d.record(t, "s0001")).GetDbAddr())
 	stay["primary has moved"] = d.connect(t, "postgres", "host="+host, "port="+port)
+	drawer := func() *pgx.Conn { return execute(t, d.connect(t, "s0001"), "select nextval('tickets')") }
+	redraws, asks := drawer(), map[string]*pgx.Conn{
+		"select currval('tickets')": drawer(), "select lastval()": drawer(),
+		"do $$begin perform lastval(); exception when others then null; end$$": drawer(),
+	}
 
 	d.switchOver(t)
 	check()
+	expectValue(t, redraws, "select (nextval('tickets') = lastval())::text", "true")
+	for statement, conn := range asks {
+		_, err := conn.Exec(t.Context(), statement)
+		expectCode(t, err, front.AdminShutdown)
+	}
 	for reason, conn := range stay {
 		expectFarewell(t, conn, reason)
 	}
@@ -273,6 +295,42 @@ func (d door) testSessionState(t *testing.T) {
 	expectCode(t, <-slept, "57014")
 }
 
+// payForMinutes sends a pipeline of short transactions, with two rows each, that would hold a move for long.
+// It returns what waits for the session's end, and gives the number of commits that were acknowledged.
+func payForMinutes(t *testing.T, conn *pgx.Conn, name string) func() int {
+	raw, err := conn.PgConn().Hijack()
+	must(t, err)
+	t.Cleanup(func() { _ = raw.Conn.Close() })
+	go func() {
+		for n, err := 1, error(nil); err == nil; n++ {
+			var requests []byte
+			const insert = "insert into payments select '%s', %d from pg_sleep(0.001)"
+			for _, statement := range []string{"begin", fmt.Sprintf(insert, name, n), fmt.Sprintf(insert, name, -n), "commit"} {
+				requests, _ = (&pgproto3.Query{String: statement}).Encode(requests)
+			}
+			_, err = raw.Conn.Write(requests)
+		}
+	}()
+	paid, last, ended := 0, "", make(chan struct{})
+	go func() {
+		defer close(ended)
+		for message, err := raw.Frontend.Receive(); err == nil; message, err = raw.Frontend.Receive() {
+			if done, ok := message.(*pgproto3.CommandComplete); ok && string(done.CommandTag) == "COMMIT" {
+				paid++
+			} else if failure, ok := message.(*pgproto3.ErrorResponse); ok {
+				last = failure.Code
+			}
+		}
+	}()
+	return func() int {
+		must(t, raw.Conn.SetDeadline(time.Now().Add(patience)))
+		if <-ended; last != front.AdminShutdown {
+			t.Errorf("the pipeline %s ended with the code %q", name, last)
+		}
+		return paid
+	}
+}
+
 func (d door) testLongTransactions(t *testing.T) {
 	forgotten := execute(t, d.connect(t, "s0001", "application_name=forgotten"), "begin", "insert into payments values ('long', 1)")
 	sleeper, slept := d.connect(t, "s0001", "application_name=sleeper"), make(chan error, 1)
@@ -281,13 +339,11 @@ func (d door) testLongTransactions(t *testing.T) {
 		slept <- err
 	}()
 	d.awaitSleeper(t, "s0001")
-	// Each of these is short, and together they would hold the move for half a minute.
-	pipeline := d.connect(t, "s0001", "application_name=pipeline").PgConn().StartPipeline(t.Context())
-	for range 800 {
-		pipeline.SendQueryParams("select pg_sleep(0.04)", nil, nil, nil, nil)
-		pipeline.SendPipelineSync()
+	host, port, _ := net.SplitHostPort(shard.Primary(d.record(t, "s0001")).GetDbAddr())
+	pipelines := map[string]func() int{
+		"relayed": payForMinutes(t, d.connect(t, "s0001", "application_name=pipeline"), "relayed"),
+		"direct":  payForMinutes(t, d.connect(t, "postgres", "host="+host, "port="+port), "direct"),
 	}
-	must(t, pipeline.Flush())
 	time.Sleep(200 * time.Millisecond) // the first two must be long by the time of the move
 	said := d.switchOver(t, "--grace", "300ms")
 	for _, name := range []string{"forgotten", "sleeper"} {
@@ -297,6 +353,10 @@ func (d door) testLongTransactions(t *testing.T) {
 	}
 	if !strings.Contains(said, `application "pipeline"`) {
 		t.Errorf("the pipeline was not ended: %s", said)
+	}
+	for name, paid := range pipelines {
+		want := strconv.Itoa(2 * paid())
+		expectValue(t, d.connect(t, "s0001"), "select count(*)::text from payments where payer = '"+name+"'", want)
 	}
 	expectFarewell(t, forgotten, "did not end in time")
 	if err := <-slept; !strings.Contains(fmt.Sprint(err), "SQLSTATE 57") {

@@ -17,5 +17,6 @@ func (g *Guard) serveQuiesce(_ transport.Peer, request *api.QuiesceRequest) (*ap
 	case g.leader == nil || term != 0 && term <= g.promise.Term():
 		return nil, api.Refuse(api.Code_CODE_NOT_LEADING, "it is no longer the primary that was to be moved")
 	}
+	defer g.Changed() // a long hold is reported
 	return quiescer.Quiesce(request)
 }

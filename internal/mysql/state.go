@@ -60,6 +60,9 @@ func (e *Engine) State() engine.State {
 	if e.run != nil {
 		state.Report(engine.SettingsRejected, e.settings.Rejection())
 	}
+	if e.run != nil && e.run.service != nil {
+		state.Report(engine.ShutOut, e.run.service.Moves.HeldUp())
+	}
 	if e.takesWrites() {
 		state.Opened = log.End.Term
 	}

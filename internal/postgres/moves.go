@@ -21,11 +21,21 @@ func (m moves) Quiesce(request *api.QuiesceRequest) (open *api.Transactions, err
 	return open, err
 }
 
-func (m moves) Interrupt(ctx context.Context, backend uint32, force bool) {
-	function := map[bool]string{false: "pg_cancel_backend", true: "pg_terminate_backend"}[force]
-	if _, err := m.e.access.AskForLogin(ctx, fmt.Sprintf("select %s(%d)", function, backend)); err != nil && ctx.Err() == nil {
+// terminateQuery says whether it has spared the backend. One that is ended while it flushes a commit, or waits for the write quorum,
+// has committed, and never says so.
+const terminateQuery = `select case when lower(wait_event) in ('walwrite', 'walsync', 'walinitwrite', 'walinitsync', 'syncrep')
+	then 'spared' else pg_terminate_backend(pid)::text end from pg_stat_get_activity(%d)`
+
+func (m moves) Interrupt(ctx context.Context, backend uint32, force bool) (committing bool) {
+	query := "select pg_cancel_backend(%[1]d)"
+	if force {
+		query = terminateQuery + "; " + query
+	}
+	row, err := m.e.access.AskForLogin(ctx, fmt.Sprintf(query, backend))
+	if err != nil && ctx.Err() == nil {
 		m.e.opts.Log.Warn("can't interrupt a session", "pid", backend, "error", err)
 	}
+	return len(row) > 0 && row[0] == "spared"
 }
 
 const sealedTicket envelope.Kind = "ticket"

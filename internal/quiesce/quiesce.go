@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cellmend/api"
@@ -17,6 +18,10 @@ const (
 	lapseAfter = 3 * time.Second
 	// endEvery is how long a transaction has to end once it is interrupted, and again once it is forced.
 	endEvery = 500 * time.Millisecond
+	// decideWithin is how long a move waits for the commit of an overdue transaction, before the move is given up.
+	decideWithin = 5 * time.Second
+	// reportAfter is how long new transactions are held before their primary is reported as taking none.
+	reportAfter = 2 * time.Second
 	// The open transactions are looked at after firstLook, and then less often.
 	firstLook, lastLook = 500 * time.Microsecond, 20 * time.Millisecond
 	// mostNamed bounds each list in a report.
@@ -35,6 +40,8 @@ type Port interface {
 type Transaction struct {
 	Began   time.Time
 	Session Session
+	// Deciding says that it may be committing, or have committed, so that a fence would leave its client in doubt.
+	Deciding bool
 }
 
 // Session is a client's. It must be comparable.
@@ -42,6 +49,7 @@ type Session interface {
 	// Describe says whose it is, so that an operator can find it.
 	Describe() string
 	// End has the session end once its client knows how its last request went. With force it does not wait for that.
+	// It is called at each look until the session has ended, since a server may miss an interruption.
 	End(force bool)
 }
 
@@ -49,6 +57,9 @@ type Session interface {
 type Quiescer struct {
 	Port Port
 	Log  *slog.Logger
+
+	// heldSince is nil unless new transactions are held.
+	heldSince atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// move is nil unless one is under way.
@@ -66,6 +77,8 @@ type move struct {
 	// ending has when each overdue session was first told to end.
 	ending      map[Session]time.Time
 	long, ended []string
+	// undecided names a commit that has not ended within decideWithin.
+	undecided string
 }
 
 // Quiesce answers an agent's request. It waits for as long as that allows.
@@ -83,6 +96,14 @@ func (q *Quiescer) Quiesce(request *api.QuiesceRequest) (*api.Transactions, erro
 	}
 }
 
+// HeldUp says why the primary takes no new client, once a move has held them for longer than a brief pause. It does not wait.
+func (q *Quiescer) HeldUp() string {
+	if since := q.heldSince.Load(); since == nil || time.Since(*since) < reportAfter {
+		return ""
+	}
+	return "a planned move holds new transactions until the open ones have ended"
+}
+
 // Finish ends any move, since the port's sessions have been dropped.
 func (q *Quiescer) Finish() {
 	q.mu.Lock()
@@ -94,6 +115,7 @@ func (q *Quiescer) finish() {
 	if m := q.move; m != nil {
 		m.lapse.Stop()
 		if q.move = nil; m.holding {
+			q.heldSince.Store(nil)
 			q.Port.Hold(false)
 		}
 	}
@@ -117,8 +139,13 @@ func (q *Quiescer) step(request *api.QuiesceRequest, now time.Time) (_ *api.Tran
 	quiet := q.settle(grace, now)
 	if quiet && !m.holding {
 		m.holding, m.looked = true, now
+		q.heldSince.Store(&now)
 		q.Port.Hold(true)
 		quiet = q.settle(grace, now)
+	}
+	if m.undecided != "" {
+		q.finish()
+		return nil, 0, api.Refuse(api.Code_CODE_BUSY, "a commit does not end, and its client would not learn the outcome: %s", m.undecided)
 	}
 	report := &api.Transactions{Quiet: quiet, Long: m.long, Ended: slices.Clone(m.ended)}
 	return report, min(firstLook+now.Sub(m.looked)/8, lastLook), nil
@@ -148,11 +175,13 @@ func (q *Quiescer) settle(grace time.Duration, now time.Time) bool {
 		}
 		since, ending := m.ending[t.Session]
 		switch {
-		case ending && now.Sub(since) >= 2*endEvery:
+		case ending && now.Sub(since) >= 2*endEvery && !t.Deciding:
 			continue // its server is stuck, and only the move can cure that
-		case ending && now.Sub(since) >= endEvery:
-			t.Session.End(true)
-		case !ending && min(now.Sub(t.Began), now.Sub(m.began)) >= grace:
+		case ending && now.Sub(since) >= decideWithin:
+			m.undecided = t.describe(now)
+		case ending:
+			t.Session.End(now.Sub(since) >= endEvery)
+		case min(now.Sub(t.Began), now.Sub(m.began)) >= grace:
 			name := t.describe(now)
 			q.Log.Warn("a planned move ends a transaction", "transaction", name)
 			if m.ending[t.Session] = now; len(m.ended) < mostNamed {

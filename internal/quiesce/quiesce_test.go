@@ -14,7 +14,7 @@ import (
 type session struct {
 	began, ends time.Time
 	// stuck ignores being ended.
-	stuck, interrupted, forced bool
+	stuck, interrupted, forced, deciding bool
 }
 
 func (*session) Describe() string { return "a session" }
@@ -40,7 +40,7 @@ func (p *port) Hold(on bool) {
 func (p *port) Open() (open []Transaction) {
 	for _, s := range p.sessions {
 		if now := time.Now(); !now.Before(s.began) && now.Before(s.ends) {
-			open = append(open, Transaction{s.began, s})
+			open = append(open, Transaction{s.began, s, s.deciding})
 		}
 	}
 	return open
@@ -105,4 +105,21 @@ func TestTransactionsGoOnWhenAMoveIsGivenUpOrItsAgentDies(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoMoveGoesOnWhileACommitIsUndecided(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := lasting(0, 8*time.Second)
+		slow.stuck, slow.deciding = true, true
+		q, p, _ := quiesce(t, slow)
+		if time.Now().Before(slow.ends) || q.HeldUp() == "" {
+			t.Errorf("it was quiet %v before the commit's end, and reported %q", time.Until(slow.ends), q.HeldUp())
+		}
+		q.Finish()
+		slow.began, slow.ends = time.Now(), time.Now().Add(time.Hour)
+		_, err := q.Quiesce(&api.QuiesceRequest{Term: 3, GraceMs: 1, WaitMs: 60_000})
+		if !api.Refused(err, api.Code_CODE_BUSY) || p.holding.Load() || q.HeldUp() != "" {
+			t.Errorf("a commit that never ends gave %v, and holding is %v", err, p.holding.Load())
+		}
+	})
 }

@@ -30,6 +30,8 @@ const (
 	// holdAside has the gateway hold the session once it is between transactions, and releaseAside undoes that.
 	// The gateway sends a holdAside back when it has done so. Each has the number of the port's hold.
 	holdAside, releaseAside = 'h', 'r'
+	// libraryAside asks the port for a library in the session's backend that keeps it from moving. The answer names one, or none.
+	libraryAside = 'l'
 )
 
 func aside(subject byte, body ...byte) []byte {
@@ -41,15 +43,26 @@ func between(requests *pipeline, answers *framer) bool {
 	return answers.transaction.outside && answers.have == 0 && requests.answered(answers.readies)
 }
 
-// ofOpenTransaction returns how many bytes at the start of p are sure to begin no transaction. A pipeline goes on one request
-// at a time, since any of them may end the transaction. With onlyFinish, they only complete the request that is under way.
-func ofOpenTransaction(p []byte, requests pipeline, answers *framer, onlyFinish bool) int {
+// reach is how far a session may go on.
+type reach int
+
+const (
+	anyTransaction reach = iota
+	openTransaction
+	openRequest
+)
+
+// givable returns how many bytes at the start of p the server may have now. A pipeline goes on one request at a time, which is
+// a Query or all up to a Sync. A server can't be made to drop those that it has: to cancel one lets the next run, even outside the
+// transaction that was meant for it, and to end the backend may catch it amid a commit.
+func givable(p []byte, requests pipeline, answers *framer, within reach) int {
 	const commands = "QFPBDEC"
 	for rest := p; len(rest) > 0; {
 		if requests.have == 0 && !requests.unsynced {
 			answered := requests.answered(answers.readies)
 			command := strings.IndexByte(commands, rest[0]) >= 0
-			if answered && (answers.transaction.outside || onlyFinish) || command && !answered {
+			reached := within == openRequest || within == openTransaction && answers.transaction.outside
+			if answered && reached || command && !answered {
 				return len(p) - len(rest)
 			}
 		}

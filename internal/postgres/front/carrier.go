@@ -168,9 +168,14 @@ func (s *gatewaySession) Stepped() error {
 func (s *gatewaySession) beginClosing() {
 	s.closing = true
 	s.pump.DiscardRequests() // the port may never read again
-	s.pump.Go(func() {
-		for sched.Rest(s.pump.Context(), closingPoll) {
-			wake(s.pump)
+	keepWaking(s.pump)
+}
+
+// keepWaking wakes a pump every closingPoll, until its session ends. It is for use within a step.
+func keepWaking(pump *proxy.Pump) {
+	pump.Go(func() {
+		for sched.Rest(pump.Context(), closingPoll) {
+			wake(pump)
 		}
 	})
 }

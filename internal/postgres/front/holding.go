@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"cellmend/internal/postgres/relogin"
+	"cellmend/internal/postgres/sessionstate"
 	"cellmend/internal/quiesce"
 	"cellmend/internal/transport/proxy"
 )
@@ -24,8 +26,8 @@ var errOverdue = errors.New("the shard's primary is being moved, and this transa
 
 // Usher is what a port asks of the engine when sessions move to another primary.
 type Usher interface {
-	// Interrupt cancels a backend's statement, or with force ends the backend.
-	Interrupt(ctx context.Context, backend uint32, force bool)
+	// Interrupt cancels a backend's statement, or with force ends the backend. It spares one that is committing, and reports that.
+	Interrupt(ctx context.Context, backend uint32, force bool) (committing bool)
 	// BeginTicket comes before the login of a gateway's client. It returns what makes a ticket of its proof, with no wait.
 	BeginTicket(context.Context, Client) (seal func(relogin.Proof) (string, error))
 	// RedeemTicket returns the key of a client whose ticket, from any replica of the shard, is of its present password.
@@ -84,7 +86,7 @@ func (h *holder) Hold(on bool) {
 func (h *holder) Open() (open []quiesce.Transaction) {
 	h.each(func(s *heldSession) error {
 		if began := s.openSince(); !began.IsZero() {
-			open = append(open, quiesce.Transaction{Began: began, Session: s})
+			open = append(open, quiesce.Transaction{Began: began, Session: s, Deciding: s.committing || len(s.held.bytes) > 0})
 		}
 		return nil
 	})
@@ -118,8 +120,10 @@ type heldSession struct {
 	ends  int
 	// waiting has the requests that the server has not been given.
 	waiting []byte
-	// overdue says that the session is to end, and forced that its backend has been told to.
-	overdue, forced bool
+	// overdue says that the session is to end, and dismissed that its client has been told so.
+	overdue, dismissed bool
+	// interrupting says that its backend is being interrupted, and committing that it was last found amid a commit.
+	interrupting, committing bool
 
 	// recorder is set until a gateway has been given the session's ticket.
 	recorder   *relogin.Recorder
@@ -184,13 +188,39 @@ func (s *heldSession) Request(request []byte) error {
 		// It has a TLS record to itself. One for an earlier hold says nothing of this one.
 		if s.told != nil && bytes.Equal(request, aside(holdAside, s.told.number)) {
 			s.heeded = s.told
+		} else if bytes.Equal(request, aside(libraryAside)) && s.canSpeak() {
+			return s.nameLibrary()
 		}
 	case len(s.waiting) > 0 || s.holds():
 		s.waiting = append(s.waiting, request...)
 	default:
-		return s.give(request)
+		n := s.givable(request)
+		if s.waiting = append(s.waiting, request[n:]...); n > 0 {
+			return s.give(request[:n])
+		}
 	}
 	return nil
+}
+
+// nameLibrary answers a libraryAside. A session that gets no answer does not move.
+func (s *heldSession) nameLibrary() error {
+	if mapped, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", s.state.Backend())); err == nil && len(mapped) > 0 {
+		return s.pump.ToClient(aside(libraryAside, []byte(sessionstate.KeepingLibrary(mapped))...))
+	}
+	return nil
+}
+
+func (s *heldSession) givable(requests []byte) int {
+	within := anyTransaction
+	switch {
+	case s.overdue:
+		within = openRequest
+	case s.holds():
+		within = openTransaction
+	case s.who.Gateway != nil && s.who.Gateway.Standby:
+		return len(requests) // it commits nothing
+	}
+	return givable(requests, s.requests, &s.answers, within)
 }
 
 func (s *heldSession) give(request []byte) error {
@@ -217,8 +247,7 @@ func (s *heldSession) Stepped() error {
 	present := s.front.holder.hold.Load()
 	s.timeTransaction(present)
 	if s.overdue && s.settled() {
-		_ = s.pump.ToClient(farewell(errOverdue.Error())) // the session ends either way
-		return errOverdue
+		return s.part()
 	}
 	if (s.recorder != nil || s.moves() && s.told != present) && s.canSpeak() {
 		if err := s.tellGateway(present); err != nil {
@@ -228,15 +257,31 @@ func (s *heldSession) Stepped() error {
 	return s.giveWaiting()
 }
 
+// part ends an overdue session once its client has every answer. To hang up sooner, with a request unread, would reset the connection.
+func (s *heldSession) part() error {
+	if !s.dismissed {
+		s.dismissed = true
+		_ = s.pump.ToClient(farewell(errOverdue.Error())) // the session ends either way
+		keepWaking(s.pump)
+	}
+	s.waiting = nil
+	if s.pump.PauseRequests(false); s.pump.AnswersInTransit() {
+		return nil
+	}
+	return errOverdue
+}
+
 func (s *heldSession) timeTransaction(present *hold) {
 	switch ends := s.answers.transaction.ends; {
-	case s.began.IsZero():
+	case s.began.IsZero() || s.overdue:
+	case present != nil && len(s.waiting) > 0 && !s.holds():
+		// A gateway had passed these on before it heard of the hold. They share one grace, since everybody else is waiting.
 	case s.settled() && s.answers.transaction.outside && !s.pump.AnswersQueued():
 		if s.began, s.ends = (time.Time{}), ends; present != nil {
 			s.rested = time.Now()
 		}
-	case ends != s.ends && present == nil && !between(&s.requests, &s.answers):
-		// This is the next of a pipeline. During a hold the rest share one grace, since everybody else is waiting.
+	case ends != s.ends && present == nil && (len(s.waiting) > 0 || !between(&s.requests, &s.answers)):
+		// This is the next of a pipeline.
 		s.began, s.ends = time.Now(), ends
 	}
 }
@@ -263,15 +308,10 @@ func (s *heldSession) tellGateway(present *hold) error {
 }
 
 func (s *heldSession) giveWaiting() (err error) {
-	n := len(s.waiting)
-	switch {
-	case n == 0:
+	if len(s.waiting) == 0 {
 		return nil
-	case s.forced:
-		n = 0
-	case s.holds():
-		n = ofOpenTransaction(s.waiting, s.requests, &s.answers, s.overdue)
 	}
+	n := s.givable(s.waiting)
 	if n > 0 {
 		err = s.give(s.waiting[:n])
 	}
@@ -315,11 +355,20 @@ func (s *heldSession) Describe() string {
 // End implements quiesce.Session. A cancelled statement has an answer, which tells the client whether it committed.
 func (s *heldSession) End(force bool) {
 	s.pump.Step(func() error {
-		backend := s.state.Backend()
-		if !s.settled() && !s.forced {
-			s.pump.Go(func() { s.front.Usher.Interrupt(s.pump.Context(), backend, force) })
+		if s.overdue = true; s.requests.answered(s.answers.readies) {
+			s.committing = false
+		} else if !s.interrupting {
+			s.interrupting = true
+			s.pump.Go(func() { s.interrupt(force) })
 		}
-		s.overdue, s.forced = true, force
+		return nil
+	})
+}
+
+func (s *heldSession) interrupt(force bool) {
+	committing := s.front.Usher.Interrupt(s.pump.Context(), s.state.Backend(), force)
+	s.pump.Step(func() error {
+		s.interrupting, s.committing = false, committing
 		return nil
 	})
 }

@@ -2,9 +2,11 @@ package front
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -72,6 +74,10 @@ type movingSession struct {
 	surveyed bool
 	state    *sessionstate.State
 	stays    error
+	// library is nil once the port has said, during the latest survey, that the backend has none which keeps the session from moving.
+	library error
+	// arrived says that the session has moved, and missesDraw that it has since asked for a draw which stayed behind.
+	arrived, missesDraw bool
 
 	// hold is the port's request to hold the session, or nil. holdHeeded says that the port has been told that this is so.
 	hold       []byte
@@ -101,9 +107,11 @@ func newMovingSession(carried *gatewaySession, client Greeting) *movingSession {
 
 func (s *movingSession) lost() bool { return s.portLeft || s.superseded.Err() != nil }
 
+func (s *movingSession) ending() bool { return s.lost() || s.missesDraw }
+
 // Request implements proxy.Policy.
 func (s *movingSession) Request(request []byte) error {
-	if len(s.waiting) > 0 || s.hold != nil || s.survey != nil || s.lost() {
+	if len(s.waiting) > 0 || s.hold != nil || s.survey != nil || s.ending() {
 		s.waiting = append(s.waiting, request...)
 		return nil
 	}
@@ -113,7 +121,10 @@ func (s *movingSession) Request(request []byte) error {
 func (s *movingSession) give(request []byte) error {
 	s.used, s.surveyed, s.state, s.stays = true, false, nil, errStateUnknown
 	s.idleFor = 0
-	s.tracker.take(request)
+	if s.tracker.take(request); s.arrived && s.tracker.HidesMissedDraws() {
+		s.missesDraw = true
+		return nil
+	}
 	return s.gatewaySession.Request(request)
 }
 
@@ -136,7 +147,8 @@ func (s *movingSession) Answer(answer []byte) error {
 }
 
 func (s *movingSession) intercepts(kind byte) bool {
-	return kind == AsideKind || kind == 'S' || s.survey != nil || s.state != nil
+	watched := s.survey != nil || s.state != nil || kind == 'E' && s.arrived
+	return kind == AsideKind || kind == 'S' || watched
 }
 
 func (s *movingSession) tell(answer []byte) error {
@@ -174,6 +186,11 @@ func (s *movingSession) gather(part []byte) error {
 	case said.SeverityUnlocalized == "FATAL" || said.Severity == "FATAL":
 		s.survey, s.state, s.portLeft = nil, nil, true
 		return s.tell(message)
+	case s.survey == nil && s.arrived && sessionstate.MissesDraw(&said):
+		// Whatever else the server has been given is answered first, so that no commit is left in doubt.
+		s.missesDraw, said.Code, said.Message = true, AdminShutdown, cannotGoOn(sessionstate.ErrDrawsLost)
+		message, _ = said.Encode(nil) // it is no longer than a message that came
+		return s.tell(message)
 	case s.survey == nil || kind == 'A' || kind == 'S':
 		return s.tell(message)
 	default:
@@ -189,6 +206,10 @@ func (s *movingSession) takeAside(body []byte) {
 		s.ticket = body[1:]
 	case body[0] == holdAside:
 		s.hold, s.holdHeeded = aside(holdAside, body[1:]...), false
+	case body[0] == libraryAside:
+		if s.library = nil; len(body) > 1 {
+			s.library = fmt.Errorf("it has loaded %s, which may keep something of its own", body[1:])
+		}
 	case body[0] == releaseAside:
 		s.hold = nil
 	}
@@ -198,13 +219,17 @@ func (s *movingSession) takeAside(body []byte) {
 func (s *movingSession) beginSurvey() error {
 	var questions []byte
 	s.survey, questions = s.tracker.Survey()
-	return s.pump.ToServer(questions)
+	s.library = errStateUnknown
+	return errors.Join(s.pump.ToServer(aside(libraryAside)), s.pump.ToServer(questions))
 }
 
 func (s *movingSession) takeFinding(kind byte, body []byte) error {
 	questions, done := s.survey.Take(kind, body)
 	if done {
 		s.state, s.stays = s.survey.Result()
+		if s.stays = cmp.Or(s.stays, s.library); s.stays != nil {
+			s.state = nil
+		}
 		s.survey, s.surveyed = nil, true
 	}
 	if len(questions) == 0 || s.closing {
@@ -239,7 +264,9 @@ func (s *movingSession) Stepped() (err error) {
 	case s.closing || s.rejected || s.moving:
 	case s.lost():
 		s.leave()
-	case s.survey == nil:
+	case s.missesDraw && s.answers.have == 0 && s.answers.readies >= s.requests.asked:
+		s.stay(sessionstate.ErrDrawsLost)
+	case s.survey == nil && !s.missesDraw:
 		err = s.goOn()
 	}
 	if err == nil && !s.moving {
@@ -258,7 +285,7 @@ func (s *movingSession) Stepped() (err error) {
 func (s *movingSession) goOn() error {
 	n := len(s.waiting)
 	if s.hold != nil {
-		n = ofOpenTransaction(s.waiting, s.requests, &s.answers, false)
+		n = givable(s.waiting, s.requests, &s.answers, openTransaction)
 	}
 	if n > 0 {
 		request := s.waiting[:n]
@@ -307,10 +334,13 @@ func (s *movingSession) leave() {
 	})
 }
 
+func cannotGoOn(why error) string {
+	return "the shard's primary has changed, and this session can't go on, since " + why.Error() + ": connect again"
+}
+
 func (s *movingSession) stay(why error) {
 	s.mover.Stays(why)
-	words := farewell("the shard's primary has changed, and this session can't go on, since " + why.Error() + ": connect again")
-	_ = s.pump.ToClient(words) // the session ends either way
+	_ = s.pump.ToClient(farewell(cannotGoOn(why))) // the session ends either way
 	s.beginClosing()
 }
 
@@ -320,7 +350,7 @@ func (s *movingSession) arrive(moved Moved) error {
 		return errors.ErrUnsupported
 	}
 	s.superseded, s.portLeft, s.hold = moved.Superseded, false, nil
-	s.sifted, s.gathered = frames{}, nil
+	s.sifted, s.gathered, s.arrived = frames{}, nil, true
 	context.AfterFunc(s.superseded, func() { wake(s.pump) })
 	return errors.Join(s.Answer(moved.News), s.pump.ReplaceServer(proxy.End{Socket: socket, Conn: moved.Port}))
 }

@@ -6,5 +6,8 @@
 // Two things can't be listed in SQL, so a [Tracker] follows the client's requests for them: the unnamed statement, and the names
 // of custom settings such as app.tenant. It only finds names that may be settings. Their values come from the server too.
 //
+// Three things can be neither read nor given: a seed for random(), what a library keeps (libraries.go), and the last draws from
+// sequences (draws.go). A session that may depend on one of them is ended.
+//
 // The package has no connection, lock or goroutine. It runs none of the client's statements: they are only prepared again.
 package sessionstate

@@ -21,12 +21,26 @@ const maxState = 2 << 20
 // ownStatement has a name, so that the client's unnamed statement stays as it is.
 const ownStatement = "cellmend gateway"
 
-// callsSetConfig matches a stored expression by that function's number, which is the same in every version.
-const callsSetConfig = "like '%:funcid 2078 %'"
+// callsSetConfig matches a stored expression by the number of that function or of setseed, which is the same in every version.
+const callsSetConfig = "like any (array['%:funcid 2078 %', '%:funcid 1599 %'])"
+
+// callersQuery finds the functions that seed random() or ask for a draw, and those that name one of them, and so on.
+// One that seeds is given with no name if a trigger, a view or the like can call it. Languages up to 13 are compiled, and 14 is SQL.
+const callersQuery = `with recursive code (id, name, language, source) as (
+		select oid, pg_catalog.lower(proname), prolang,
+			pg_catalog.lower(case when prosqlbody is null then prosrc else pg_catalog.pg_get_function_sqlbody(oid) end)
+		from pg_catalog.pg_proc where oid >= 16384 and prolang > 13
+	), callers (kind, id, name, language, source) as (
+		select kind, code.* from code, (values ('seeds', 'setseed'), ('asks', 'currval'), ('asks', 'lastval')) v (kind, word)
+			where pg_catalog.strpos(source, word) > 0
+		union select kind, code.* from callers join code on case when pg_catalog.strpos(code.source, callers.name) > 0 then code.source ~
+			('(^|[^[:alnum:]_])' || pg_catalog.regexp_replace(callers.name, '[^[:alnum:]_]', '.+', 'g') || '[^[:alnum:]_]') end
+	)`
 
 // surveyQuery takes the possible names of custom settings, and maxState. The encoding comes first, since the rest is in it,
 // and the role last, since it may lack the right to the others.
 const surveyQuery = `/* cellmend's gateway reads this session's state, so that it can outlast its primary */
+` + callersQuery + `
 select kind, name, pg_catalog.left(value, $2::pg_catalog.int4), types from (
 	select 'setting', name, setting, '', case name when 'client_encoding' then 0 else 1 end from pg_catalog.pg_settings
 		where source = 'session' and name not in ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')
@@ -45,10 +59,10 @@ select kind, name, pg_catalog.left(value, $2::pg_catalog.int4), types from (
 	union all select 'has', 'a temporary object', '', '', 6 where exists (select from pg_catalog.pg_depend
 		where refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass and refobjid = pg_catalog.pg_my_temp_schema())
 	union all select 'asynchronous', '', '', '', 6 where pg_catalog.current_setting('synchronous_commit') in ('off', 'local')
-	union all select 'function', '', source, '', 7
-		from (select case when prosqlbody is null then prosrc else pg_catalog.pg_get_function_sqlbody(oid) end
-			from pg_catalog.pg_proc where oid >= 16384 offset 0) f (source)
-		where source ~* 'set_config|synchronous_commit|set[[:space:]][^;=]*[.]|[''$;][[:space:]]*set[[:space:]]'
+	union all select case when kind = 'asks' and language <> 14 and source ~ '` + catchesMiss + `|except[^i]|catch|eval' then 'catches' else kind end,
+		case when exists (select from pg_catalog.pg_depend where refclassid = 1255 and refobjid = id) then '' else name end, '', '', 7 from callers
+	union all select 'function', '', source, '', 7 from code
+		where source ~ 'set_config|synchronous_commit|set[[:space:]][^;=]*[.]|[''$;][[:space:]]*set[[:space:]]'
 	union all select 'function', '', pg_catalog.pg_get_ruledef(oid), '', 7 from pg_catalog.pg_rewrite
 		where oid >= 16384 and ev_action::pg_catalog.text ` + callsSetConfig + `
 	union all select 'function', '', pg_catalog.pg_get_triggerdef(oid), '', 7 from pg_catalog.pg_trigger
@@ -128,9 +142,17 @@ func (s *Survey) takeRow(kind, name, value, types string) error {
 	case "asynchronous":
 		s.state.Asynchronous = true
 	case "function":
-		if s.tracker.scan([]byte(value)) {
+		if s.tracker.scanSettings(appendLower(nil, []byte(value))) {
 			return errComputedName
 		}
+	case "seeds":
+		if s.tracker.words.mayHave(name) {
+			return errSeeded
+		}
+	case "asks":
+		s.tracker.draws.asks = true
+	case "catches":
+		return ErrDrawsLost
 	case "setting":
 		s.state.settings = append(s.state.settings, setting{name, value})
 	case "prepare":
@@ -157,6 +179,8 @@ func parseTypes(list string) (types []uint32) {
 func (s *Survey) next() []byte {
 	switch s.stays = cmp.Or(s.stays, s.tracker.names.unknowable); {
 	case s.stays != nil || s.shapes != nil:
+	case s.tracker.HidesMissedDraws():
+		s.stays = ErrDrawsLost
 	case s.tracker.unnamedLost:
 		s.stays = errLongUnnamed
 	case len(s.tracker.names.found) > s.asked:

@@ -16,6 +16,8 @@ var hasSensitiveLiteral = regexp.MustCompile(`(?i)^[^']*(?:'[^']*'[^']*)*'[^']*(
 // Tracker follows one client's requests. The zero value is a new session's.
 type Tracker struct {
 	names names
+	words words
+	draws draws
 	// naming has the prepared statements that take a setting's name as a parameter.
 	naming map[string]bool
 	// asynchronous says that it has spoken of synchronous_commit.
@@ -74,6 +76,13 @@ func (t *Tracker) scan(text []byte) (byParameter bool) {
 	if len(lower) <= 4*overlap {
 		t.lower = lower
 	}
+	t.words.take(lower)
+	t.draws.scan(lower)
+	return t.scanSettings(lower)
+}
+
+// scanSettings takes a request, or the source of a function, in lower case.
+func (t *Tracker) scanSettings(lower []byte) (byParameter bool) {
 	t.asynchronous = t.asynchronous || bytes.Contains(lower, []byte("synchronous_commit"))
 	t.literals = t.literals || bytes.Contains(lower, []byte("prepare")) && hasSensitiveLiteral.Match(lower)
 	return t.names.scan(lower)

@@ -1,0 +1,36 @@
+package sessionstate
+
+import (
+	"bytes"
+	"path"
+	"strings"
+)
+
+// forgetful lists the libraries whose answers depend on nothing that they keep in a backend between transactions, apart from settings.
+const forgetful = ` plpgsql llvmjit dict_snowball dict_int dict_xsyn unaccent euc2004_sjis2004
+ amcheck auth_delay auto_explain autoinc basic_archive bloom btree_gin btree_gist citext cube earthdistance file_fdw fuzzystrmatch
+ hstore insert_username _int lo ltree moddatetime pageinspect passwordcheck pg_buffercache pg_freespacemap pg_prewarm
+ pg_stat_statements pg_trgm pg_visibility pg_walinspect pgcrypto pgoutput pgrowlocks pgstattuple postgres_fdw refint seg sslinfo
+ tablefunc tcn test_decoding tsm_system_rows tsm_system_time uuid
+ pg_cron pg_partman_bgw pg_repack pg_stat_kcache pg_wait_sampling pgaudit postgis vector wal2json `
+
+// KeepingLibrary takes a backend's /proc/PID/maps. It names a library there that may keep something of the session, as dblink keeps
+// connections and PL/Python variables, or returns "". No query shows what a backend has loaded, or what that holds.
+func KeepingLibrary(maps []byte) string {
+	for line := range bytes.Lines(maps) {
+		at := bytes.IndexByte(line, '/')
+		if at < 0 || !bytes.Contains(line[:at], []byte(" r-xp ")) {
+			continue
+		}
+		dir, file := path.Split(string(line[at:]))
+		name, _, shared := strings.Cut(file, ".so")
+		name, _, _ = strings.Cut(name, "-") // a version may follow
+		ofSystem := strings.HasPrefix(name, "lib") || name == "ld" || strings.HasSuffix(dir, "/gconv/") || strings.Contains(dir, "/ossl-")
+		converts := strings.Contains(name, "_and_")
+		known := strings.Contains(forgetful, " "+name+" ") || strings.Contains(forgetful, " "+name+"\n")
+		if shared && !ofSystem && !converts && !known {
+			return name
+		}
+	}
+	return ""
+}
