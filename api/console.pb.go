@@ -1600,7 +1600,9 @@ type GroupLine struct {
 	Policy         *Policy                `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
 	PreferredCells []string               `protobuf:"bytes,5,rep,name=preferred_cells,json=preferredCells,proto3" json:"preferred_cells,omitempty"`
 	// Absent unless one of its replicas has anything to say of them.
-	Backups       *GroupBackups `protobuf:"bytes,44,opt,name=backups,proto3" json:"backups,omitempty"`
+	Backups *GroupBackups `protobuf:"bytes,44,opt,name=backups,proto3" json:"backups,omitempty"`
+	// How many of its shards are at a promoted site.
+	Promoted      uint32 `protobuf:"varint,50,opt,name=promoted,proto3" json:"promoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1675,6 +1677,13 @@ func (x *GroupLine) GetBackups() *GroupBackups {
 		return x.Backups
 	}
 	return nil
+}
+
+func (x *GroupLine) GetPromoted() uint32 {
+	if x != nil {
+		return x.Promoted
+	}
+	return 0
 }
 
 // GroupBackups sums up what a group's replicas say of their backups.
@@ -3690,14 +3699,15 @@ const file_console_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06agents\x18\x02 \x01(\rR\x06agents\x12\x14\n" +
 	"\x05hosts\x18\x03 \x01(\rR\x05hosts\x12\x1a\n" +
-	"\breplicas\x18\x04 \x01(\rR\breplicas\"\xe9\x01\n" +
+	"\breplicas\x18\x04 \x01(\rR\breplicas\"\x85\x02\n" +
 	"\tGroupLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12%\n" +
 	"\x04mode\x18\x03 \x01(\x0e2\x11.cellmend.v1.ModeR\x04mode\x12+\n" +
 	"\x06policy\x18\x04 \x01(\v2\x13.cellmend.v1.PolicyR\x06policy\x12'\n" +
 	"\x0fpreferred_cells\x18\x05 \x03(\tR\x0epreferredCells\x123\n" +
-	"\abackups\x18, \x01(\v2\x19.cellmend.v1.GroupBackupsR\abackups\"\xc9\x01\n" +
+	"\abackups\x18, \x01(\v2\x19.cellmend.v1.GroupBackupsR\abackups\x12\x1a\n" +
+	"\bpromoted\x182 \x01(\rR\bpromoted\"\xc9\x01\n" +
 	"\fGroupBackups\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12-\n" +
 	"\x13oldest_good_unix_ms\x18\x02 \x01(\x03R\x10oldestGoodUnixMs\x12\x18\n" +

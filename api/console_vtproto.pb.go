@@ -467,6 +467,7 @@ func (m *GroupLine) CloneVT() *GroupLine {
 	r.Mode = m.Mode
 	r.Policy = m.Policy.CloneVT()
 	r.Backups = m.Backups.CloneVT()
+	r.Promoted = m.Promoted
 	if rhs := m.PreferredCells; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1896,6 +1897,9 @@ func (this *GroupLine) EqualVT(that *GroupLine) bool {
 		}
 	}
 	if !this.Backups.EqualVT(that.Backups) {
+		return false
+	}
+	if this.Promoted != that.Promoted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4278,6 +4282,13 @@ func (m *GroupLine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Promoted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Promoted))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Backups != nil {
 		size, err := m.Backups.MarshalToSizedBufferVT(dAtA[:i])
@@ -6664,6 +6675,9 @@ func (m *GroupLine) SizeVT() (n int) {
 	if m.Backups != nil {
 		l = m.Backups.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Promoted != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Promoted))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10924,6 +10938,25 @@ func (m *GroupLine) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Promoted", wireType)
+			}
+			m.Promoted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Promoted |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

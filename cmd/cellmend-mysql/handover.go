@@ -101,7 +101,7 @@ func releaseCommand() *cobra.Command {
 			return "", fmt.Errorf("hold the shard, and end the replica's process: %w", m.Running)
 		}
 		led := m.Record.GetPrimary() == m.Name
-		if !led && !acceptLoss {
+		if !led && !acceptLoss && m.Abandoned == "" {
 			return "", errors.New("it was not the primary, and may lack acknowledged writes: release the primary, or give --accept-data-loss")
 		}
 		launch, err := replica.ReadLaunch(m.Layout.LaunchFile(m.Name))
@@ -109,13 +109,16 @@ func releaseCommand() *cobra.Command {
 			return "", err
 		}
 		outcome := m.dir + " has a follower's data.\n"
-		if led {
+		if m.Abandoned != "" {
+			outcome = m.dir + " has the abandoned data: start a server on it at a port of its own.\n"
+		} else if led {
 			outcome = fmt.Sprintf("%s has the primary's data of term %s: start a server on it if that is the shard's newest term.\n",
 				m.dir, shard.FormatTerm(m.Record.GetTerm()))
 		}
 		return outcome + plainAdvice, m.Release(cmd.Context(), m.home, ownerOf(launch), m.dir)
 	}
 	cmd := moveCommand("release", "Make a plain data directory from a stopped primary, with its whole log applied", "/var/lib/mysql", release)
+	placed.AllowAbandoned(cmd)
 	cmd.Flags().BoolVar(&acceptLoss, "accept-data-loss", false, "release a follower, which may lack acknowledged writes")
 	return cmd
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"cellmend/cmd/internal/placed"
 	"cellmend/internal/postgres"
 	"cellmend/internal/postgres/adopt"
 	"cellmend/internal/postgres/server"
@@ -28,14 +29,21 @@ func releaseCommand(programs *programsFlag) *cobra.Command {
 				return errors.New("--against and --accept-data-loss need --promote")
 			}
 			release.Programs, release.ReplicaDir, release.PGData, release.Replica, release.Record = r.programs, r.DataDir(), pgdata, r.Name, r.Record
+			release.Abandoned = r.Abandoned != ""
 			released, err := release.Run(cmd.Context())
 			if err != nil {
 				return err
+			}
+			if release.Abandoned {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s has the abandoned data, with archiving and subscriptions off: "+
+					"start a server on it at a port of its own.\n", pgdata)
+				return nil
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s %s.\n", pgdata, describeData(released))
 			advise(cmd.OutOrStdout(), released)
 			return nil
 		})
+	placed.AllowAbandoned(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&release.PatroniConfig, "patroni-config", "",
 		"Patroni's configuration, to check that it has forgotten a cluster that came from it")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"cellmend/api"
+	"cellmend/internal/config"
 	"cellmend/internal/console/operator"
 	"cellmend/internal/console/text"
 )
@@ -50,7 +52,7 @@ Each shard is promoted in one step, so the command can be run again at any time.
 		Example: "  cellmend region promote west --lost east --dry-run\n  cellmend region promote west --lost east --group ledger",
 		Args:    oneName,
 	}, 0, p.run)
-	c.Flags().StringVar(&p.lost, "lost", "", "the `region` that is lost")
+	c.Flags().StringVar(&p.lost, "lost", "", "the `region` that is lost, or several with commas between")
 	c.Flags().StringVar(&p.group, "group", "", "promote only this `group`'s shards")
 	c.Flags().BoolVar(&p.dryRun, "dry-run", false, "show what may be lost, and change nothing")
 	c.Flags().BoolVar(&p.yes, "yes", false, "attest that the lost region is stopped or closed to clients, without being asked")
@@ -58,15 +60,10 @@ Each shard is promoted in one step, so the command can be run again at any time.
 }
 
 func (p *promotion) run(ctx context.Context, op *operation, args []string) error {
-	if p.lost == "" || strings.EqualFold(p.lost, args[0]) {
-		return errors.New("name the region that is lost with --lost; it must not be the site")
+	request, err := p.request(op.config, args[0])
+	if err != nil {
+		return err
 	}
-	site, noSite := op.config.Region(args[0])
-	lost, noLost := op.config.Region(p.lost)
-	if err := errors.Join(noSite, noLost); err != nil {
-		return fmt.Errorf("%w: give each cell its region there, and keep the lost cells listed", err)
-	}
-	request := &api.SiteRequest{Site: site, Lost: lost, Group: strings.ToLower(p.group)}
 	survey, err := op.SurveySite(ctx, request)
 	if err != nil {
 		return err
@@ -84,7 +81,7 @@ func (p *promotion) run(ctx context.Context, op *operation, args []string) error
 			return err
 		}
 	}
-	if err := op.show(survey, text.SiteOutcome(survey, api.SiteState_SITE_STATE_PROMOTED, "Promoted in "+site.GetName())); err != nil {
+	if err := op.show(survey, text.SiteOutcome(survey, api.SiteState_SITE_STATE_PROMOTED, "Promoted in "+args[0])); err != nil {
 		return err
 	}
 	failed := len(operator.InState(survey, api.SiteState_SITE_STATE_PROMOTABLE)) + len(operator.InState(survey, api.SiteState_SITE_STATE_STRANDED))
@@ -92,6 +89,23 @@ func (p *promotion) run(ctx context.Context, op *operation, args []string) error
 		return fmt.Errorf("%d shards were not promoted: see to the reasons given, and run the command again", failed)
 	}
 	return nil
+}
+
+// request takes several lost regions as one.
+func (p *promotion) request(cfg *config.Config, siteName string) (*api.SiteRequest, error) {
+	lost := &api.Region{Name: strings.ToLower(p.lost)}
+	site, err := cfg.Region(siteName)
+	for name := range strings.SplitSeq(lost.GetName(), ",") {
+		if name == "" || name == siteName {
+			return nil, errors.New("name the region that is lost with --lost; it must not be the site")
+		}
+		region, missing := cfg.Region(name)
+		lost.Cells, err = append(lost.Cells, region.GetCells()...), cmp.Or(err, missing)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: give each cell its region there, and keep the lost cells listed", err)
+	}
+	return &api.SiteRequest{Site: site, Lost: lost, Group: strings.ToLower(p.group)}, nil
 }
 
 func (p *promotion) attest(ctx context.Context, op *operation) error {

@@ -164,21 +164,33 @@ func (s Sites) MoveBack(name, by string) (*api.Repair, error) {
 		return nil, api.Refuse(api.Code_CODE_BUSY, "other planned moves are under way")
 	}
 	defer a.electiveChanges.Release()
-	if err := a.mayChangeTerm(name); err != nil {
+	seen, plan, err := s.planMoveBack(name)
+	if err != nil {
 		return nil, err
+	}
+	return a.command(seen, plan, by)
+}
+
+// CheckMoveBack says why a shard could not move back now, or returns nil. It changes nothing.
+func (s Sites) CheckMoveBack(name string) error {
+	_, _, err := s.planMoveBack(name)
+	return err
+}
+
+func (s Sites) planMoveBack(name string) (*inspection, *repair.Plan, error) {
+	a := s.agent
+	if err := a.mayChangeTerm(name); err != nil {
+		return nil, nil, err
 	}
 	registered, _ := a.Global.Registered(name) // of a cell whose store is down, only the old members are known
 	seen := a.inspectAll(name, a.Timing.Answer(), repair.Union(repair.Members(registered), a.Directory.Record(name).GetSite().GetHome())...)
 	seen.Registered = registered
 	switch {
 	case seen.Record.GetSite() == nil:
-		return nil, api.Refuse(api.Code_CODE_INVALID, "%s is not at a promoted site", name)
+		return nil, nil, api.Refuse(api.Code_CODE_INVALID, "%s is not at a promoted site", name)
 	case !seen.Serving():
-		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "it takes no writes at its site; see `cellmend explain %s`", name)
+		return nil, nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "it takes no writes at its site; see `cellmend explain %s`", name)
 	}
 	plan, err := a.planner(seen).MoveBack()
-	if err != nil {
-		return nil, err
-	}
-	return a.command(seen, plan, by)
+	return seen, plan, err
 }

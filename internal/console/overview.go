@@ -187,6 +187,9 @@ func (v *view) groupLines(nowMs int64) []*api.GroupLine {
 			lines, byName[line.GetName()] = append(lines, line), line
 		}
 		line.Shards++
+		if s.record.GetSite() != nil {
+			line.Promoted++
+		}
 		s.countBackups(line, nowMs)
 	}
 	slices.SortFunc(lines, func(a, b *api.GroupLine) int { return strings.Compare(a.GetName(), b.GetName()) })

@@ -11,6 +11,7 @@ type Sites interface {
 	Survey(request *api.SiteRequest) (*api.SiteSurvey, error)
 	Promoted(group string) (*api.SiteSurvey, error)
 	Promote(request *api.PromoteRequest, by string) (*api.Repair, error)
+	CheckMoveBack(shard string) error
 	MoveBack(shard, by string) (*api.Repair, error)
 }
 
@@ -68,6 +69,10 @@ func (s siteAPI) promote(from transport.Peer, request *api.PromoteRequest) (*api
 }
 
 func (s siteAPI) moveBack(from transport.Peer, request *api.MoveBackRequest) (*api.Repair, error) {
+	// The command asks again and again while replicas catch up, which must not fill the history.
+	if err := s.console.Sites.CheckMoveBack(request.GetShard()); err != nil {
+		return nil, err
+	}
 	o := order{request.GetAsker(), &api.Repair{Fault: shard.MovedBackCause, Shard: request.GetShard()}}
 	return s.console.changeTerm(from, o, func(by string) (*api.Repair, error) { return s.console.Sites.MoveBack(request.GetShard(), by) })
 }

@@ -157,7 +157,7 @@ func (p *Plan) pick(answers Answers) *Option {
 	}
 	for i := range p.Options {
 		o := &p.Options[i]
-		if (o.Fallback && !p.fenced) || !p.mayLead(answers, o) {
+		if (o.Fallback && !p.fenced) || !p.mayLead(answers, o) || o.Team.unawareOfRegions(answers) != nil {
 			continue
 		}
 		counts := func(id string) bool { return p.wouldCount(answers, o, id) }
@@ -251,6 +251,8 @@ func (p *Plan) blocked(answers Answers) *Blocked {
 		return awaiting(why, func(a *api.Status) bool { return silenceAlone || !a.GetLostData() })
 	case len(p.Options) > 0 && !p.allJoiners(p.Options[0].Team.Cohort, answers.has):
 		return awaiting("a replica that is to join does not answer", sound)
+	case len(p.Options) > 0 && p.Options[0].Team.unawareOfRegions(answers) != nil:
+		return &Blocked{Why: p.Options[0].Team.unawareOfRegions(answers).GetId() + " runs a release that knows no regions: run `cellmend roll`"}
 	}
 	lenient := *p
 	lenient.anyOrder = true

@@ -2,9 +2,11 @@
 package placed
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -25,10 +27,28 @@ type Replica struct {
 	// Running is why it could not be locked. If that is nil, it can't start until Unlock is called.
 	Running error
 	Unlock  func()
+	// Abandoned, if set, is data that the replica's host has set aside. It stands in for the replica's own.
+	Abandoned string
 }
 
 // DataDir is the replica's data directory.
-func (r Replica) DataDir() string { return r.Layout.DataDir(r.Name) }
+func (r Replica) DataDir() string { return cmp.Or(r.Abandoned, r.Layout.DataDir(r.Name)) }
+
+const abandonedFlag = "abandoned"
+
+// AllowAbandoned gives a command that uses RunOn the flag that names abandoned data.
+func AllowAbandoned(cmd *cobra.Command) {
+	cmd.Flags().String(abandonedFlag, "", "take this `directory` of the host's retired/, which has writes that a promoted site lacks")
+}
+
+// findAbandoned refuses any directory that a replica may be using.
+func (r Replica) findAbandoned(name string) (string, error) {
+	dir := filepath.Join(r.Layout.Retired(), filepath.Base(name))
+	if _, err := os.Stat(dir); err != nil || !strings.HasPrefix(filepath.Base(name), r.Name+"-") {
+		return "", fmt.Errorf("%s has no directory %q of %s", r.Layout.Retired(), filepath.Base(name), r.Name)
+	}
+	return dir, nil
+}
 
 // RunOn gives a command the flags that name a replica, and has it call run with that replica and its one argument.
 func RunOn(cmd *cobra.Command, run func(r Replica, argument string) error) {
@@ -37,9 +57,15 @@ func RunOn(cmd *cobra.Command, run func(r Replica, argument string) error) {
 	cmd.Flags().StringVar(&r.Name, "replica", "", "the replica's name, such as s0001-a1")
 	_, _ = cmd.MarkFlagRequired("data-dir"), cmd.MarkFlagRequired("replica") // both exist
 	cmd.Args = cobra.ExactArgs(1)
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
+	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
 		if _, err := os.Stat(r.Layout.PromiseDir(r.Name)); err != nil || r.Name != filepath.Base(r.Name) {
 			return fmt.Errorf("%s has no replica %q: place it with cellmend apply first", r.Layout.Data, r.Name)
+		}
+		if flag := cmd.Flags().Lookup(abandonedFlag); flag != nil && flag.Changed {
+			if r.Abandoned, err = r.findAbandoned(flag.Value.String()); err != nil {
+				return err
+			}
+			return run(r, args[0])
 		}
 		lock, err := replica.Lock(r.Layout.Dir(r.Name))
 		if r.Running = err; err == nil {

@@ -21,6 +21,7 @@ func Overview(o *api.Overview) string {
 		p.line("%s", summary)
 	}
 	p.gatewaysDown(o)
+	p.promotedGroups(o)
 	if exposed := o.GetExposed(); len(exposed) > 0 {
 		p.line("EXPOSED: %s (%s). The global store was reopened, so until a shard's term is renewed its failover needs every cell.", counted(len(exposed), "shard"), some(exposed))
 	}

@@ -43,6 +43,7 @@ func (p *page) shard(r *api.ShardReport) {
 		settings = append(settings, "never promotes "+list(never))
 	}
 	p.line("%s", strings.Join(settings, "; "))
+	p.promoted(record)
 	p.shardBackups(r)
 
 	var rows [][]string

@@ -2,6 +2,7 @@ package text
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"cellmend/api"
@@ -16,7 +17,8 @@ func SiteStakes(request *api.SiteRequest, survey *api.SiteSurvey) string {
 		risky, answering []string
 	)
 	for _, line := range survey.GetShards() {
-		row := []string{line.GetShard(), line.GetGroup(), line.GetPrimary(), api.Word(line.GetState()), "", "", line.GetReason()}
+		state := strings.TrimPrefix(api.Word(line.GetState()), "state-")
+		row := []string{line.GetShard(), line.GetGroup(), line.GetPrimary(), state, "", "", line.GetReason()}
 		if line.GetState() == api.SiteState_SITE_STATE_PROMOTABLE {
 			row[4], row[6] = shard.PositionOf(line.GetWaiver().GetKeep()).String(), mayLose(line)
 			if line.GetSilentMicros() > 0 {
@@ -75,4 +77,20 @@ func SiteOutcome(survey *api.SiteSurvey, done api.SiteState, what string) string
 	p.line("%s: %s.", what, counted(count, "shard"))
 	p.table("SHARD WHY-NOT", rows)
 	return p.String()
+}
+
+func (p *page) promotedGroups(o *api.Overview) {
+	for _, g := range o.GetGroups() {
+		if g.GetPromoted() > 0 {
+			p.line("PROMOTED: group %s has %s at a far site, until `cellmend region move-back`.", g.GetName(), counted(g.GetPromoted(), "shard"))
+		}
+	}
+}
+
+func (p *page) promoted(record *api.Record) {
+	if forks := record.GetForks(); record.GetSite() != nil && len(forks) > 0 {
+		fork := forks[len(forks)-1]
+		p.line("PROMOTED in %s in term %s, with the log up to %s. `cellmend region move-back` returns it.",
+			record.GetSite().GetRegion().GetName(), shard.FormatTerm(fork.GetTerm()), shard.PositionOf(fork.GetFrom()))
+	}
 }

@@ -29,6 +29,8 @@ type Release struct {
 	PatroniConfig string
 	// Promotion is nil unless the data is to become a primary's, whatever it is now.
 	Promotion *Promotion
+	// Abandoned says that the shard has gone on without this data, which is only to be read.
+	Abandoned bool
 
 	home *server.Home
 }
@@ -133,6 +135,10 @@ func (r *Release) releaseCurrent(ctx context.Context, stopped Stopped) (Released
 	if err != nil {
 		return Released{}, fmt.Errorf("its settings can't be written into its data: %w", err)
 	}
+	if r.Abandoned {
+		err := r.releaseAbandoned(ctx, stopped, &released)
+		return released, err
+	}
 	if log.Stored.Kept() {
 		released.Spares = r.home.Path(filepath.Join(releasedDir, archive.AsideDir))
 		if err := released.QueueArrears(ctx, queue, log); err != nil {
@@ -165,6 +171,25 @@ func (r *Release) releaseCurrent(ctx context.Context, stopped Stopped) (Released
 	return released, r.moveOut(Current)
 }
 
+// isolation keeps a server from acting for a shard that has gone on without it. Its WAL would contradict the archive's,
+// its subscriptions would take changes that are meant for the shard, and a standby must end where its own log does.
+const isolation = "\narchive_mode = off\nmax_logical_replication_workers = 0\nrestore_command = ''\nprimary_conninfo = ''\n"
+
+func (r *Release) releaseAbandoned(ctx context.Context, stopped Stopped, released *Released) error {
+	overrides := filepath.Join(currentData, server.OverridesFile)
+	settings, err := r.home.ReadFile(overrides)
+	if err != nil {
+		return err
+	}
+	if err := r.home.Put(overrides, append(settings, isolation...)); err != nil {
+		return err
+	}
+	if err := r.retireRole(ctx, currentData, stopped.Secret, released); err != nil {
+		return err
+	}
+	return r.moveOut(Current)
+}
+
 // check has every refusal of data that has a log.
 func (r *Release) check(ctx context.Context, stopped Stopped) error {
 	log := stopped.Log
@@ -183,7 +208,7 @@ func (r *Release) check(ctx context.Context, stopped Stopped) error {
 		}
 	}
 	// Until the shard has had a term, Patroni's state is still true.
-	if stopped.Term == 0 && r.Record == nil {
+	if stopped.Term == 0 && r.Record == nil || r.Abandoned {
 		return nil
 	}
 	return r.checkPatroni(ctx)
