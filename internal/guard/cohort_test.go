@@ -50,6 +50,8 @@ type cohort struct {
 	ticks   time.Duration
 	// keep is what fences ask for.
 	keep bool
+	// roomy gives engines the limits of a real one.
+	roomy bool
 }
 
 type cohortEngine struct {
@@ -284,6 +286,9 @@ func (r *replica) open() (err error) {
 			Trace: func(line *api.Trace) { r.traces = append(r.traces, line) },
 			Engine: func(gate engine.Gate) (engine.Engine, error) {
 				options := simdb.Tiny()
+				if c.roomy {
+					options = simdb.Options{RetainBytes: 1 << 30}
+				}
 				options.Timeout = 500 * time.Millisecond
 				db, err := simdb.Open(clock, data, "/data", gate, options)
 				r.db = db

@@ -21,7 +21,7 @@ func (c *cohort) thin(rate int) {
 	}
 	free := map[wire]time.Duration{}
 	c.delay = func(p transport.Packet) time.Duration {
-		w, now := wire{p.Caller.Name, p.Server}, c.world.Elapsed()
+		w, now := wire{p.Caller.Name, p.Server.By(p.Server.Lane.Stream(0))}, c.world.Elapsed()
 		if !p.Back {
 			return 0
 		}

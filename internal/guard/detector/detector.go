@@ -137,7 +137,7 @@ func (d *Detector) NoteContact(record *api.Record, made peer.Call, err error) {
 	c, now := &d.contact, d.Sched.Now()
 	was, forewarned := c.verdict, d.Forewarned()
 	switch {
-	case err == nil && made.Lane == transport.Bulk:
+	case err == nil && made.Lane.IsBulk():
 		// It may have been sent before the heartbeat under way, so a suspicion only starts again.
 		if c.verdict = api.Contact_CONTACT_OK; c.suspicion != nil {
 			c.suspicion.restart(now)

@@ -18,7 +18,7 @@ import (
 var errStreamEnded = errors.New("the stream was stopped")
 
 // stream takes entries from a confirmed primary. Each request acknowledges what
-// the one before brought.
+// those before it have brought.
 type stream struct {
 	*Follower
 	record  *api.Record
@@ -34,6 +34,14 @@ type stream struct {
 	// bulk is set while fetches take the bulk lane, and beating while heartbeats go beside them.
 	bulk, beating bool
 
+	lone  fetcher
+	depth depthGauge
+}
+
+// fetcher makes one fetch after another.
+type fetcher struct {
+	// stream is the one that it has of the bulk lane's.
+	stream  int
 	request transfer.FetchBuffer
 	answer  transfer.BatchBuffer
 }
@@ -42,6 +50,7 @@ type stream struct {
 func (f *Follower) stream(record *api.Record, current func() bool) error {
 	primary := shard.Primary(record)
 	s := &stream{Follower: f, record: record, primary: primary, target: f.IdentityOf(primary), current: current}
+	s.depth = depthGauge{Env: f.Env, intake: &f.Receiver.LogIntake}
 	defer func() { s.bulk = false }()
 	if s.unanswered {
 		// What was lost may have been too large for the link.
@@ -63,26 +72,48 @@ func (s *stream) allowed() error {
 	return nil
 }
 
+// step makes one fetch by itself, and goes on with several at a time for as long as the link calls for that.
 func (s *stream) step() error {
 	if err := s.allowed(); err != nil {
 		return err
 	}
 	position := s.Promise.Position()
-	made, batch, err := s.fetch(position)
-	// Whether the primary is there is for the heartbeats and probes to say. On a lossy
-	// link, a stream that ended with each lost answer would spend its time confirming.
-	heardSince := s.Detector.Verdict() == api.Contact_CONTACT_OK && s.Detector.Settled().After(made.Began)
-	answersProbes := heardSince && s.Sched.Now().Sub(made.Began) >= made.Timeout
-	if errors.Is(err, transport.ErrSilent) && (made.Lane == transport.Bulk || answersProbes) {
-		if made.Lane == transport.Bulk || s.sourceIndex > position.Index {
-			s.Receiver.LogIntake.Missed(s.Sched.Now())
-		}
-		s.Peers.PauseAfter(made.Call, err)
-		s.wait = 0
+	made, batch, err := s.fetch(&s.lone, nil)
+	if err != nil {
+		return s.outlast(made, err)
+	}
+	if err := s.take(made, position, batch); err != nil {
+		return err
+	}
+	if batch.GetFollows() == 0 || batch.GetDiverged() || s.depth.wanted(1, made, batch) == 1 {
 		return nil
 	}
-	if err != nil {
+	return s.pipeline()
+}
+
+// outlast returns a fetch's error, unless the stream can go on without the answer. Whether the primary is there is for the
+// heartbeats and probes to say. On a lossy link, a stream that ended with each lost answer would spend its time confirming.
+func (s *stream) outlast(made transfer.Request, err error) error {
+	heardSince := s.Detector.Verdict() == api.Contact_CONTACT_OK && s.Detector.Settled().After(made.Began)
+	answersProbes := heardSince && s.Sched.Now().Sub(made.Began) >= made.Timeout
+	if !errors.Is(err, transport.ErrSilent) || !made.Lane.IsBulk() && !answersProbes {
 		return err
+	}
+	if made.Lane.IsBulk() || s.sourceIndex > s.Promise.Position().Index {
+		s.Receiver.LogIntake.Missed(s.Sched.Now())
+	}
+	s.Peers.PauseAfter(made.Call, err)
+	s.wait = 0
+	return nil
+}
+
+// take puts a batch into a log that ends at position. From now on, each fetch sends its stamp back.
+func (s *stream) take(made transfer.Request, position shard.Position, batch *api.Batch) error {
+	s.askedAt, s.stampNumber, s.stampNonce = time.Time{}, batch.GetStamp().GetNumber(), batch.GetStamp().GetNonce()
+	s.Port.SetWatched(batch.GetPortWatched())
+	s.Memory.Learn(batch.GetHeard())
+	if s.Notes.HearPrimary(batch) {
+		s.Parent.Publish()
 	}
 	if s.goal == nil {
 		s.goal = new(shard.PositionOf(batch.GetEnd()))
@@ -93,7 +124,9 @@ func (s *stream) step() error {
 	if err != nil || !whole {
 		return err
 	}
+	began := s.Sched.Now()
 	err = s.DB.Exclusively(s.allowed, func() error { return s.DB.Take(position, batch, s.allowed) })
+	s.depth.note(began, s.Peers.RoundTrip(), batch)
 	if errors.Is(err, engine.ErrNeedsCopy) && s.current() {
 		s.trimmed = true
 	}
@@ -113,14 +146,19 @@ func (s *stream) step() error {
 	return nil
 }
 
-// fetch asks for the entries after position. It succeeds only if the stream is still current.
-func (s *stream) fetch(position shard.Position) (transfer.Request, *api.Batch, error) {
-	made := s.Receiver.LogIntake.Begin(s.Timing, s.Peers.BeginCall(s.wait), s.Peers.RoundTrip())
-	if s.bulk = made.Lane == transport.Bulk; s.bulk && !s.beating {
+// fetch asks for the next entries, as one of a pipeline's fetches unless that is nil. It succeeds only if the stream is still current.
+func (s *stream) fetch(by *fetcher, among *pipeline) (transfer.Request, *api.Batch, error) {
+	position := s.Promise.Position()
+	r, batch := by.request.Between(s.Member, s.target), by.answer.Blank()
+	if among != nil {
+		r.Continues, r.Depth = among.first, uint32(among.fetchers)
+	}
+	made := s.Receiver.LogIntake.BeginAmong(int(max(r.GetDepth(), 1)), s.Timing, s.Peers.BeginCall(s.wait), s.Peers.RoundTrip())
+	made.Lane = made.Lane.Stream(by.stream)
+	if s.bulk = made.Lane.IsBulk(); s.bulk && !s.beating {
 		s.beating = true
 		s.Sched.Go(s.keepBeating)
 	}
-	r, batch := s.request.Between(s.Member, s.target), s.answer.Blank()
 	transfer.SetPosition(r.GetPosition(), position)
 	made.Want(r.GetWant())
 	r.BootId, r.Term, r.Commit, r.Round, r.WaitMs = s.Promise.BootID(), s.record.GetTerm(), s.told, s.round, env.Millis(s.wait)
@@ -137,7 +175,7 @@ func (s *stream) fetch(position shard.Position) (transfer.Request, *api.Batch, e
 	r.PatienceMs, r.KeepsLease = env.Millis(s.Detector.PromisePatience()), shard.ReadsOnLease(s.record)
 	s.askedAt = made.Began
 	err := s.Detector.CallPrimary(s.record, made.Call, r, batch)
-	s.answer.Received()
+	by.answer.Received()
 	if err == nil && batch.GetNotLeading() {
 		err = peer.NotLeading()
 		s.Parent.Adopt(batch.GetRecord())
@@ -147,14 +185,8 @@ func (s *stream) fetch(position shard.Position) (transfer.Request, *api.Batch, e
 	if !s.current() {
 		return made, nil, errStreamEnded
 	}
-	s.askedAt = time.Time{}
-	if s.unanswered = errors.Is(err, transport.ErrSilent) && !s.bulk; err == nil {
-		s.stampNumber, s.stampNonce = batch.GetStamp().GetNumber(), batch.GetStamp().GetNonce()
-		s.Port.SetWatched(batch.GetPortWatched())
-		s.Memory.Learn(batch.GetHeard())
-		if s.Notes.HearPrimary(batch) {
-			s.Parent.Publish()
-		}
+	if s.unanswered = errors.Is(err, transport.ErrSilent) && !made.Lane.IsBulk(); err != nil {
+		s.askedAt = time.Time{}
 	}
 	return made, batch, err
 }

@@ -5,6 +5,7 @@
 // A read is confirmed in the same way, by a round number that a write quorum sends back.
 //
 //   - leader.go has the commit index and the confirmation of reads, and fetch.go serves the followers. These decide what is safe.
+//   - pipeline.go lets a follower have several fetches under way.
 //   - termcheck.go confirms the term without waiting behind the log.
 //   - followers.go tracks who is in touch, and exclusion.go stops counting those that are away.
 //   - spares.go decides how soon each follower is fed, and meter.go and loss.go measure how commits are going.

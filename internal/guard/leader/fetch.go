@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"time"
+
 	"cellmend/api"
 	"cellmend/internal/guard/env"
 	"cellmend/internal/guard/peer"
@@ -29,7 +31,8 @@ func (l *Leader) fetch(request *api.FetchRequest, answer *transfer.BatchBuffer) 
 		return nil, err
 	}
 	defer l.awaitFetch(f)
-	if !f.stamps.Explain(request.GetStamp()) {
+	// Any other follower may have been forgotten, and none of its acknowledgements counts.
+	if f.eligible && !f.stamps.Explain(request.GetStamp()) {
 		l.Parent.Reverted(f.member.GetId() + " has an answer from it that it does not remember")
 		return nil, peer.NotLeading()
 	}
@@ -46,23 +49,67 @@ func (l *Leader) fetch(request *api.FetchRequest, answer *transfer.BatchBuffer) 
 	}
 	admitted := f.eligible && l.exclusions.admit(f, request)
 	position := shard.PositionOf(request.GetPosition())
-	if l.DB.Outline().Holds(position) {
+	holds := l.DB.Outline().Holds(position)
+	if holds {
 		l.meter.followerMoved(f, position.Index, request.GetWant().GetHave())
 		if f.counts = admitted; f.counts {
 			l.acknowledge(f, position.Index, request)
-		}
-		if l.hold(f, request) {
-			answer.Ending(l.DB.Engine.State().End)
-			return l.sign(f, request, answer), nil
 		}
 	} else if !sched.Until(l.Sched, &l.news, l.Timing.Heartbeat(), func() bool { return l.end > l.inherited || !l.current() }) {
 		// Only the term's first entry contradicts a longer log.
 		return nil, api.Refuse(api.Code_CODE_BUSY, "the primary is still opening its term")
 	}
+	deadline := l.Sched.Now().Add(min(env.WaitOf(request.GetWaitMs()), l.Timing.IdleHeartbeat()))
+	if request.GetContinues() != 0 {
+		p := f.sent.join(request)
+		if p == nil || !holds {
+			return nil, pipelineEnded()
+		}
+		return l.answerInTurn(f, p, request, deadline, answer)
+	}
+	f.sent.restart(0, place{})
+	at := placeOf(request)
+	bare := holds && l.hold(f, request, at, deadline)
+	batch, err := l.answer(f, request, at, bare, answer)
+	if err == nil {
+		f.sent.restart(batch.GetStamp().GetNumber(), at.after(batch))
+	}
+	return batch, err
+}
+
+// answerInTurn answers one of a pipeline's fetches. One whose time runs out before its turn comes gets only a heartbeat.
+func (l *Leader) answerInTurn(f *follower, p *pipeline, request *api.FetchRequest, deadline time.Time, answer *transfer.BatchBuffer,
+) (*api.Batch, error) {
+	turn := new(sched.Signal)
+	p.queue = append(p.queue, turn)
+	defer p.leave(turn)
+	bare := !sched.Until(l.Sched, turn, deadline.Sub(l.Sched.Now()), func() bool { return p.queue[0] == turn })
+	if !bare && !p.ended {
+		l.space(f, p, request.GetDepth())
+		bare = l.hold(f, request, p.place, deadline)
+	}
+	if p.ended {
+		return nil, pipelineEnded()
+	}
+	batch, err := l.answer(f, request, p.place, bare, answer)
+	if err == nil {
+		p.place = p.place.after(batch)
+	}
+	return batch, err
+}
+
+// answer gives a follower what comes after a place, or only a heartbeat.
+func (l *Leader) answer(f *follower, request *api.FetchRequest, at place, bare bool, answer *transfer.BatchBuffer) (*api.Batch, error) {
 	if !l.current() {
 		return nil, peer.NotLeading()
 	}
-	batch, err := l.Sender.Give(position, request.GetWant(), answer)
+	if bare {
+		answer.Ending(l.DB.Engine.State().End)
+		return l.sign(f, request, answer), nil
+	}
+	want := request.GetWant()
+	want.Have = at.have
+	batch, err := l.Sender.Give(at.position, want, answer)
 	if err != nil {
 		return nil, err
 	}
@@ -92,9 +139,8 @@ func (l *Leader) sign(f *follower, request *api.FetchRequest, answer *transfer.B
 		batch.NextWaitMs = env.Millis(l.Timing.IdleHeartbeat())
 	}
 	f.idleRound = l.round
-	if f.eligible {
-		batch.Stamp = f.stamps.Issue(now, l.end, answer.Stamp())
-	}
+	batch.Stamp = answer.Stamp()
+	batch.Follows = f.stamps.Issue(now, l.end, batch.GetStamp())
 	// A follower that has gone backward is told at once, before it can catch up.
 	if l.Memory.Beyond(f.member.GetId(), shard.PositionOf(request.GetPosition())) || now.Sub(f.told) >= l.Timing.Heartbeat() {
 		f.told, batch.Heard = now, append(l.Memory.Marks(), l.Memory.OwnMark())

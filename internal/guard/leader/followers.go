@@ -69,6 +69,7 @@ type follower struct {
 	// told is when it was last sent the marks.
 	told      time.Time
 	stamps    revert.Stamps
+	sent      sent
 	termCheck termCheck
 	exclusionState
 }

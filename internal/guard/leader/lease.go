@@ -24,8 +24,8 @@ type leasing struct {
 // hearPromise takes the patience in a fetch that counts.
 func (l *Leader) hearPromise(f *follower, request *api.FetchRequest) {
 	f.forgetsLease = l.readsOnLease && !l.leases && !request.GetKeepsLease()
-	answered, latest := f.stamps.Latest(request.GetStamp())
-	if !latest || f.forgetsLease || !l.leases && !l.readsOnLease {
+	answered, known := f.stamps.IssuedAt(request.GetStamp())
+	if !known || f.forgetsLease || !l.leases && !l.readsOnLease {
 		return
 	}
 	now := l.Sched.Now()

@@ -5,7 +5,6 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/engine"
-	"cellmend/internal/guard/env"
 	"cellmend/internal/sched"
 )
 
@@ -63,15 +62,14 @@ func (l *Leader) eager(f *follower, at time.Time) bool {
 	return min(at.Sub(f.eagerSince), at.Sub(l.watched)) < length
 }
 
-// hold keeps a fetch until there is something that its follower should be told.
+// hold keeps a fetch until there is something that its follower should be told, beyond a place.
 // It reports whether that is only a heartbeat, whatever entries there are.
-func (l *Leader) hold(f *follower, request *api.FetchRequest) (bare bool) {
-	s, index := l.Sched, request.GetPosition().GetIndex()
+func (l *Leader) hold(f *follower, request *api.FetchRequest, at place, deadline time.Time) (bare bool) {
+	s, index := l.Sched, at.position.Index
 	now := s.Now()
-	deadline := now.Add(min(env.WaitOf(request.GetWaitMs()), l.Timing.IdleHeartbeat()))
 	eager := func() bool { return l.eager(f, now) }
 	urgent := func() bool {
-		readWaits := f.counts && l.round > request.GetRound()
+		readWaits := f.counts && l.round > at.round
 		return !l.current() || l.end > index || readWaits || l.exclusions.moved(f, request)
 	}
 	needed := func() bool { return !l.current() || !f.spare || eager() || l.exclusions.moved(f, request) }
@@ -86,13 +84,13 @@ func (l *Leader) hold(f *follower, request *api.FetchRequest) (bare bool) {
 			return true
 		}
 	}
-	uncommitted := request.GetCommit() < index
+	uncommitted := at.commit < index
 	if !sched.Until(s, &l.news, deadline.Sub(s.Now()), func() bool { return urgent() || uncommitted && eager() }) {
 		return false
 	}
 	// Only an eager follower is sent a commit index on its own.
 	l.awaitingCommit++
-	sched.Until(s, &l.news, deadline.Sub(s.Now()), func() bool { return urgent() || l.commit > request.GetCommit() })
+	sched.Until(s, &l.news, deadline.Sub(s.Now()), func() bool { return urgent() || l.commit > at.commit })
 	l.awaitingCommit--
 	return false
 }

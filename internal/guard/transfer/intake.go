@@ -7,6 +7,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/guard/peer"
+	"cellmend/internal/guard/revert"
 	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 )
@@ -16,6 +17,8 @@ const (
 	// most that one carries beside the messages that show who is alive.
 	BatchBytes  = 1 << 20
 	promptBytes = 64 << 10
+	// mostWindow bounds the bytes of all the answers that are under way together, and so the memory that they take at each end.
+	mostWindow = revert.MostUnstamped * BatchBytes
 	// LeastWindow is many packets, so a link that loses all large ones shows as stalled.
 	LeastWindow = 16 << 10
 	// windowGrowth bounds how much more is asked for after an answer that came quickly.
@@ -28,6 +31,8 @@ const (
 const (
 	// partTime is about how long one answer should occupy a link.
 	partTime = 250 * time.Millisecond
+	// lossyPartTime bounds how far that is stretched to ride out lost packets. It leaves time to renew a lease.
+	lossyPartTime = 600 * time.Millisecond
 	// bulkFor is how long after a large or a lost answer the next ones take the bulk lane.
 	bulkFor = 2 * time.Second
 	// The timeout of a transfer doubles after each lost answer, within these bounds.
@@ -38,8 +43,10 @@ const (
 // carries in a moment, so every answer comes in time and shows progress, and it
 // keeps the parts of anything larger until the rest has come.
 type Intake struct {
-	// window is the most to ask for, or zero before anything is known.
+	// window is the most to ask for, in one request or in several together. It is zero before anything is known.
 	window int
+	// arrivedBytes counts all that has come.
+	arrivedBytes int64
 	// patience is a timeout that lost or slow answers have lengthened.
 	patience  time.Duration
 	bulkUntil time.Time
@@ -54,7 +61,12 @@ type Request struct {
 	// maxBytes and have are what it wants.
 	maxBytes uint32
 	have     *api.Part
+	// arrivedBefore is the intake's count when it began.
+	arrivedBefore int64
 }
+
+// Filled reports whether an answer of some size would probably have been larger, had more been asked for.
+func (t Request) Filled(size int) bool { return size >= int(t.maxBytes/2) }
 
 // Want fills in what the request asks for.
 func (t Request) Want(into *api.Want) *api.Want {
@@ -64,23 +76,40 @@ func (t Request) Want(into *api.Want) *api.Want {
 
 // Begin fits a call to the data that it may bring.
 func (in *Intake) Begin(t timing.Guard, made peer.Call, roundTrip time.Duration) Request {
+	return in.BeginAmong(1, t, made, roundTrip)
+}
+
+// Depth is how many requests should share the window. They spread over the bulk lane's streams before they grow to their full size.
+func (in *Intake) Depth() int {
+	return max(min(in.window/(2*promptBytes), transport.BulkStreams), in.window/BatchBytes, 1)
+}
+
+// BeginAmong is Begin for one of several calls that are under way together.
+func (in *Intake) BeginAmong(depth int, t timing.Guard, made peer.Call, roundTrip time.Duration) Request {
 	bulk := made.Began.Before(in.bulkUntil)
 	if in.window == 0 || !bulk && in.window > promptBytes {
 		in.window = promptBytes
 	}
+	size := in.window
 	if bulk {
 		made.Lane = transport.Bulk
 		made.Timeout = max(made.Wait+t.Call(0, roundTrip)+transferTime(roundTrip), in.patience)
+		size = min(max(size/depth, LeastWindow), BatchBytes)
+	}
+	if bulk && depth > 1 {
+		made.Timeout *= 2 // its connection may be new, and its loss would waste all the answers after it
 	}
 	var have *api.Part
 	if in.whole != nil {
 		have = &api.Part{Checksum: in.whole.GetChecksum(), Size: in.whole.GetSize(), Offset: uint64(len(in.partial))}
 	}
-	return Request{made, uint32(in.window), have}
+	return Request{made, uint32(size), have, in.arrivedBytes}
 }
 
-// transferTime is how long an answer's bytes should take. A long link needs a few round trips to fill.
-func transferTime(roundTrip time.Duration) time.Duration { return max(partTime, 2*roundTrip) }
+// transferTime is how long the window's bytes should take. A long link needs a few round trips to fill, and a few more to repeat lost packets.
+func transferTime(roundTrip time.Duration) time.Duration {
+	return max(partTime, 2*roundTrip, min(5*roundTrip, lossyPartTime))
+}
 
 // Missed notes an answer that did not come in time.
 func (in *Intake) Missed(now time.Time) {
@@ -88,17 +117,18 @@ func (in *Intake) Missed(now time.Time) {
 	in.patience = min(max(2*in.patience, leastPatience), longestPatience)
 }
 
-// arrived sizes the next request by how long this answer was on the link.
-func (in *Intake) arrived(now time.Time, size int, onLink, roundTrip time.Duration) {
+// arrived sizes the window by all that came while this answer was on the link.
+func (in *Intake) arrived(now time.Time, made Request, size int, onLink, roundTrip time.Duration) {
 	in.patience = min(3*onLink, longestPatience)
-	if size < in.window/2 {
+	if in.arrivedBytes += int64(size); !made.Filled(size) {
 		if soon := now.Add(bulkFor); soon.Before(in.bulkUntil) {
 			in.bulkUntil = soon
 		}
 		return
 	}
-	fits := int64(size) * int64(transferTime(roundTrip)) / int64(max(onLink-roundTrip, time.Microsecond))
-	in.window = int(max(min(fits, int64(windowGrowth*in.window), BatchBytes), LeastWindow))
+	meanwhile := in.arrivedBytes - made.arrivedBefore
+	fits := meanwhile * int64(transferTime(roundTrip)) / int64(max(onLink-roundTrip, time.Microsecond))
+	in.window = int(max(min(fits, windowGrowth*max(meanwhile, int64(made.maxBytes)), mostWindow), LeastWindow))
 	in.bulkUntil = now.Add(bulkFor)
 }
 

@@ -56,7 +56,7 @@ func (r *Receiver) awaitSource(more int) {
 // Accept takes the data of an answer that has just come. It returns the whole of the data once this is its last part.
 func (r *Receiver) Accept(in *Intake, made Request, data []byte, part *api.Part, heldMicros uint32) (all []byte, whole bool, err error) {
 	now := r.Sched.Now()
-	in.arrived(now, len(data), now.Sub(made.Began)-env.FromMicros(heldMicros), r.Peers.RoundTrip())
+	in.arrived(now, made, len(data), now.Sub(made.Began)-env.FromMicros(heldMicros), r.Peers.RoundTrip())
 	if len(data) > 0 {
 		r.received, r.receivedAt = r.received+uint64(len(data)), now
 	}

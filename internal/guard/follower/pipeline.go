@@ -1,0 +1,184 @@
+package follower
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/guard/env"
+	"cellmend/internal/guard/revert"
+	"cellmend/internal/guard/transfer"
+	"cellmend/internal/sched"
+)
+
+// errGap means that an answer of a pipeline will never come, or that the primary has forgotten the pipeline.
+var errGap = errors.New("the primary's answers do not follow each other")
+
+// pipeline is a time in which a stream has several fetches under way. The primary gives each what comes after its last answer.
+// They may arrive in any order, and are taken in that of their stamps. After any failure the rest are dropped, and a lone fetch goes on from the log's end.
+type pipeline struct {
+	*stream
+	// first is the stamp of the answer that it goes on from.
+	first uint64
+	// fetchers counts the coroutines, and busy has the numbers that they go by.
+	fetchers int
+	busy     [revert.MostUnstamped]bool
+	// early wakes the fetchers whose answers wait for an earlier one, by the numbers of their stamps.
+	early [revert.MostUnstamped]sched.Signal
+	// waiting lists those numbers, and taking is set while an answer has its turn.
+	waiting []uint64
+	taking  bool
+
+	ended bool
+	// failed is the fetch that ended it, with failure.
+	failed  transfer.Request
+	failure error
+	rested  sched.Signal
+}
+
+// pipeline returns once one fetch at a time will do again, or has to.
+func (s *stream) pipeline() error {
+	p := &pipeline{stream: s, first: s.stampNumber}
+	p.deepen(2)
+	sched.Until(s.Sched, &p.rested, sched.Forever, func() bool { return p.ended && !p.taking })
+	if p.failure == nil || errors.Is(p.failure, errGap) {
+		return nil
+	}
+	return s.outlast(p.failed, p.failure)
+}
+
+func (p *pipeline) deepen(to int) {
+	for number := 0; p.fetchers < min(to, len(p.busy)); number++ {
+		if !p.busy[number] {
+			p.fetchers, p.busy[number] = p.fetchers+1, true
+			p.Sched.Go(func() { p.keepFetching(number) })
+		}
+	}
+}
+
+func (p *pipeline) end(made transfer.Request, failure error) {
+	if !p.ended {
+		p.ended, p.failed, p.failure = true, made, failure
+	}
+	for i := range p.early {
+		p.early[i].Broadcast()
+	}
+	p.rested.Broadcast()
+}
+
+func (p *pipeline) keepFetching(number int) {
+	by := &fetcher{stream: number}
+	for !p.ended {
+		made, batch, err := p.fetchInTurn(by)
+		if err != nil || p.ended {
+			p.end(made, err)
+			return
+		}
+		wanted := p.depth.wanted(p.fetchers, made, batch)
+		switch {
+		case wanted == 1 && p.fetchers == 1:
+			p.end(made, nil)
+		case wanted < p.fetchers:
+			p.fetchers, p.busy[number] = p.fetchers-1, false
+			return
+		default:
+			p.deepen(wanted)
+		}
+	}
+}
+
+// fetchInTurn makes a fetch, and takes its answer after all those that the primary gave before.
+func (p *pipeline) fetchInTurn(by *fetcher) (made transfer.Request, batch *api.Batch, err error) {
+	if err = p.allowed(); err == nil {
+		made, batch, err = p.fetch(by, p)
+	}
+	if api.Refused(err, api.Code_CODE_BUSY) || err == nil && !p.awaitTurn(made, batch) {
+		err = errGap
+	}
+	if err == nil {
+		err = p.allowed()
+	}
+	if err != nil {
+		return made, nil, err
+	}
+	p.taking = true
+	err = p.take(made, p.Promise.Position(), batch)
+	p.taking = false
+	p.signalFor(p.stampNumber + 1).Broadcast()
+	return made, batch, err
+}
+
+func (p *pipeline) signalFor(stamp uint64) *sched.Signal { return &p.early[stamp%uint64(len(p.early))] }
+
+// awaitTurn reports whether a batch is the next. A primary that was reverted uses its numbers again, but not its nonces.
+func (p *pipeline) awaitTurn(made transfer.Request, batch *api.Batch) bool {
+	number := batch.GetStamp().GetNumber()
+	due := func() bool { return p.ended || !p.taking && number <= p.stampNumber+1 }
+	p.waiting = append(p.waiting, number)
+	defer func() { p.waiting = slices.DeleteFunc(p.waiting, func(n uint64) bool { return n == number }) }()
+	// A request that reached the primary twice has used up a number that no fetcher will bring.
+	if len(p.waiting) == p.fetchers && slices.Min(p.waiting) > p.stampNumber+1 {
+		return false
+	}
+	for seen := p.stampNumber; !sched.Until(p.Sched, p.signalFor(number), made.Timeout-made.Wait, due); seen = p.stampNumber {
+		if !p.taking && seen == p.stampNumber {
+			return false
+		}
+	}
+	return !p.ended && number == p.stampNumber+1 && batch.GetFollows() == p.stampNonce
+}
+
+const (
+	// Small batches are at least leastSpacing apart, and mostSmall are under way at most, since each costs two messages and a sync.
+	leastSpacing = 500 * time.Microsecond
+	mostSmall    = 8
+	// bulkTrips is how many round trips of the disk's work are worth having under way, on a link that loses packets.
+	bulkTrips = 6
+	// floorLasts is about how long the shortest round trip is remembered.
+	floorLasts = 2 * time.Second
+)
+
+// depthGauge decides how many fetches a stream has under way. Only speed depends on it.
+type depthGauge struct {
+	*env.Env
+	intake *transfer.Intake
+	// floors are the shortest round trips since floorsTurned and in the period before. Busy machines
+	// lengthen most round trips, and must not be sent more messages for that. Only distance lengthens all.
+	floors       [2]time.Duration
+	floorsTurned time.Time
+	// appendTook is how long the disk took over the latest chunk.
+	appendTook time.Duration
+}
+
+// note takes a batch that the disk has had since began.
+func (g *depthGauge) note(began time.Time, roundTrip time.Duration, batch *api.Batch) {
+	if batch.GetChunk() != nil {
+		g.appendTook = g.Sched.Now().Sub(began)
+	}
+	switch {
+	case g.floorsTurned.IsZero():
+		g.floors, g.floorsTurned = [2]time.Duration{roundTrip, roundTrip}, began
+	case began.Sub(g.floorsTurned) > floorLasts/2:
+		g.floors, g.floorsTurned = [2]time.Duration{roundTrip, g.floors[0]}, began
+	}
+	g.floors[0] = min(g.floors[0], roundTrip)
+}
+
+// wanted returns how many fetches there should be, once one of so many has had a batch.
+func (g *depthGauge) wanted(fetchers int, made transfer.Request, batch *api.Batch) int {
+	roundTrip, held := min(g.floors[0], g.floors[1]), env.FromMicros(batch.GetHeldMicros())
+	appends := int(roundTrip / max(g.appendTook, leastSpacing))
+	small := min(max(appends, 1), mostSmall)
+	switch size := len(batch.GetChunk().GetData()); {
+	case g.Slack() > 0:
+		return 1
+	case made.Lane.IsBulk() && made.Filled(size):
+		return max(min(g.intake.Depth(), 2+bulkTrips*appends), min(fetchers, small))
+	case size > 0 && held < roundTrip/2:
+		return min(fetchers+1, small) // entries were waiting for a fetch
+	case held > 2*roundTrip || size == 0:
+		return min(max(fetchers-1, 1), small)
+	}
+	return min(fetchers, small)
+}
