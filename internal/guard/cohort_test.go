@@ -52,6 +52,8 @@ type cohort struct {
 	keep bool
 	// roomy gives engines the limits of a real one.
 	roomy bool
+	// site names the cells of a far region, whose replicas are observers.
+	site []string
 }
 
 type cohortEngine struct {
@@ -207,7 +209,12 @@ func (c *cohort) commit(term uint64, reached ...*replica) {
 		record.Synced = append(record.Synced, &api.Boot{Replica: r.member.Id, BootId: r.status().BootId})
 	}
 	for _, r := range c.replicas {
-		record.Cohort = append(record.Cohort, r.member)
+		if !slices.Contains(c.site, r.member.Cell) {
+			record.Cohort = append(record.Cohort, r.member)
+		}
+	}
+	if c.site != nil {
+		record.Policy.Regions = []*api.Region{{Name: "far", Cells: c.site}}
 	}
 	c.record = record
 }

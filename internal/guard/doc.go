@@ -19,6 +19,7 @@
 //	exclusion  remembers which followers a primary has stopped counting
 //	staleness  says how old a follower's rows may be
 //	catchup    runs a term change's sync, and a reseed
+//	site       lets the replicas at a far site share one stream of the log
 //	leader     is the primary's side of replication
 //	follower   is the other side
 //

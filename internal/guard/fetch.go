@@ -49,3 +49,7 @@ func (g *Guard) serveFetch(request *api.FetchRequest, answer *transfer.BatchBuff
 	}
 	return &api.Batch{NotLeading: true, Record: g.promise.NewerRecord(request.GetTerm())}, nil
 }
+
+func (g *Guard) serveFeed(_ transport.Peer, request *api.FeedRequest) (*api.Batch, error) {
+	return g.follower.Giver.Serve(request)
+}

@@ -27,6 +27,7 @@ func (g *Guard) Register(mux *transport.Mux) {
 	transport.Handle(mux, g.serveShowPlacement, host)
 	transport.Handle(mux, admitting(g, g.serveConfirm), host)
 	mux.HandleBy(new(api.FetchRequest), func() transport.Exchange { return &fetchExchange{g: g} }, host)
+	transport.Handle(mux, admitting(g, g.serveFeed), host)
 	transport.Handle(mux, admitting(g, g.servePull), host)
 	transport.Handle(mux, admitting(g, g.serveCopy), host)
 }

@@ -18,6 +18,7 @@ import (
 	"cellmend/internal/guard/peer"
 	"cellmend/internal/guard/promise"
 	"cellmend/internal/guard/revert"
+	"cellmend/internal/guard/site"
 	"cellmend/internal/guard/staleness"
 	"cellmend/internal/guard/transfer"
 	"cellmend/internal/placement"
@@ -57,6 +58,7 @@ func assemble(opts Options) *Guard {
 		Env: e, Promise: g.promise, Peers: g.peers, Memory: g.memory, DB: g.db, Disk: g.disk, Flow: g.flow, Receiver: g.receiver,
 		Detector: g.detector, Port: g.port, Confirmer: g.confirmer, Notes: g.notes, Staleness: g.staleness, Parent: w,
 	}
+	g.follower.Giver = &site.Giver{Env: e, DB: g.db, Sender: g.sender, Follower: g.follower}
 	return g
 }
 

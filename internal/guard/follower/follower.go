@@ -20,6 +20,7 @@ import (
 	"cellmend/internal/guard/peer"
 	"cellmend/internal/guard/promise"
 	"cellmend/internal/guard/revert"
+	"cellmend/internal/guard/site"
 	"cellmend/internal/guard/staleness"
 	"cellmend/internal/guard/transfer"
 	"cellmend/internal/sched"
@@ -50,6 +51,7 @@ type Follower struct {
 	Confirmer *confirm.Confirmer
 	Notes     *exclusion.Notes
 	Staleness *staleness.Survey
+	Giver     *site.Giver
 	Parent    Parent
 
 	// run numbers the coroutine. Raising it ends the coroutine at its next yield.
@@ -70,6 +72,9 @@ type Follower struct {
 	sourceIndex uint64
 	// horizon is from the latest batch of a primary that had its write quorum.
 	horizon engine.Horizon
+	lag     site.Lag
+	// latestTaker is that of the latest stream, or nil.
+	latestTaker *site.Taker
 	inTerm
 }
 

@@ -90,14 +90,14 @@ func (p *pipeline) keepFetching(number int) {
 
 // fetchInTurn makes a fetch, and takes its answer after all those that the primary gave before.
 func (p *pipeline) fetchInTurn(by *fetcher) (made transfer.Request, batch *api.Batch, err error) {
-	if err = p.allowed(); err == nil {
+	if err = p.Allowed(); err == nil {
 		made, batch, err = p.fetch(by, p)
 	}
 	if api.Refused(err, api.Code_CODE_BUSY) || err == nil && !p.awaitTurn(made, batch) {
 		err = errGap
 	}
 	if err == nil {
-		err = p.allowed()
+		err = p.Allowed()
 	}
 	if err != nil {
 		return made, nil, err

@@ -13,6 +13,22 @@ func (f *Follower) Describe(status *api.Status) {
 	status.NeedsReseed, status.Backlogged = f.NeedsReseed(), f.backlogged
 }
 
+// DescribeLag fills in how far it is behind, and where its entries come from.
+func (f *Follower) DescribeLag(vitals *api.Vitals) {
+	index, inTouch := f.Promise.Position().Index, f.Detector.Verdict() == api.Contact_CONTACT_OK
+	vitals.LagBytes, vitals.LagMicros = f.lag.Bytes(index), uint64(f.lag.Age(index, inTouch, f.Sched.Now()).Microseconds())
+	vitals.Feeder = f.latestTaker.Feeder()
+}
+
+// KeepsUpIn is that of site.Follower.
+func (f *Follower) KeepsUpIn(term uint64) bool {
+	heldBack := f.Flow.Current() != api.Flow_FLOW_OK || f.Disk.Stalled() || f.Disk.Syncs().Slow()
+	return f.streaming && f.Promise.Record().GetTerm() == term && !heldBack
+}
+
+// Commit is that of site.Follower.
+func (f *Follower) Commit() uint64 { return f.commit }
+
 // Streaming reports whether the replica is taking its primary's log.
 func (f *Follower) Streaming() bool { return f.streaming }
 
@@ -32,6 +48,7 @@ func (f *Follower) PrimaryShutOut() bool { return f.streaming && !f.primaryOpen 
 func (f *Follower) HearPrimary(said *api.Trouble, endIndex uint64) {
 	if endIndex > 0 {
 		f.sourceIndex = endIndex
+		f.lag.Hear(endIndex, f.Sched.Now())
 		f.noteFetching()
 	}
 	was := f.ofPrimary

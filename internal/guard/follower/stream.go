@@ -10,6 +10,7 @@ import (
 	"cellmend/internal/guard/env"
 	"cellmend/internal/guard/health"
 	"cellmend/internal/guard/peer"
+	"cellmend/internal/guard/site"
 	"cellmend/internal/guard/transfer"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
@@ -34,6 +35,8 @@ type stream struct {
 	// bulk is set while fetches take the bulk lane, and beating while heartbeats go beside them.
 	bulk, beating bool
 
+	// taker is nil unless the replica is at a far site.
+	taker *site.Taker
 	lone  fetcher
 	depth depthGauge
 }
@@ -52,20 +55,27 @@ func (f *Follower) stream(record *api.Record, current func() bool) error {
 	s := &stream{Follower: f, record: record, primary: primary, target: f.IdentityOf(primary), current: current}
 	s.depth = depthGauge{Env: f.Env, intake: &f.Receiver.LogIntake}
 	defer func() { s.bulk = false }()
+	if shard.Far(record, f.Member) {
+		s.taker = &site.Taker{Env: f.Env, Peers: f.Peers, DB: f.DB, Receiver: f.Receiver, Lag: &f.lag, Term: record.GetTerm(), Stream: s}
+		defer s.taker.Stop()
+	}
+	f.latestTaker = s.taker
+	defer f.Giver.Moved.Broadcast()
 	if s.unanswered {
 		// What was lost may have been too large for the link.
 		if s.unanswered = false; s.sourceIndex > s.Promise.Position().Index {
 			s.Receiver.LogIntake.Missed(s.Sched.Now())
 		}
 	}
-	err := s.DB.Exclusively(s.allowed, s.Promise.UpdateWitness)
+	err := s.DB.Exclusively(s.Allowed, s.Promise.UpdateWitness)
 	for err == nil {
 		err = s.step()
 	}
 	return err
 }
 
-func (s *stream) allowed() error {
+// Allowed fails once the stream has ended.
+func (s *stream) Allowed() error {
 	if !s.current() {
 		return errStreamEnded
 	}
@@ -74,7 +84,7 @@ func (s *stream) allowed() error {
 
 // step makes one fetch by itself, and goes on with several at a time for as long as the link calls for that.
 func (s *stream) step() error {
-	if err := s.allowed(); err != nil {
+	if err := s.Allowed(); err != nil {
 		return err
 	}
 	position := s.Promise.Position()
@@ -84,6 +94,11 @@ func (s *stream) step() error {
 	}
 	if err := s.take(made, position, batch); err != nil {
 		return err
+	}
+	if s.taker != nil {
+		if err := s.taker.Use(batch.GetFeeder()); err != nil {
+			return err
+		}
 	}
 	if batch.GetFollows() == 0 || batch.GetDiverged() || s.depth.wanted(1, made, batch) == 1 {
 		return nil
@@ -124,19 +139,29 @@ func (s *stream) take(made transfer.Request, position shard.Position, batch *api
 	if err != nil || !whole {
 		return err
 	}
+	s.lag.Weigh(batch.GetChunk())
 	began := s.Sched.Now()
-	err = s.DB.Exclusively(s.allowed, func() error { return s.DB.Take(position, batch, s.allowed) })
+	err = s.DB.Exclusively(s.Allowed, func() error { return s.DB.Take(position, batch, s.Allowed) })
 	s.depth.note(began, s.Peers.RoundTrip(), batch)
 	if errors.Is(err, engine.ErrNeedsCopy) && s.current() {
 		s.trimmed = true
 	}
-	if err != nil || batch.GetDiverged() || !s.current() {
+	if err != nil || batch.GetDiverged() {
 		return err
 	}
-	if c := min(batch.GetCommit(), s.Promise.Position().Index); c > s.told {
+	return s.Settle(batch.GetCommit())
+}
+
+// Settle tells the engine of a commit index, and proves the replica once it has caught up.
+func (s *stream) Settle(commit uint64) error {
+	if err := s.Allowed(); err != nil {
+		return err
+	}
+	if c := min(commit, s.Promise.Position().Index); c > s.told {
 		s.told, s.commit = c, c
 		s.DB.Engine.Commit(c)
 	}
+	s.Giver.Moved.Broadcast()
 	s.noteFetching()
 	s.Flow.Rejudge()
 	if !s.Promise.MarkedProven() && !s.Promise.Position().Before(*s.goal) && s.current() {
@@ -168,6 +193,9 @@ func (s *stream) fetch(by *fetcher, among *pipeline) (transfer.Request, *api.Bat
 	}
 	if keeper := s.DB.Features.RoomKeeper; keeper != nil {
 		r.RoomUntil = keeper.RoomUntil()
+	}
+	if s.taker != nil {
+		r.Feeding = s.taker.Feeding()
 	}
 	s.Notes.Sign(r)
 	r.Stamp.Number, r.Stamp.Nonce = s.stampNumber, s.stampNonce

@@ -6,6 +6,7 @@
 //
 //   - leader.go has the commit index and the confirmation of reads, and fetch.go serves the followers. These decide what is safe.
 //   - pipeline.go lets a follower have several fetches under way.
+//   - sites.go has the followers at a far site share one stream.
 //   - termcheck.go confirms the term without waiting behind the log.
 //   - followers.go tracks who is in touch, and exclusion.go stops counting those that are away.
 //   - spares.go decides how soon each follower is fed, and meter.go and loss.go measure how commits are going.

@@ -50,7 +50,7 @@ func (l *Leader) fetch(request *api.FetchRequest, answer *transfer.BatchBuffer) 
 	admitted := f.eligible && l.exclusions.admit(f, request)
 	position := shard.PositionOf(request.GetPosition())
 	holds := l.DB.Outline().Holds(position)
-	if holds {
+	if f.hearFeeding(request, holds); holds {
 		l.meter.followerMoved(f, position.Index, request.GetWant().GetHave())
 		if f.counts = admitted; f.counts {
 			l.acknowledge(f, position.Index, request)
@@ -62,16 +62,29 @@ func (l *Leader) fetch(request *api.FetchRequest, answer *transfer.BatchBuffer) 
 	deadline := l.Sched.Now().Add(min(env.WaitOf(request.GetWaitMs()), l.Timing.IdleHeartbeat()))
 	if request.GetContinues() != 0 {
 		p := f.sent.join(request)
-		if p == nil || !holds {
+		if p == nil || !holds || l.feederOf(f) != nil {
 			return nil, pipelineEnded()
 		}
 		return l.answerInTurn(f, p, request, deadline, answer)
 	}
+	return l.answerAlone(f, holds, request, deadline, answer)
+}
+
+// answerAlone answers a follower's only fetch. holds says that this log has its position.
+func (l *Leader) answerAlone(f *follower, holds bool, request *api.FetchRequest, deadline time.Time, answer *transfer.BatchBuffer,
+) (*api.Batch, error) {
 	f.sent.restart(0, place{})
-	at := placeOf(request)
-	bare := holds && l.hold(f, request, at, deadline)
-	batch, err := l.answer(f, request, at, bare, answer)
+	at, bare := placeOf(request), holds && f.feeder != ""
+	if bare {
+		l.holdFed(f, deadline)
+	} else if holds {
+		bare = l.hold(f, request, at, deadline)
+	}
+	feeder := l.feederOf(f)
+	f.feeder = feeder.GetId()
+	batch, err := l.answer(f, request, at, bare || feeder != nil, answer)
 	if err == nil {
+		batch.Feeder = feeder
 		f.sent.restart(batch.GetStamp().GetNumber(), at.after(batch))
 	}
 	return batch, err

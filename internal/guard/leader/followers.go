@@ -72,6 +72,7 @@ type follower struct {
 	sent      sent
 	termCheck termCheck
 	exclusionState
+	siteState
 }
 
 func (l *Leader) follower(id string) *follower {

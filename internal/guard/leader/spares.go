@@ -100,7 +100,7 @@ func (l *Leader) hold(f *follower, request *api.FetchRequest, at place, deadline
 func (l *Leader) answered(f *follower, request *api.FetchRequest, batch *api.Batch) {
 	last := batch.GetChunk().GetLast()
 	if last != nil {
-		f.fed = l.Sched.Now()
+		f.fed, f.given = l.Sched.Now(), last.GetIndex()
 	}
 	f.backlog = last != nil && (last.GetIndex() < batch.GetEnd().GetIndex() || batch.GetPart() != nil)
 	if request.GetWaitMs() == 0 || f.backlog && f.heard.Sub(f.eagerSince) < eagerFor {

@@ -1,0 +1,56 @@
+package site
+
+import (
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/guard/staleness"
+)
+
+// weighedBytes is about how much of the latest log says how large its entries are.
+const weighedBytes = 64 << 20
+
+// Lag measures how far a follower is behind its primary. The zero value has heard nothing.
+type Lag struct {
+	// ends has where the primary's log ended at each time, as far as that was heard. The first time was since.
+	ends  staleness.History
+	since time.Time
+	end   uint64
+	// bytes and indexes are those of the latest chunks, since an index need not count bytes.
+	bytes, indexes uint64
+}
+
+// Hear takes the end of the primary's log.
+func (l *Lag) Hear(end uint64, now time.Time) {
+	if l.since.IsZero() {
+		l.since = now
+	}
+	l.end = end
+	l.ends.Note(end, now)
+}
+
+// Weigh takes a whole chunk, which may be nil.
+func (l *Lag) Weigh(chunk *api.Chunk) {
+	// A log's first index may be any number.
+	if chunk.GetAfter() == 0 {
+		return
+	}
+	l.bytes, l.indexes = l.bytes+uint64(len(chunk.GetData())), l.indexes+chunk.GetLast().GetIndex()-chunk.GetAfter()
+	if l.bytes > weighedBytes {
+		l.bytes, l.indexes = l.bytes/2, (l.indexes+1)/2
+	}
+}
+
+// Bytes is about how much a log that ends at an index lacks of the primary's, as that was last heard of.
+func (l *Lag) Bytes(index uint64) uint64 {
+	return uint64(float64(l.end-min(index, l.end)) * max(float64(l.bytes)/float64(max(l.indexes, 1)), 1))
+}
+
+// Age is how long ago the primary was last known to have nothing beyond an index. It is zero for a follower
+// that has all and is in touch, and grows for one that is out of touch, since the primary may be writing.
+func (l *Lag) Age(index uint64, inTouch bool, now time.Time) time.Duration {
+	if l.since.IsZero() || inTouch && index >= l.end {
+		return 0
+	}
+	return min(l.ends.Staleness(index, now), now.Sub(l.since))
+}
