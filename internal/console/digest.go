@@ -145,6 +145,7 @@ func glance(s *api.Sighting) *api.Glance {
 	}
 	g.Build, g.SlowDisk = status.GetBuild(), fault.SlowDisk(timing.Default(), status)
 	g.PrimaryShutOut = status.GetPrimaryShutOut()
+	g.FarLag = farLagOf(s)
 	if declared := status.GetDeclared(); declared.GetRevision() > 0 {
 		g.Declared = declared
 	}

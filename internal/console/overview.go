@@ -135,6 +135,9 @@ func (v *view) cellLines(cfg *config.Config) []*api.CellLine {
 		for _, r := range s.replicas {
 			if line := byName[r.cell]; line != nil {
 				s.tally(line, r, r.fresh && r.working(term) && !troubled(r.status), r.id == primary)
+				if r.fresh {
+					line.FarLag = AddFarLag(line.GetFarLag(), r.farLag)
+				}
 			}
 		}
 	}

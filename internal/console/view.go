@@ -57,6 +57,7 @@ type replicaView struct {
 	backups  *api.Backups
 	// primaryShutOut means that a follower does not have its primary's word that new clients can write.
 	primaryShutOut bool
+	farLag         *api.FarLag
 }
 
 // look merges every agent's view of one shard, or of the fleet for "".
@@ -143,6 +144,7 @@ func replicaOf(g *api.Glance, cell string, fresh bool) replicaView {
 		id: g.GetReplica(), cell: cell, host: g.GetHost(), condition: g.GetCondition(), term: g.GetTerm(), build: g.GetBuild(),
 		status: g.GetStatus(), fresh: fresh, slowDisk: g.GetSlowDisk(), declared: g.GetDeclared(), primaryShutOut: g.GetPrimaryShutOut(),
 		backups: g.GetBackups(),
+		farLag: g.GetFarLag(),
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	machines       = "machines"
 	gatewayUp      = "gateway_up"
 	replicas       = "replicas"
+	farLagBytes    = "far_lag_bytes"
+	farLagSeconds  = "far_lag_seconds"
 	openFaults     = "open_faults"
 	oldestFault    = "oldest_fault_seconds"
 	stuckFaults    = "stuck_faults"
@@ -48,6 +50,8 @@ func Catalogue() []Metric {
 		of(machines, "gauge", "Machines of the agent's cell, by its verdict on them: well, full, sick or silent.", "state"),
 		of(gatewayUp, "gauge", "1 if a gateway answers this agent, or keeps announcing itself to it.", "gateway", "engine"),
 		of(replicas, "gauge", "Replicas that the agent watches. Two agents watch each.", "condition"),
+		of(farLagBytes, "gauge", "Log that the far sites' replicas which the agent watches are known to lack, in all. Absent if none of those answers."),
+		of(farLagSeconds, "gauge", "How long ago the furthest behind of those replicas was last known to have all of its primary's log."),
 		of(openFaults, "gauge", "Open faults that the agent sees, by what they wait for.", "scope", "fault", "wait"),
 		of(oldestFault, "gauge", "Age of the oldest open fault that the agent sees.", "scope", "wait"),
 		of(stuckFaults, "gauge", "Open faults whose remedy keeps failing."),

@@ -134,11 +134,17 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	var conditions [api.Condition_CONDITION_UNREACHABLE + 1]int
 	// idle holds the shards whose primary says that it takes no writes, here or to a follower here.
 	idle := map[string]bool{}
+	var far *api.FarLag
 	for _, r := range digest.GetReplicas() {
 		conditions[r.GetCondition()]++
+		far = console.AddFarLag(far, r.GetFarLag())
 		if status := r.GetStatus(); status.GetRecord().GetPrimary() == r.GetReplica() && fault.Outage(status) != "" || status.GetPrimaryFlow() == api.Flow_FLOW_STALLED {
 			idle[r.GetShard()] = true
 		}
+	}
+	if far != nil {
+		gauge(farLagBytes).Set(float64(far.GetBytes()))
+		gauge(farLagSeconds).Set(float64(far.GetMicros()) / 1e6)
 	}
 	for condition, n := range conditions {
 		gauge(replicas, api.Word(api.Condition(condition))).Set(float64(n))

@@ -61,6 +61,7 @@ func Overview(o *api.Overview) string {
 		shards = append(shards, []string{s.GetName(), health(s.GetHealth()), s.GetPrimary(), shard.FormatTerm(s.GetTerm()), view})
 	}
 	p.table("CELL AGENTS HEALTHY-REPLICAS PRIMARIES FAULTS VIEW", cells)
+	p.farCells(o)
 	p.machines(o)
 	p.table("STORE STATE FOR PROBLEM", stores)
 	p.gateways(o)

@@ -57,6 +57,7 @@ func (p *page) shard(r *api.ShardReport) {
 	}
 	p.table("REPLICA CELL HOST ROLE TERM POSITION LAG STATE", rows)
 	p.vitals(r)
+	p.farReplicas(r)
 }
 
 // vitals writes what each replica that answered runs and has measured.
