@@ -24,6 +24,8 @@ const (
 	connectAgain = 20 * time.Millisecond
 	// maxResets is how often a handshake may be cut before the peer counts as listening.
 	maxResets = 6
+	// bulkWindow is as much as a kernel keeps under way on one connection by default.
+	bulkWindow = 4 << 20
 )
 
 // dial makes a link. An error is ErrDown or ErrSilent.
@@ -39,6 +41,9 @@ func (d *Dialer) dial(to route) (*link, error) {
 			if err := pki.CheckHolder(l.tls.ConnectionState(), to.holder); err != nil {
 				l.close()
 				return nil, fmt.Errorf("%w: %w", transport.ErrDown, err)
+			}
+			if to.lane.IsBulk() {
+				l.socket.Widen(bulkWindow)
 			}
 			return l, nil
 		case errors.Is(err, syscall.ECONNREFUSED):

@@ -152,6 +152,9 @@ func (d *Dialer) newCall(to transport.Endpoint, request transport.Message) (*cal
 // finish keeps only an answer's buffer for the next call, since a request with no answer may yet be on its way out.
 func (d *Dialer) finish(c *call, r result, to transport.Endpoint, answer transport.Message) error {
 	defer d.calls.Put(c)
+	if r.err == nil {
+		defer c.channel.in.large.give(r.body)
+	}
 	*c = call{request: frame{body: reusable(r.body)}, done: c.done, deadline: c.deadline}
 	return r.decode(to, answer)
 }

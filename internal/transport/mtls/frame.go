@@ -54,17 +54,22 @@ func (f *frame) check() error {
 	return nil
 }
 
-func (f *frame) appendTo(b []byte) []byte {
+func (f *frame) appendTo(b []byte) []byte { return append(f.appendHead(b), f.body...) }
+
+// appendHead adds all but the body.
+func (f *frame) appendHead(b []byte) []byte {
 	b = binary.BigEndian.AppendUint32(b, uint32(len(f.body)))
 	b = binary.BigEndian.AppendUint64(b, f.id)
 	b = append(b, byte(f.kind), byte(len(f.endpoint)), byte(len(f.method)))
-	return append(append(append(b, f.endpoint...), f.method...), f.body...)
+	return append(append(b, f.endpoint...), f.method...)
 }
 
 // frameReader reads frames, and allocates nothing for a small one with the last one's names.
 type frameReader struct {
-	header           [headerBytes]byte
-	buffer           []byte
+	header [headerBytes]byte
+	buffer []byte
+	// large has the buffers of large frames that their takers have given back.
+	large            spares
 	endpoint, method string
 }
 
@@ -78,9 +83,12 @@ func (in *frameReader) next(r io.Reader) (frame, error) {
 		return frame{}, errTooLarge
 	}
 	length := endpoint + method + int(size)
-	data := slices.Grow(in.buffer[:0], length)[:length]
-	if in.buffer = data; size > maxKeptBuffer {
-		in.buffer = nil
+	var data []byte
+	if size > maxKeptBuffer {
+		data = slices.Grow(in.large.take(), length)[:length]
+	} else {
+		data = slices.Grow(in.buffer[:0], length)[:length]
+		in.buffer = data
 	}
 	if _, err := io.ReadFull(r, data); err != nil {
 		return frame{}, err
@@ -103,12 +111,4 @@ func (f frame) keptIn(buffer []byte) frame {
 		f.body = append(buffer[:0], f.body...)
 	}
 	return f
-}
-
-// reusable returns a buffer, unless it is too large to keep.
-func reusable(buffer []byte) []byte {
-	if cap(buffer) > maxKeptBuffer {
-		return nil
-	}
-	return buffer[:0]
 }

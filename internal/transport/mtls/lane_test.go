@@ -2,7 +2,9 @@ package mtls
 
 import (
 	"context"
+	"crypto/rand"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -93,4 +95,22 @@ func TestTryPortTellsOpenFromRefused(t *testing.T) {
 	r.expect(NewTCP("").TryPort(context.Background(), r.server.Addr(), patient), nil)
 	r.server.Close()
 	r.expect(NewTCP("").TryPort(context.Background(), r.server.Addr(), patient), syscall.ECONNREFUSED)
+}
+
+func TestLargeMessagesThatShareBuffersStayWhole(t *testing.T) {
+	r := newRig(t)
+	d := r.dialer(nil)
+	var calling sync.WaitGroup
+	for caller := range 12 {
+		calling.Go(func() {
+			for _, size := range []int{3 << 20, 10, 17 << 10, 1 << 20, 300 << 10, 16 << 10} {
+				sent, echoed := &api.Chunk{After: 1, Data: make([]byte, size+caller)}, new(api.Chunk)
+				_, _ = rand.Read(sent.Data)
+				if err := d.Call(r.echo.By(transport.Bulk.Stream(caller%2)), sent, echoed, patient); err != nil || !sent.EqualVT(echoed) {
+					t.Errorf("%d bytes came back as %d others: %v", len(sent.Data), len(echoed.Data), err)
+				}
+			}
+		})
+	}
+	calling.Wait()
 }

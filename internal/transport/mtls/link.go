@@ -9,17 +9,16 @@ import (
 	"time"
 )
 
-const (
-	handshakeTimeout = 3 * time.Second
-	// maxKeptBuffer bounds the memory that a quiet link holds after a large message.
-	maxKeptBuffer = 16 << 10
-)
+const handshakeTimeout = 3 * time.Second
 
 // link is an authenticated connection. Any goroutine may send; one receives.
 type link struct {
 	socket *socket
 	tls    *tls.Conn
 	in     frameReader
+
+	// writing is held while whole frames are given to TLS.
+	writing sync.Mutex
 
 	mu           sync.Mutex
 	queue, spare []byte
@@ -72,14 +71,31 @@ func (l *link) flush() bool {
 	data := l.queue
 	l.queue, l.spare = l.spare, nil
 	l.mu.Unlock()
-	if _, err := l.tls.Write(data); err != nil {
-		l.close()
-	}
+	l.write(data, nil)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.spare = reusable(data)
 	l.flushing = len(l.queue) > 0
 	return l.flushing
+}
+
+// sendLarge is send for a sender that can wait while others encrypt. It spares the queue's copy of the body.
+func (l *link) sendLarge(f *frame) { l.write(f.appendHead(nil), f.body) }
+
+func (l *link) write(head, rest []byte) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if len(head)+len(rest) > maxKeptBuffer {
+		l.socket.gather(true)
+		defer l.socket.gather(false)
+	}
+	_, err := l.tls.Write(head)
+	if err == nil && len(rest) > 0 {
+		_, err = l.tls.Write(rest)
+	}
+	if err != nil {
+		l.close()
+	}
 }
 
 func (l *link) receive() (frame, error) { return l.in.next(l.tls) }

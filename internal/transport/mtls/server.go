@@ -138,6 +138,8 @@ type caller struct {
 	link   *link
 	peer   transport.Peer
 	held   atomic.Int64
+	// large has the buffers of its latest large answers.
+	large spares
 
 	mu sync.Mutex
 	// idle workers wait for a request, until the connection has closed.
@@ -176,9 +178,13 @@ func (c *caller) dispatch(request frame) {
 func (c *caller) work(w *worker) {
 	for request := range w.requests {
 		cost := costOf(request)
-		answer := c.server.handle(c.peer, request)
-		c.held.Add(-cost)
-		c.link.send(&answer)
+		answer := c.server.handle(c.peer, request, c.large.take())
+		if c.held.Add(-cost); len(answer.body) > maxKeptBuffer {
+			c.link.sendLarge(&answer)
+			c.large.give(answer.body)
+		} else {
+			c.link.send(&answer)
+		}
 		if w.buffer = reusable(answer.body); !c.keep(w) {
 			return
 		}
@@ -204,13 +210,17 @@ func (c *caller) dismiss() {
 	c.idle, c.closed = nil, true
 }
 
-func (s *Server) handle(from transport.Peer, request frame) frame {
+// handle encodes the answer in a buffer, or with none in the request's.
+func (s *Server) handle(from transport.Peer, request frame, buffer []byte) frame {
+	if buffer == nil {
+		buffer = request.body
+	}
 	s.mu.RLock()
 	e, ok := s.endpoints[request.endpoint]
 	s.mu.RUnlock()
 	answer := frame{id: request.id, kind: kindAnswer}
 	var refusal *api.Refusal
-	if !ok || e.sched.Enter(func() { answer.body, refusal = e.mux.ServeInto(request.body, from, request.method, request.body) }) != nil {
+	if !ok || e.sched.Enter(func() { answer.body, refusal = e.mux.ServeInto(buffer, from, request.method, request.body) }) != nil {
 		return frame{id: request.id, kind: kindAbsent}
 	}
 	if refusal != nil {

@@ -117,6 +117,15 @@ func (c *Conn) TolerateLoss() {
 	c.control(func(fd int) { _ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
 }
 
+// Widen lets the other end have so many bytes under way from the start, as far as the kernel's limits allow. The kernel would get there by
+// itself, but so slowly on a lossy link that the sender takes the link for full. It makes room for as much as a reader says that it waits for.
+func (c *Conn) Widen(bytes int32) {
+	c.control(func(fd int) {
+		wakeAt(uintptr(fd), bytes)
+		wakeAt(uintptr(fd), 1)
+	})
+}
+
 // Stats asks the kernel about the connection. They are zero if it does not say.
 func (c *Conn) Stats() (stats Stats) {
 	c.control(func(fd int) {

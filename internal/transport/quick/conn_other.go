@@ -22,5 +22,8 @@ func (*Conn) Mute() {}
 // TolerateLoss does nothing.
 func (*Conn) TolerateLoss() {}
 
+// Widen does nothing.
+func (*Conn) Widen(int32) {}
+
 // Stats are not known.
 func (*Conn) Stats() Stats { return Stats{} }
