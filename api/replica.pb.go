@@ -365,11 +365,9 @@ type Link struct {
 	// One that is overdue counts for as long as it has taken so far.
 	RoundTripMicros uint32 `protobuf:"varint,2,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
 	// The latest attempt at a new connection to the peer's database port succeeded.
-	PortOpen bool `protobuf:"varint,3,opt,name=port_open,json=portOpen,proto3" json:"port_open,omitempty"`
-	// From a primary that takes a bulk load: a recent round trip while it sent no entries to anyone, or 0.
-	QuietRoundTripMicros uint32 `protobuf:"varint,50,opt,name=quiet_round_trip_micros,json=quietRoundTripMicros,proto3" json:"quiet_round_trip_micros,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	PortOpen      bool `protobuf:"varint,3,opt,name=port_open,json=portOpen,proto3" json:"port_open,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Link) Reset() {
@@ -423,13 +421,6 @@ func (x *Link) GetPortOpen() bool {
 	return false
 }
 
-func (x *Link) GetQuietRoundTripMicros() uint32 {
-	if x != nil {
-		return x.QuietRoundTripMicros
-	}
-	return 0
-}
-
 // Vitals are a replica's measurements. They move without raising its version.
 type Vitals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -452,9 +443,11 @@ type Vitals struct {
 	LagBytes  uint64 `protobuf:"varint,50,opt,name=lag_bytes,json=lagBytes,proto3" json:"lag_bytes,omitempty"`
 	LagMicros uint64 `protobuf:"varint,51,opt,name=lag_micros,json=lagMicros,proto3" json:"lag_micros,omitempty"`
 	// From a follower: the replica of its own site from which it takes the log, unless it takes that from the primary.
-	Feeder        string `protobuf:"bytes,52,opt,name=feeder,proto3" json:"feeder,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Feeder string `protobuf:"bytes,52,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	// With bulk_load: its write quorum's round trip while it held the load back, if that alone would make commits slow.
+	QuietRoundTripMicros uint32 `protobuf:"varint,53,opt,name=quiet_round_trip_micros,json=quietRoundTripMicros,proto3" json:"quiet_round_trip_micros,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Vitals) Reset() {
@@ -555,6 +548,13 @@ func (x *Vitals) GetFeeder() string {
 		return x.Feeder
 	}
 	return ""
+}
+
+func (x *Vitals) GetQuietRoundTripMicros() uint32 {
+	if x != nil {
+		return x.QuietRoundTripMicros
+	}
+	return 0
 }
 
 // Follower is a replica as the primary that it follows sees it.
@@ -2322,12 +2322,11 @@ const file_replica_proto_rawDesc = "" +
 	"\x03ack\x18\x03 \x01(\bR\x03ack\x12\x1b\n" +
 	"\tread_only\x18\x04 \x01(\bR\breadOnly\x12\x16\n" +
 	"\x06source\x18\x05 \x01(\tR\x06source\x12\x18\n" +
-	"\adrifted\x18\x06 \x03(\tR\adrifted\"\x9a\x01\n" +
+	"\adrifted\x18\x06 \x03(\tR\adrifted\"c\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12*\n" +
 	"\x11round_trip_micros\x18\x02 \x01(\rR\x0froundTripMicros\x12\x1b\n" +
-	"\tport_open\x18\x03 \x01(\bR\bportOpen\x125\n" +
-	"\x17quiet_round_trip_micros\x182 \x01(\rR\x14quietRoundTripMicros\"\xc4\x02\n" +
+	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\xfb\x02\n" +
 	"\x06Vitals\x12\x1f\n" +
 	"\vsync_micros\x18\x01 \x01(\rR\n" +
 	"syncMicros\x12#\n" +
@@ -2340,7 +2339,8 @@ const file_replica_proto_rawDesc = "" +
 	"\tlag_bytes\x182 \x01(\x04R\blagBytes\x12\x1d\n" +
 	"\n" +
 	"lag_micros\x183 \x01(\x04R\tlagMicros\x12\x16\n" +
-	"\x06feeder\x184 \x01(\tR\x06feeder\"M\n" +
+	"\x06feeder\x184 \x01(\tR\x06feeder\x125\n" +
+	"\x17quiet_round_trip_micros\x185 \x01(\rR\x14quietRoundTripMicros\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa0\x14\n" +

@@ -54,7 +54,6 @@ func (m *Link) CloneVT() *Link {
 	r.Peer = m.Peer
 	r.RoundTripMicros = m.RoundTripMicros
 	r.PortOpen = m.PortOpen
-	r.QuietRoundTripMicros = m.QuietRoundTripMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -80,6 +79,7 @@ func (m *Vitals) CloneVT() *Vitals {
 	r.LagBytes = m.LagBytes
 	r.LagMicros = m.LagMicros
 	r.Feeder = m.Feeder
+	r.QuietRoundTripMicros = m.QuietRoundTripMicros
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -568,9 +568,6 @@ func (this *Link) EqualVT(that *Link) bool {
 	if this.PortOpen != that.PortOpen {
 		return false
 	}
-	if this.QuietRoundTripMicros != that.QuietRoundTripMicros {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -629,6 +626,9 @@ func (this *Vitals) EqualVT(that *Vitals) bool {
 		return false
 	}
 	if this.Feeder != that.Feeder {
+		return false
+	}
+	if this.QuietRoundTripMicros != that.QuietRoundTripMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1493,13 +1493,6 @@ func (m *Link) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.QuietRoundTripMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuietRoundTripMicros))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x90
-	}
 	if m.PortOpen {
 		i--
 		if m.PortOpen {
@@ -1554,6 +1547,13 @@ func (m *Vitals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QuietRoundTripMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuietRoundTripMicros))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.Feeder) > 0 {
 		i -= len(m.Feeder)
@@ -3401,9 +3401,6 @@ func (m *Link) SizeVT() (n int) {
 	if m.PortOpen {
 		n += 2
 	}
-	if m.QuietRoundTripMicros != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuietRoundTripMicros))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3447,6 +3444,9 @@ func (m *Vitals) SizeVT() (n int) {
 	l = len(m.Feeder)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.QuietRoundTripMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuietRoundTripMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4382,25 +4382,6 @@ func (m *Link) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PortOpen = bool(v != 0)
-		case 50:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuietRoundTripMicros", wireType)
-			}
-			m.QuietRoundTripMicros = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.QuietRoundTripMicros |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4672,6 +4653,25 @@ func (m *Vitals) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Feeder = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuietRoundTripMicros", wireType)
+			}
+			m.QuietRoundTripMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuietRoundTripMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -140,6 +140,8 @@ type Gate interface {
 	AwaitLease(beyond time.Time, timeout time.Duration) time.Time
 	// ReadsOnLease reports whether this replica leads a term in which a read needs only the lease. It does not yield.
 	ReadsOnLease() bool
+	// Distance is the shortest recent round trip from a primary to its write quorum, or zero. It does not yield.
+	Distance() time.Duration
 	// Horizon is the latest that a follower has heard from its primary, or zero. It does not yield.
 	Horizon() Horizon
 	// ConfirmFresh yields until other members have confirmed, since the call, that everything which was committed

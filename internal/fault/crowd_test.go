@@ -36,6 +36,16 @@ func TestSlowPrimaryIsNotMovedForItsOwnClients(t *testing.T) {
 	if len(s.notSlow()) > 0 {
 		t.Errorf("%v would do better than a primary whose links a bulk load has filled", s.notSlow())
 	}
+	for _, link := range primary.Vitals.Links {
+		link.RoundTripMicros = 300_000
+	}
+	if primary.Vitals.CommitMicros = 3_000_000; len(s.notSlow()) > 0 {
+		t.Errorf("%v would do better than a primary whose links have not been timed without the load", s.notSlow())
+	}
+	if primary.Vitals.QuietRoundTripMicros = 290_000; len(s.notSlow()) == 0 {
+		t.Error("a bulk load hides links that are as slow without it")
+	}
+	primary.Vitals.CommitMicros, primary.Vitals.QuietRoundTripMicros = 400_000, 0
 	if primary.Vitals.BulkLoad = false; len(s.notSlow()) == 0 {
 		t.Error("no member would do better than a primary with slow links")
 	}

@@ -276,9 +276,15 @@ func (s *Shard) notSlow() []string {
 	primary, commit := s.Record.GetPrimary(), micros(s.primary().GetVitals().GetCommitMicros())
 	own := s.leastCommit()
 	moved := s.Record.GetCause() == primarySlow && s.TermAge < s.Timing.Relapse()
-	if moved || starved || s.primary().GetVitals().GetBulkLoad() {
+	bulk, quiet := s.primary().GetVitals().GetBulkLoad(), micros(s.primary().GetVitals().GetQuietRoundTripMicros())
+	switch {
+	case moved || starved || bulk && quiet == 0:
 		// Load makes a primary slow to answer too. On a full machine, under a bulk load, or after one move, only its disk is believed.
 		own = s.syncTime(primary)
+	case bulk:
+		// Its links were slow even while it held the load back. The rest of a commit's time is the load's.
+		own = max(min(own, quiet), s.syncTime(primary))
+		commit = min(commit, own)
 	}
 	if 2*margin*own < commit || commit < s.Timing.Turn {
 		return nil

@@ -67,6 +67,14 @@ func (g *Guard) AwaitLease(beyond time.Time, timeout time.Duration) time.Time {
 // ReadsOnLease implements engine.Gate.
 func (g *Guard) ReadsOnLease() bool { return g.leader != nil && g.leader.ReadsOnLease() }
 
+// Distance implements engine.Gate.
+func (g *Guard) Distance() time.Duration {
+	if g.leader == nil {
+		return 0
+	}
+	return g.leader.Distance()
+}
+
 // Horizon implements engine.Gate.
 func (g *Guard) Horizon() engine.Horizon { return g.follower.Horizon() }
 

@@ -127,7 +127,9 @@ func (*node) Changed()                                      {}
 func (*node) Lease() time.Duration                          { return mysqltest.Patience }
 func (*node) AwaitLease(time.Time, time.Duration) time.Time { return time.Time{} }
 func (*node) Status() *api.Status                           { return &api.Status{Proven: true} }
-func (n *node) ReadsOnLease() bool                          { return n.onLease.Load() }
+func (n *node) Distance() time.Duration                     { return 0 }
+
+func (n *node) ReadsOnLease() bool { return n.onLease.Load() }
 
 func (n *node) ConfirmTerm(time.Duration) error {
 	if n.deposed.Load() {

@@ -125,6 +125,8 @@ func (openGate) Lease() time.Duration { return 945 * time.Millisecond }
 
 func (openGate) AwaitLease(time.Time, time.Duration) time.Time { return time.Time{} }
 
+func (g openGate) Distance() time.Duration { return 0 }
+
 func (g openGate) ReadsOnLease() bool {
 	defer g.node.leases.Add(1)
 	return g.node.readsOnLease.Load()

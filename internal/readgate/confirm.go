@@ -8,6 +8,7 @@ import (
 
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
+	"cellmend/internal/timing"
 )
 
 // confirmRetry is the pause after a round has failed.
@@ -19,7 +20,7 @@ type Ticket struct {
 	round, end uint64
 }
 
-// rounds are the questions to the followers. One runs at a time, and only if an answer wants it.
+// rounds are the questions to the followers. One runs only if an answer wants it. They overlap only if the followers are far.
 type rounds struct {
 	// These are the numbers of the latest that is wanted, that has begun, and that has succeeded.
 	wanted, begun, confirmed uint64
@@ -84,18 +85,29 @@ func (g *Gate) Notify(ticket Ticket, need Need, resume func()) bool {
 
 // keepConfirming runs the rounds that answers want.
 func (g *Gate) keepConfirming(ctx context.Context) {
-	r, s := &g.rounds, g.opts.Sched
+	r := &g.rounds
 	g.set(func() { r.running = true })
-	sched.Ask(ctx, s, func() struct{} {
-		for ctx.Err() == nil {
-			// A round takes its number only once it has the turn, so that it serves as many requests as it can.
-			if number, wanted := g.beginRound(); wanted {
-				confirmed := g.opts.Quorum.ConfirmTerm(ConfirmTimeout) == nil
-				if s.Outside(func() { g.endRound(number, confirmed) }); !confirmed {
-					s.Sleep(confirmRetry)
-				}
-				continue
-			}
+	sched.Ask(ctx, g.opts.Sched, func() struct{} {
+		(&askers{Gate: g, count: 1}).keepAsking(ctx, true)
+		return struct{}{}
+	})
+	g.set(func() { r.running = false })
+	g.endRound(math.MaxUint64, false)
+}
+
+// askers are the coroutines that run rounds, each one at a time. The scheduler's turn guards the counts.
+type askers struct {
+	*Gate
+	count, busy int
+}
+
+// keepAsking starts another asker whenever all are busy and the followers are far. Any but the first ends when they no longer are.
+func (a *askers) keepAsking(ctx context.Context, first bool) {
+	r, s := &a.rounds, a.opts.Sched
+	for most := a.count; ctx.Err() == nil && (first || a.count <= most); {
+		// A round takes its number only once it has the turn, so that it serves as many requests as it can.
+		number, wanted := a.beginRound()
+		if !wanted {
 			s.Outside(func() {
 				select {
 				case <-r.wake:
@@ -103,13 +115,21 @@ func (g *Gate) keepConfirming(ctx context.Context) {
 				case <-s.Done():
 				}
 			})
+			continue
 		}
-		// The next Run may have begun, and be waiting for a wake-up that this one took.
-		r.rouse()
-		return struct{}{}
-	})
-	g.set(func() { r.running = false })
-	g.endRound(math.MaxUint64, false)
+		if a.busy, most = a.busy+1, timing.Overlapping(a.opts.Quorum.Distance()); a.busy == a.count && a.count < most {
+			a.count++
+			s.Go(func() { a.keepAsking(ctx, false) })
+		}
+		confirmed := a.opts.Quorum.ConfirmTerm(ConfirmTimeout) == nil
+		if s.Outside(func() { a.endRound(number, confirmed) }); !confirmed {
+			s.Sleep(confirmRetry)
+		}
+		a.busy--
+	}
+	// Another asker, or the next Run, may be waiting for a wake-up that this one took.
+	a.count--
+	r.rouse()
 }
 
 func (r *rounds) rouse() {
@@ -123,7 +143,7 @@ func (g *Gate) beginRound() (number uint64, wanted bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	r := &g.rounds
-	if wanted = r.wanted > r.confirmed; wanted {
+	if wanted = r.wanted > r.begun; wanted {
 		r.begun++
 	}
 	return r.begun, wanted
@@ -136,6 +156,8 @@ func (g *Gate) endRound(number uint64, confirmed bool) {
 		r := &g.rounds
 		if confirmed {
 			r.confirmed = max(r.confirmed, number)
+		} else if number >= r.begun && r.wanted > r.confirmed {
+			r.wanted = r.begun + 1
 		}
 		r.waiters = slices.DeleteFunc(r.waiters, func(w waiter) bool {
 			if w.round <= number {

@@ -27,6 +27,7 @@ type Quorum interface {
 	Lease() time.Duration
 	AwaitLease(beyond time.Time, timeout time.Duration) time.Time
 	ReadsOnLease() bool
+	Distance() time.Duration
 }
 
 // Options are a Gate's surroundings. It calls the functions with no lock held.

@@ -16,17 +16,20 @@ const testLease = 945 * time.Millisecond
 
 // followers answers each round with what the test sends it.
 type followers struct {
-	s       *sched.Real
-	onLease bool
-	answers chan error
+	s        *sched.Real
+	onLease  bool
+	distance time.Duration
+	answers  chan error
 	// heartbeat is how often their fetches renew the lease, or zero.
 	heartbeat        time.Duration
 	rounds, renewals atomic.Int64
 	gone             atomic.Bool
 }
 
-func (f *followers) Lease() time.Duration { return testLease }
-func (f *followers) ReadsOnLease() bool   { return f.onLease }
+func (f *followers) Lease() time.Duration    { return testLease }
+func (f *followers) Distance() time.Duration { return f.distance }
+
+func (f *followers) ReadsOnLease() bool { return f.onLease }
 
 func (f *followers) ConfirmRead(timeout time.Duration) error {
 	if f.renewals.Add(1); f.gone.Load() {
@@ -149,6 +152,34 @@ func TestHeartbeatsKeepAnIdlePrimarysLease(t *testing.T) {
 			}
 			if asked := f.renewals.Load(); asked > 1 != requests {
 				t.Errorf("with requests %v, it asked for %d leases", requests, asked)
+			}
+		})
+	}
+}
+
+func TestRoundsOverlapOnlyIfTheFollowersAreFar(t *testing.T) {
+	for distance, want := range map[time.Duration]int64{200 * time.Microsecond: 1, 60 * time.Millisecond: 8} {
+		f := &followers{distance: distance}
+		leading(t, f, func(t *testing.T, g *Gate, _ func()) {
+			var tickets []Ticket
+			for range 20 {
+				tickets = append(tickets, g.Ticket())
+				g.Want(tickets[len(tickets)-1], Read)
+				synctest.Wait()
+			}
+			if f.rounds.Load() != want {
+				t.Errorf("at %v, %d rounds are under way", distance, f.rounds.Load())
+			}
+			f.answers <- nil
+			if synctest.Wait(); !g.Clear(tickets[0], Read) || g.Clear(tickets[1], Read) {
+				t.Error("the first round did not serve just the request before it")
+			}
+			for range want {
+				f.answers <- errors.New("no answer")
+			}
+			f.answers <- nil
+			if synctest.Wait(); !g.Clear(tickets[len(tickets)-1], Read) {
+				t.Error("no round followed those that failed")
 			}
 		})
 	}

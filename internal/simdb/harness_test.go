@@ -64,6 +64,8 @@ func (n *node) Lease() time.Duration { return time.Second }
 
 func (n *node) AwaitLease(time.Time, time.Duration) time.Time { return time.Time{} }
 
+func (n *node) Distance() time.Duration { return 0 }
+
 func (n *node) ReadsOnLease() bool { return false }
 
 func (n *node) ConfirmTerm(time.Duration) error { return n.confirmErr }

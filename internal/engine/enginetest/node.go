@@ -51,7 +51,9 @@ func (n *node) reopen() {
 // gate confirms whatever a guard with its write quorum would.
 type gate struct{ n *node }
 
-func (gate) AwaitLease(time.Time, time.Duration) time.Time           { return time.Time{} }
+func (gate) AwaitLease(time.Time, time.Duration) time.Time { return time.Time{} }
+func (gate) Distance() time.Duration                       { return 0 }
+
 func (gate) ReadsOnLease() bool                                      { return false }
 func (gate) ConfirmTerm(time.Duration) error                         { return nil }
 func (gate) ConfirmFresh(uint64, time.Duration, time.Duration) error { return nil }

@@ -7,9 +7,11 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/guard/env"
+	"cellmend/internal/guard/peer"
 	"cellmend/internal/guard/revert"
 	"cellmend/internal/guard/transfer"
 	"cellmend/internal/sched"
+	"cellmend/internal/timing"
 )
 
 // errGap means that an answer of a pipeline will never come, or that the primary has forgotten the pipeline.
@@ -129,24 +131,14 @@ func (p *pipeline) awaitTurn(made transfer.Request, batch *api.Batch) bool {
 	return !p.ended && number == p.stampNumber+1 && batch.GetFollows() == p.stampNonce
 }
 
-const (
-	// Small batches are at least leastSpacing apart, and mostSmall are under way at most, since each costs two messages and a sync.
-	leastSpacing = 500 * time.Microsecond
-	mostSmall    = 8
-	// bulkTrips is how many round trips of the disk's work are worth having under way, on a link that loses packets.
-	bulkTrips = 6
-	// floorLasts is about how long the shortest round trip is remembered.
-	floorLasts = 2 * time.Second
-)
+// bulkTrips is how many round trips of the disk's work are worth having under way, on a link that loses packets.
+const bulkTrips = 6
 
 // depthGauge decides how many fetches a stream has under way. Only speed depends on it.
 type depthGauge struct {
 	*env.Env
 	intake *transfer.Intake
-	// floors are the shortest round trips since floorsTurned and in the period before. Busy machines
-	// lengthen most round trips, and must not be sent more messages for that. Only distance lengthens all.
-	floors       [2]time.Duration
-	floorsTurned time.Time
+	floor  peer.Floor
 	// appendTook is how long the disk took over the latest chunk.
 	appendTook time.Duration
 }
@@ -156,23 +148,19 @@ func (g *depthGauge) note(began time.Time, roundTrip time.Duration, batch *api.B
 	if batch.GetChunk() != nil {
 		g.appendTook = g.Sched.Now().Sub(began)
 	}
-	switch {
-	case g.floorsTurned.IsZero():
-		g.floors, g.floorsTurned = [2]time.Duration{roundTrip, roundTrip}, began
-	case began.Sub(g.floorsTurned) > floorLasts/2:
-		g.floors, g.floorsTurned = [2]time.Duration{roundTrip, g.floors[0]}, began
-	}
-	g.floors[0] = min(g.floors[0], roundTrip)
+	g.floor.Note(began, roundTrip)
 }
 
 // wanted returns how many fetches there should be, once one of so many has had a batch.
 func (g *depthGauge) wanted(fetchers int, made transfer.Request, batch *api.Batch) int {
-	roundTrip, held := min(g.floors[0], g.floors[1]), env.FromMicros(batch.GetHeldMicros())
-	appends := int(roundTrip / max(g.appendTook, leastSpacing))
-	small := min(max(appends, 1), mostSmall)
+	roundTrip, held := g.floor.RoundTrip(), env.FromMicros(batch.GetHeldMicros())
+	appends := int(roundTrip / max(g.appendTook, time.Microsecond))
+	small := min(max(appends, 1), timing.Overlapping(roundTrip))
 	switch size := len(batch.GetChunk().GetData()); {
 	case g.Slack() > 0:
 		return 1
+	case made.Lane.IsBulk() && made.Filled(size) && timing.Overlapping(roundTrip) == 1:
+		return min(g.intake.Depth(), 2) // one is read and sent while the other is stored
 	case made.Lane.IsBulk() && made.Filled(size):
 		return max(min(g.intake.Depth(), 2+bulkTrips*appends), min(fetchers, small))
 	case size > 0 && held < roundTrip/2:

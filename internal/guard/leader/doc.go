@@ -9,5 +9,5 @@
 //   - sites.go has the followers at a far site share one stream.
 //   - termcheck.go confirms the term without waiting behind the log.
 //   - followers.go tracks who is in touch, and exclusion.go stops counting those that are away.
-//   - spares.go decides how soon each follower is fed, and meter.go and loss.go measure how commits are going.
+//   - spares.go decides how soon each follower is fed, and meter.go, loss.go and hush.go measure how commits are going.
 package leader

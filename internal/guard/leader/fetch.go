@@ -42,7 +42,8 @@ func (l *Leader) fetch(request *api.FetchRequest, answer *transfer.BatchBuffer) 
 			Replica: f.member.GetId(), BootID: request.GetBootId(), Term: l.term, Position: shard.PositionOf(request.GetPosition()),
 		})
 	}
-	f.roundTrip = env.FromMicros(request.GetRoundTripMicros())
+	f.roundTrip, f.takenStamp = env.FromMicros(request.GetRoundTripMicros()), request.GetStamp().GetNumber()
+	l.floor.Note(f.heard, l.RoundTrip())
 	if f.portClosed != request.GetPortClosed() {
 		f.portClosed = request.GetPortClosed()
 		l.Parent.Publish()
@@ -116,7 +117,7 @@ func (l *Leader) answer(f *follower, request *api.FetchRequest, at place, bare b
 	if !l.current() {
 		return nil, peer.NotLeading()
 	}
-	if bare {
+	if bare || l.hush.holds {
 		answer.Ending(l.DB.Engine.State().End)
 		return l.sign(f, request, answer), nil
 	}
@@ -154,6 +155,9 @@ func (l *Leader) sign(f *follower, request *api.FetchRequest, answer *transfer.B
 	f.idleRound = l.round
 	batch.Stamp = answer.Stamp()
 	batch.Follows = f.stamps.Issue(now, l.end, batch.GetStamp())
+	if batch.GetChunk() != nil {
+		f.fedStamp = batch.GetStamp().GetNumber()
+	}
 	// A follower that has gone backward is told at once, before it can catch up.
 	if l.Memory.Beyond(f.member.GetId(), shard.PositionOf(request.GetPosition())) || now.Sub(f.told) >= l.Timing.Heartbeat() {
 		f.told, batch.Heard = now, append(l.Memory.Marks(), l.Memory.OwnMark())

@@ -58,6 +58,8 @@ type follower struct {
 	backlog bool
 	// fed is when it was last sent entries.
 	fed time.Time
+	// fedStamp numbers that answer, and takenStamp the latest that it is known to have taken.
+	fedStamp, takenStamp uint64
 	// eagerSince begins the time that it is kept up to date, whether it is needed or not.
 	eagerSince time.Time
 	// roundTrip is as it last said.

@@ -60,9 +60,9 @@ type Leader struct {
 	// round numbers the reads: each waits for one that was first sent after it arrived.
 	round, confirmedRound uint64
 	roundSent             bool
-	// termChecks counts the calls of ConfirmTerm, and raced is when one last asked every follower.
-	termChecks uint64
-	raced      time.Time
+	// termChecks counts the calls of ConfirmTerm. race is the last to ask every follower, as it did at raced, and hedged the last to turn to the fetches.
+	termChecks, race, hedged uint64
+	raced                    time.Time
 
 	// eligible is a subset of followers, and never changes.
 	followers, eligible []*follower
@@ -75,6 +75,8 @@ type Leader struct {
 	leasing
 	exclusions exclusions
 	meter      meter
+	hush       hush
+	floor      peer.Floor
 
 	// news wakes held fetches, and roused those of spares.
 	news, roused sched.Signal
@@ -95,7 +97,7 @@ func Start(parts Parts, record *api.Record) *Leader {
 	}
 	l.followers = slices.Clone(l.eligible)
 	l.pacing = pacing{spareRest: state.SpareRest, hedge: l.Sched.NewTimer(l.hedgeFired)}
-	l.exclusions.Leader, l.meter.Leader = l, l
+	l.exclusions.Leader, l.meter.Leader, l.hush.Leader = l, l, l
 	l.Sched.Go(l.witnessSyncs)
 	return l
 }
@@ -127,6 +129,7 @@ func (l *Leader) Watch(look *env.Look) {
 	l.dropOverdue(look)
 	look.AgainWithin(l.exclusions.review(look.Now))
 	l.callQuiet(look.Now)
+	l.hush.consider(look.Now)
 	l.cutOff = !l.holdsQuorum() && look.Expired(l.quorumHeard(), l.cutOffAfter())
 	look.AgainWithin(l.meter.watchDisk(look.Now))
 }

@@ -39,6 +39,12 @@ func (l *Leader) RoundTrip() time.Duration {
 	return l.quorumRoundTrip(func(f *follower) time.Duration { return f.roundTrip })
 }
 
+// Distance is that of engine.Gate.
+func (l *Leader) Distance() time.Duration { return l.floor.RoundTrip() }
+
+// QuietRoundTrip is what the write quorum's links took with no load on them, if that alone would make commits slow, or else zero.
+func (l *Leader) QuietRoundTrip() time.Duration { return l.hush.found }
+
 // BatchBytes is about the size of the largest recent batch.
 func (l *Leader) BatchBytes() int { return l.batchBytes }
 

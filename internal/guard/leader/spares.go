@@ -74,12 +74,13 @@ func (l *Leader) hold(f *follower, request *api.FetchRequest, at place, deadline
 	}
 	needed := func() bool { return !l.current() || !f.spare || eager() || l.exclusions.moved(f, request) }
 
+	sched.Until(s, &l.roused, deadline.Sub(now), func() bool { return !l.hush.holds })
 	switch f.spare = l.canSpare(f); {
 	case needed() || f.backlog:
 	case l.spareRest > 0:
-		sched.Until(s, &l.roused, min(deadline.Sub(now), l.spareRest), needed)
+		sched.Until(s, &l.roused, min(deadline.Sub(s.Now()), l.spareRest), needed)
 	default:
-		roused := sched.Until(s, &l.roused, deadline.Sub(now), func() bool { return needed() || l.end > index+spareLag/2 })
+		roused := sched.Until(s, &l.roused, deadline.Sub(s.Now()), func() bool { return needed() || l.end > index+spareLag/2 })
 		if !roused && request.GetWaitMs() > 0 && l.slow() && s.Now().Sub(f.fed) < spareEveryIfSlow {
 			return true
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"cellmend/internal/sched"
+	"cellmend/internal/timing"
 )
 
 // A check asks only the followers that were quickest when all were last asked, as they are every raceEvery.
@@ -15,7 +16,8 @@ const raceEvery, askRestAfter = time.Second, 5 * time.Millisecond
 type termCheck struct {
 	// These are the latest of the Leader's checks that it is to be sent, that it was sent, and that it said yes to.
 	wanted, asked, agreed uint64
-	asking                bool
+	// asking counts the questions under way.
+	asking int
 	// quick says that its yes was needed when all were last asked.
 	quick bool
 }
@@ -24,7 +26,7 @@ type termCheck struct {
 func (l *Leader) ConfirmTerm(timeout time.Duration) error {
 	// Followers that this replica can't connect to may still fetch from it. It turns to that at once if the last check went unanswered.
 	hedge := min(timeout, hedgeAfter+l.Peers.RoundTrip())
-	if l.agreed() < l.termChecks {
+	if l.agreed() < l.hedged {
 		hedge = 0
 	}
 	l.termChecks++
@@ -33,15 +35,16 @@ func (l *Leader) ConfirmTerm(timeout time.Duration) error {
 	var waited time.Duration
 	if l.Sched.Now().Sub(l.raced) < raceEvery {
 		waited = min(hedge, askRestAfter+l.Peers.RoundTrip())
-		l.ask(false)
+		l.ask()
 		if sched.Until(l.Sched, &l.readable, waited, agreed) {
 			return l.unconfirmed(true, timeout)
 		}
 	}
-	l.raced = l.Sched.Now()
-	l.ask(true)
+	l.race, l.raced = l.termChecks, l.Sched.Now()
+	l.ask()
 	inTime := sched.Until(l.Sched, &l.readable, hedge-waited, agreed)
 	if !inTime {
+		l.hedged = max(l.hedged, number)
 		round := l.nextRound()
 		l.rouseSpares()
 		inTime = sched.Until(l.Sched, &l.readable, timeout-hedge, func() bool { return agreed() || l.confirmedRound >= round })
@@ -49,18 +52,18 @@ func (l *Leader) ConfirmTerm(timeout time.Duration) error {
 	return l.unconfirmed(inTime, timeout)
 }
 
-// ask sends the latest check to the quick followers, or has all of them race.
-func (l *Leader) ask(all bool) {
+// ask sends the latest check to the quick followers, or to all while they race.
+func (l *Leader) ask() {
+	racing := l.agreed() < l.race
 	for _, f := range l.eligible {
 		c := &f.termCheck
-		if !all && !c.quick {
+		if !racing && !c.quick {
 			continue
 		}
-		if c.wanted = l.termChecks; !c.asking {
-			c.asking = true
+		if c.wanted = l.termChecks; c.asking < timing.Overlapping(l.Distance()) {
+			c.asking++
 			l.Sched.Go(func() { l.keepAsking(f) })
 		}
-		c.quick = c.quick && !all
 	}
 }
 
@@ -69,18 +72,22 @@ func (l *Leader) agreed() uint64 {
 	return l.quorumReached(func(f *follower) uint64 { return f.termCheck.agreed })
 }
 
-// keepAsking has one question under way at a time, which serves every check that began before it was sent.
+// keepAsking asks one question after another. Each serves every check that began before it was sent.
 func (l *Leader) keepAsking(f *follower) {
 	c := &f.termCheck
 	for l.current() && c.wanted > max(c.asked, l.agreed()) {
-		c.asked = l.termChecks
-		if vote, err := l.Peers.Ask(l.Promise.Record(), f.member); err == nil && vote.GetProven() {
-			c.quick = c.quick || l.agreed() < c.asked
-			c.agreed = c.asked
-			l.readable.Broadcast()
-		} else {
+		number := l.termChecks
+		c.asked = number
+		if vote, err := l.Peers.Ask(l.Promise.Record(), f.member); err != nil || !vote.GetProven() {
+			c.quick = false
 			l.Sched.Sleep(l.Timing.Retry(0))
+			continue
 		}
+		if c.agreed < l.race && number >= l.race {
+			c.quick = l.agreed() < l.race
+		}
+		c.agreed = max(c.agreed, number)
+		l.readable.Broadcast()
 	}
-	c.asking = false
+	c.asking--
 }

@@ -47,3 +47,28 @@ func (ds *Distances) To(peer string) time.Duration {
 func (ds *Distances) KeepCohort(record *api.Record) {
 	*ds = slices.DeleteFunc(*ds, func(d distance) bool { return shard.Member(record, d.peer) == nil })
 }
+
+// floorLasts is about how long a Floor remembers a round trip.
+const floorLasts = 2 * time.Second
+
+// Floor is the shortest of some recent round trips. Busy machines lengthen most round trips, and must
+// not be sent more messages for that. Only distance lengthens them all. The zero value knows of none.
+type Floor struct {
+	// These are the shortest since turned, and in the period before.
+	latest, earlier time.Duration
+	turned          time.Time
+}
+
+// Note takes a round trip.
+func (f *Floor) Note(now time.Time, roundTrip time.Duration) {
+	switch {
+	case f.turned.IsZero():
+		f.latest, f.earlier, f.turned = roundTrip, roundTrip, now
+	case now.Sub(f.turned) > floorLasts/2:
+		f.latest, f.earlier, f.turned = roundTrip, f.latest, now
+	}
+	f.latest = min(f.latest, roundTrip)
+}
+
+// RoundTrip is the shortest, or zero.
+func (f *Floor) RoundTrip() time.Duration { return min(f.latest, f.earlier) }

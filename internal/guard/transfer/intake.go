@@ -31,8 +31,8 @@ const (
 const (
 	// partTime is about how long one answer should occupy a link.
 	partTime = 250 * time.Millisecond
-	// lossyPartTime bounds how far that is stretched to ride out lost packets. It leaves time to renew a lease.
-	lossyPartTime = 600 * time.Millisecond
+	// lossyPartTime bounds how far that is stretched to ride out lost packets.
+	lossyPartTime = 1500 * time.Millisecond
 	// bulkFor is how long after a large or a lost answer the next ones take the bulk lane.
 	bulkFor = 2 * time.Second
 	// The timeout of a transfer doubles after each lost answer, within these bounds.
@@ -81,7 +81,7 @@ func (in *Intake) Begin(t timing.Guard, made peer.Call, roundTrip time.Duration)
 
 // Depth is how many requests should share the window. They spread over the bulk lane's streams before they grow to their full size.
 func (in *Intake) Depth() int {
-	return max(min(in.window/(2*promptBytes), transport.BulkStreams), in.window/BatchBytes, 1)
+	return max(min(in.window/promptBytes, transport.BulkStreams), in.window/BatchBytes, 1)
 }
 
 // BeginAmong is Begin for one of several calls that are under way together.
@@ -108,7 +108,7 @@ func (in *Intake) BeginAmong(depth int, t timing.Guard, made peer.Call, roundTri
 
 // transferTime is how long the window's bytes should take. A long link needs a few round trips to fill, and a few more to repeat lost packets.
 func transferTime(roundTrip time.Duration) time.Duration {
-	return max(partTime, 2*roundTrip, min(5*roundTrip, lossyPartTime))
+	return max(partTime, 2*roundTrip, min(12*roundTrip, lossyPartTime))
 }
 
 // Missed notes an answer that did not come in time.
