@@ -2,12 +2,16 @@ package postgres
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/prometheus/procfs"
+
+	"cellmend/internal/cpu"
 )
 
 func TestBulkLoadThatDrawsIsHeldBackWhileItsFollowerIsBehind(t *testing.T) {
@@ -44,7 +48,7 @@ func TestBulkLoadThatDrawsIsHeldBackWhileItsFollowerIsBehind(t *testing.T) {
 	eventually(t, "the load is reported, so that the primary is not moved for it", func() bool {
 		must(t, b.pull(a))
 		must(t, a.do(func() error { a.engine.Commit(b.state().End.Index); return nil }))
-		return a.state().Crowded
+		return a.state().BulkLoad
 	})
 	replicate(a, b)
 	a.run("insert into enough default values")
@@ -86,16 +90,32 @@ func TestLoginDoesNotWaitForADraw(t *testing.T) {
 	}
 }
 
-func TestPaceSearchesNoBacklogWhileADrawWaits(t *testing.T) {
+func TestManyBulkWritersAreAllHeldBackThoughNoneDraws(t *testing.T) {
 	t.Parallel()
-	a, _, stop := newPair(t)
-	a.run("create sequence s")
+	a, b, stop := newPair(t, unloggedGivenUp)
+	a.run("create unlogged table enough ()")
+	var loaders []*pgconn.PgConn
+	for range 6 {
+		loaders = append(loaders, a.connect())
+	}
 	stop()
-	a.apart("set synchronous_commit = local; select nextval('public.s'); insert into public.t select repeat('x', 1000) from generate_series(1, 100)")
-	eventually(t, "the draw is taken to be at the end", func() bool {
-		must(t, a.engine.commits.Flush(t.Context()))
-		end := a.engine.look().end
-		drawn, _ := a.engine.commits.LastDraw(t.Context())
-		return drawn >= end
+	var loads []<-chan string
+	for _, loader := range loaders {
+		loads = append(loads, begin(t, loader, `do $$ begin while not exists (table enough) loop
+			insert into t select repeat('x', 1000) from generate_series(1, 100); perform pg_sleep(0.05); end loop; end $$`))
+	}
+	running := func(loader *pgconn.PgConn) bool { return !strings.EqualFold(cpu.State(int(loader.PID())), "T") }
+	commit := a.state().Durable.Index
+	eventually(t, "all are paused while the write quorum creeps on", func() bool {
+		commit++
+		must(t, a.do(func() error { a.engine.Commit(commit); return nil }))
+		return !slices.ContainsFunc(loaders, running)
 	})
+	replicate(a, b)
+	a.run("insert into enough default values")
+	for _, loaded := range loads {
+		if <-loaded == "error" {
+			t.Error("a load failed")
+		}
+	}
 }

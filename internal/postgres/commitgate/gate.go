@@ -105,7 +105,7 @@ func (g *Gate) Observe(log Log) {
 		Leading: log.Leading, Suspended: log.Suspended, Resumed: log.Resumed, End: uint64(log.End), Commit: uint64(log.Commit),
 	})
 	if g.set(func() { g.log = log }); log.Received > log.Commit+stirringLead {
-		g.stir()
+		sched.Nudge(g.stirred)
 	}
 }
 

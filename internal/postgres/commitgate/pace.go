@@ -10,64 +10,136 @@ import (
 )
 
 const (
-	// The last draw may be as far ahead of the write quorum as that gets in leadTime, and leastLead in any case.
-	leadTime, leastLead = 250 * time.Millisecond, 4 << 20
-	// Nothing is looked at until the server is stirringLead ahead of the write quorum, nor once it has not been for bulkLasts.
-	stirringLead = leastLead / 8
-	// The lead is looked at every idlePace, and every busyPace for a leadTime after it has been over half of leastLead.
-	idlePace, busyPace = 25 * time.Millisecond, 5 * time.Millisecond
-	// longestPause bounds the harm of pausing a backend that another waits for.
-	longestPause = 500 * time.Millisecond
-	// bulkLasts outlasts the guard's memory of slow commits and probes.
-	bulkLasts = 3 * time.Second
+	// The server may be as far ahead of its write quorum as that gets in leadTime and leadTrips round trips, and leastLead in any case.
+	leadTime, leadTrips, leastLead = 250 * time.Millisecond, 4, 1 << 20
+	// leadGrowth bounds how much further ahead it may be after one pause than before.
+	leadGrowth = 4
+	// Nothing is looked at while the server is under stirringLead ahead.
+	stirringLead = leastLead / 2
+	// The lead is looked at every busyPace while it nears its limit, and at least every idlePace.
+	busyPace, idlePace = 500 * time.Microsecond, 25 * time.Millisecond
+	// After each longestPause, a writer is eased for each easeCost that the write quorum has taken meanwhile.
+	longestPause, easeCost = 500 * time.Millisecond, 512 << 10
+	// A lead of bulkLead is reported as a bulk load, for bulkLasts, which outlasts the guard's memory of slow commits and probes.
+	bulkLead, bulkLasts = 4 << 20, 3 * time.Second
 )
 
-// keepPace holds bulk writers back to the followers' speed while they leave a draw far ahead of the write quorum, since every
-// answer waits for the latest draw. A draw is a record that a client can learn of before any commit (see wal.Drawing).
-// The writers' own commits would wait as long. Only the speed of answers depends on this, and never their safety.
+// pacer holds bulk writers back to the followers' speed. Every other session's commit waits for the lead that they have, and so does
+// every read if they draw (see wal.Drawing). Their own commits would wait as long. Only the speed of answers depends on this, and never their safety.
+type pacer struct {
+	*Gate
+	writers *server.Writers
+	// allowed is the lead at which writers are paused. They go on at three quarters of it.
+	allowed wal.LSN
+	paused  bool
+	// resumed is when they last went on, eased when some were last let go for a moment, and advanced when the write quorum last moved.
+	resumed, eased, advanced progress
+}
+
+// progress is where the write quorum was at some time.
+type progress struct {
+	at     time.Time
+	commit wal.LSN
+}
+
+// keepPace runs until ctx ends.
 func (g *Gate) keepPace(ctx context.Context, writers *server.Writers) {
-	defer writers.Resume()
-	var measured, busy, paused, stirred time.Time
-	var mark, allowed wal.LSN
-	for rest := idlePace; (!paused.IsZero() || g.awaitBacklog(ctx, &stirred)) && sched.Rest(ctx, rest); {
-		drawn, commit := g.LastDraw(ctx)
-		now := time.Now()
-		g.noteBulk(now)
-		if passed := now.Sub(measured); passed >= leadTime {
-			measured, mark, allowed = now, commit, max(leastLead, (commit-mark)/wal.LSN(passed/leadTime))
+	p := &pacer{Gate: g, writers: writers}
+	for calm := (time.Time{}); ; calm = time.Now() {
+		select {
+		case <-g.stirred:
+		case <-ctx.Done():
+			return
 		}
-		if drawn > commit+leastLead/2 {
-			busy = now
+		log, _ := g.now()
+		if p.advanced = (progress{time.Now(), log.Commit}); time.Since(calm) > bulkLasts {
+			p.allowed = leastLead // the link may have changed
 		}
-		if rest = idlePace; now.Sub(busy) < leadTime {
-			rest = busyPace
-		}
-		if drawn <= commit+allowed {
-			paused = time.Time{}
-			writers.Resume()
-			continue
-		}
-		if now.Sub(paused) > longestPause {
-			paused = now
-			writers.Ease()
-		}
-		writers.Pause()
-		if commit > mark {
-			writers.NoteOutrun()
-		}
-		// A look at thousands of backends is not to take a whole processor.
-		rest = max(rest, 2*time.Since(now))
-		// A writer that is paused fills no segment, and so flushes nothing.
-		brief, cancel := context.WithTimeout(ctx, busyPace)
-		_ = g.bringIn(brief, drawn) // the flush goes on
-		cancel()
+		p.resumed = p.advanced
+		p.followLoad(ctx)
+		p.paused = false
+		writers.Resume()
 	}
+}
+
+// followLoad returns once the server is no longer ahead.
+func (p *pacer) followLoad(ctx context.Context) {
+	rest, before := busyPace, p.Written()
+	for p.backlogged() {
+		log, _ := p.now()
+		written, began := max(p.Written(), log.End), time.Now()
+		p.look(ctx, log, written)
+		// The next look comes before half of the room is used up. One at thousands of backends is not to take a whole processor.
+		room := log.Commit + p.allowed - min(written, log.Commit+p.allowed)
+		fills := float64(rest) * float64(room) / float64(max(written-min(before, written), 1)) / 2
+		if written == before {
+			fills = float64(idlePace / 5)
+		}
+		rest, before = max(time.Duration(min(fills, float64(2*rest), float64(idlePace))), busyPace), written
+		if p.paused {
+			rest = max(rest, time.Since(began))
+		}
+		if !sched.Rest(ctx, rest) {
+			return
+		}
+	}
+}
+
+func (p *pacer) look(ctx context.Context, log Log, written wal.LSN) {
+	now, lead, limit := progress{time.Now(), log.Commit}, written-log.Commit, p.allowed
+	if log.Commit > p.advanced.commit {
+		p.advanced = now
+	}
+	if p.paused {
+		limit -= limit / 4
+	}
+	// With no write quorum, every commit waits whatever the lead. Only reads, which wait for draws, then gain by a pause.
+	helps := now.at.Sub(p.advanced.at) < ConfirmTimeout || log.Drawn > log.Commit
+	switch {
+	case lead > limit && helps:
+		p.pause(ctx, now, written)
+	case p.paused:
+		p.resume(ctx, now)
+	}
+	if (lead > bulkLead || p.writers.Paused() > 0) && p.Serving() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.bulky = now.at
+	}
+}
+
+func (p *pacer) pause(ctx context.Context, now progress, written wal.LSN) {
+	switch taken := now.commit - p.eased.commit; {
+	case !p.paused:
+		p.paused, p.eased = true, now
+	case now.at.Sub(p.eased.at) < longestPause:
+	case now.at.Sub(p.advanced.at) > 2*longestPause:
+		p.eased = now
+		p.writers.Ease(p.writers.Paused())
+	case taken >= easeCost:
+		p.eased = now
+		p.writers.Ease(int(taken / easeCost))
+	}
+	p.writers.Pause()
+	// A writer that is paused fills no segment, and so flushes nothing.
+	brief, cancel := context.WithTimeout(ctx, busyPace)
+	defer cancel()
+	_ = p.bringIn(brief, written) // the flush goes on
+}
+
+// resume lets the writers go on, with a lead that fits the write quorum's speed since they last did.
+func (p *pacer) resume(ctx context.Context, now progress) {
+	distance, _ := sched.Ask(ctx, p.opts.Sched, p.opts.Quorum.Distance)
+	fits := float64(now.commit-p.resumed.commit) * float64(leadTime+leadTrips*distance) / float64(now.at.Sub(p.resumed.at))
+	p.allowed = wal.LSN(max(min(fits, leadGrowth*float64(p.allowed)), leastLead))
+	p.paused, p.resumed = false, now
+	p.writers.Resume()
 }
 
 // NoteWrite says that the server has written WAL which its stream may not bring for some time. It does not wait.
 func (g *Gate) NoteWrite() {
 	if g.backlogged() {
-		g.stir()
+		sched.Nudge(g.stirred)
 	}
 }
 
@@ -76,63 +148,9 @@ func (g *Gate) backlogged() bool {
 	return max(g.Written(), log.Received) > log.Commit+stirringLead
 }
 
-func (g *Gate) stir() {
-	select {
-	case g.stirred <- struct{}{}:
-	default:
-	}
-}
-
-// awaitBacklog returns at once if the server has lately been ahead, and else once it is. It reports false if ctx has ended.
-func (g *Gate) awaitBacklog(ctx context.Context, last *time.Time) bool {
-	if !g.backlogged() {
-		if time.Since(*last) < bulkLasts {
-			return true
-		}
-		select {
-		case <-g.stirred:
-		case <-ctx.Done():
-			return false
-		}
-	}
-	*last = time.Now()
-	return true
-}
-
-func (g *Gate) noteBulk(now time.Time) {
-	log, seen := g.now()
-	written := log.End
-	if seen.draws != nil {
-		if end, err := seen.draws.End(); err == nil {
-			written = end
-		}
-	}
-	if written > log.Commit+leastLead && g.Serving() {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.bulky = now
-	}
-}
-
-// BulkLoad reports whether the server has lately written far ahead of the write quorum, with or without a draw. It does not wait.
+// BulkLoad reports whether the server has lately been far ahead of the write quorum, or has been kept from that. It does not wait.
 func (g *Gate) BulkLoad() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return time.Since(g.bulky) < bulkLasts
-}
-
-// LastDraw returns about where the last draw ends, and how far the write quorum has got.
-func (g *Gate) LastDraw(ctx context.Context) (drawn, commit wal.LSN) {
-	log, seen := g.now()
-	if seen.draws == nil {
-		return log.Drawn, log.Commit
-	}
-	// While the log has a draw that waits, the last is taken to be at the end. A load would run on during a search of its backlog.
-	if written, err := seen.draws.End(); err == nil && log.Drawn > log.Commit {
-		return written, log.Commit
-	}
-	if unlogged, err := seen.draws.Glance(ctx, log.End, log.Drawing); err == nil && unlogged > log.End {
-		return unlogged, log.Commit
-	}
-	return log.Drawn, log.Commit
 }

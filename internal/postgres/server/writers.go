@@ -10,20 +10,22 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"cellmend/internal/cpu"
 )
 
 const (
 	// A bulk writer has made bulkBytes of WAL within bulkWithin.
-	bulkBytes, bulkWithin = 256 << 10, time.Second
+	bulkBytes, bulkWithin = 64 << 10, time.Second
 	// One that only waits for a processor gets turnPatience, or it would never be caught on a busy machine.
 	turnPatience = 50 * time.Millisecond
 	// One that is eased may make easeBytes, which it is given easeWithin for.
 	easeBytes, easeWithin = 16 << 10, 5 * time.Millisecond
 	// walBytesAt is the offset of wal_bytes in WalUsage, of instrument.h.
 	walBytesAt = 16
-	// A backend is stopped up to stopTries times in a row, to catch it with no lock. Each time it gets stopPatience to stop.
-	stopTries, stopPatience, stopPoll = 8, time.Millisecond, 50 * time.Microsecond
+	// A backend is stopped up to stopRounds times in a row, to catch it with no lock. Each time it gets stopPatience to stop.
+	stopRounds, stopPatience, stopPoll = 16, time.Millisecond, 50 * time.Microsecond
 )
 
 // Writers pauses the clients' backends that make WAL in bulk. It is not for concurrent use.
@@ -48,22 +50,44 @@ func (p *Process) OpenWriters() (*Writers, error) {
 	return &Writers{process: p, usage: usage, holdoffs: holdoffs, paused: map[int]*os.Process{}}, errors.Join(unnamed, err)
 }
 
-// Pause stops those that have written in bulk since an earlier call, until Resume. It may miss some.
+// Pause stops those that write in bulk, until Resume. It may miss some, or catch a busy session that wrote
+// as much long ago. That costs the session little, since its commit would wait for the same lead.
 func (w *Writers) Pause() {
 	_, serving := w.process.children()
 	before := w.seen
 	w.seen = make(map[int]written, len(serving))
+	var found []int
 	for _, pid := range serving {
+		was := before[pid]
+		if w.paused[pid] != nil {
+			w.seen[pid] = was
+			continue
+		}
 		now, err := w.read(pid)
 		if err != nil {
 			continue
 		}
-		was := before[pid]
-		if now.at.Sub(was.at) > bulkWithin || w.paused[pid] != nil || now.bytes >= was.bytes+bulkBytes && w.stop(pid) {
+		recent := now.at.Sub(was.at) <= bulkWithin
+		if now.bytes >= was.bytes+bulkBytes && w.worthStopping(pid, recent) && w.stop(pid) {
+			found = append(found, pid)
+		} else if !recent {
 			was = now
 		}
 		w.seen[pid] = was
 	}
+	w.settle(found)
+}
+
+// worthStopping leaves out a backend that sleeps, unless it has lately written and holds no lock, as between two pieces of a COPY.
+func (w *Writers) worthStopping(pid int, recent bool) bool {
+	state := cpu.State(pid)
+	return state == "R" || state != "T" && recent && w.holdsNothing(pid)
+}
+
+// holdsNothing reports whether a backend would heed a cancel request. It then holds no lightweight lock, on the WAL or on a page.
+func (w *Writers) holdsNothing(pid int) bool {
+	var holdoffs [4]byte
+	return readBackend(pid, w.holdoffs, holdoffs[:]) == nil && holdoffs == [4]byte{}
 }
 
 func (w *Writers) read(pid int) (written, error) {
@@ -72,46 +96,66 @@ func (w *Writers) read(pid int) (written, error) {
 	return written{binary.LittleEndian.Uint64(word[:]), time.Now()}, err
 }
 
-// Ease lets each that is paused heed its signals and get past a brief lock. It pauses it again as soon as it writes
-// on, since a backend makes more WAL between two calls of Pause than a slow link takes in a second.
-func (w *Writers) Ease() {
-	for _, pid := range slices.Collect(maps.Keys(w.paused)) {
+// Paused counts those that are.
+func (w *Writers) Paused() int { return len(w.paused) }
+
+// Ease lets so many of them, chosen at random, heed their signals and get past a brief lock. It pauses each again as soon as it writes on.
+func (w *Writers) Ease(count int) {
+	paused := slices.Collect(maps.Keys(w.paused))
+	for _, pid := range paused[:min(count, len(paused))] {
 		was, err := w.read(pid)
-		w.resume(pid)
-		for now := was; err == nil && now.at.Sub(was.at) < easeWithin; now, err = w.read(pid) {
-			if now.bytes >= was.bytes+easeBytes && w.stop(pid) {
-				break
-			}
-			time.Sleep(stopPoll)
+		w.signal(pid, syscall.SIGCONT)
+		for now := was; err == nil && now.at.Sub(was.at) < easeWithin && now.bytes < was.bytes+easeBytes; now, err = w.read(pid) {
+			nap()
 		}
+		w.signal(pid, syscall.SIGSTOP)
+		w.settle([]int{pid})
 	}
 }
 
-// stop leaves a backend stopped only where it would heed a cancel request. It then holds no lightweight lock, on the WAL or on a page.
+// stop signals a backend wherever it is, and settle must follow.
 func (w *Writers) stop(pid int) bool {
 	// The handle can't come to mean another process.
 	backend, err := os.FindProcess(pid)
 	if err != nil {
 		return false
 	}
-	ours := slices.Contains(w.process.childIDs(), pid)
-	for try := 0; ours && try < stopTries && cpu.State(pid) != "T" && backend.Signal(syscall.SIGSTOP) == nil; try++ {
-		var holdoffs [4]byte
-		if awaitStop(pid) && readBackend(pid, w.holdoffs, holdoffs[:]) == nil && holdoffs == [4]byte{} {
-			w.paused[pid] = backend
-			return true
-		}
-		_ = backend.Signal(syscall.SIGCONT) // it may have ended
-		time.Sleep(stopPoll)
+	if !slices.Contains(w.process.childIDs(), pid) || backend.Signal(syscall.SIGSTOP) != nil {
+		_ = backend.Release()
+		return false
 	}
-	_ = backend.Release()
-	return false
+	w.paused[pid] = backend
+	return true
 }
+
+// settle leaves backends stopped only where they hold nothing. Those that hold a lock are moved on in short steps, one at a time, while the rest
+// stand still. Any that ran meanwhile would make more WAL than a slow link takes in a second. One that can't be caught is let go.
+func (w *Writers) settle(stopped []int) {
+	for round := 0; round < stopRounds && len(stopped) > 0; round++ {
+		stopped = slices.DeleteFunc(stopped, func(pid int) bool {
+			if round > 0 {
+				w.signal(pid, syscall.SIGCONT)
+				nap()
+				w.signal(pid, syscall.SIGSTOP)
+			}
+			if !awaitStop(pid) {
+				w.resume(pid)
+				return true
+			}
+			return w.holdsNothing(pid)
+		})
+	}
+	for _, pid := range stopped {
+		w.resume(pid)
+	}
+}
+
+// nap sleeps for stopPoll. The runtime's own timers would take a millisecond.
+func nap() { _ = unix.Nanosleep(new(unix.NsecToTimespec(int64(stopPoll))), nil) } // a signal only shortens it
 
 // awaitStop reports whether a backend that has been signalled stops in time.
 func awaitStop(pid int) bool {
-	for began := time.Now(); ; {
-		time.Sleep(stopPoll)
+	for began := time.Now(); ; nap() {
 		switch state, waited := cpu.State(pid), time.Since(began); {
 		case strings.EqualFold(state, "T"): // the letter is in lower case under a tracer
 			return true
@@ -121,17 +165,15 @@ func awaitStop(pid int) bool {
 	}
 }
 
-// NoteOutrun has the server count as crowded for a while, if any is paused. Commits that are kept quick
-// would otherwise hide the load, and a link that the load has filled would pass for a bad one.
-func (w *Writers) NoteOutrun() {
-	if len(w.paused) > 0 {
-		w.process.Crowd.NoteOutrun()
-	}
-}
+func (w *Writers) signal(pid int, signal syscall.Signal) { _ = w.paused[pid].Signal(signal) } // it may have ended
 
 // Resume lets all go on.
 func (w *Writers) Resume() {
 	for pid := range w.paused {
+		// It has shown what it is, so little more WAL will have it paused again.
+		if now, err := w.read(pid); err == nil && now.bytes >= bulkBytes {
+			w.seen[pid] = written{now.bytes - bulkBytes + easeBytes, now.at}
+		}
 		w.resume(pid)
 	}
 }

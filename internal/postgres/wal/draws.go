@@ -36,15 +36,6 @@ func NewDraws(buffers *Buffers) *Draws { return &Draws{buffers: buffers} }
 // made before the call. What can't be read counts as one. If ctx has
 // ended, it fails rather than read a file, or much. known has followed the records up to after.
 func (d *Draws) Last(ctx context.Context, after LSN, known Drawing) (LSN, error) {
-	return d.last(ctx, after, known, true)
-}
-
-// Glance is Last for a caller that gives no answer. It stops before what can't be read yet, which would otherwise count as a draw for everybody.
-func (d *Draws) Glance(ctx context.Context, after LSN, known Drawing) (LSN, error) {
-	return d.last(ctx, after, known, false)
-}
-
-func (d *Draws) last(ctx context.Context, after LSN, known Drawing, insist bool) (LSN, error) {
 	end, err := d.buffers.end()
 	if err != nil || end <= after {
 		return after, err
@@ -73,7 +64,7 @@ func (d *Draws) last(ctx context.Context, after LSN, known Drawing, insist bool)
 		}
 		drawn := d.drawn
 		d.mu.Unlock()
-		if done || err != nil || vain > 0 && !insist {
+		if done || err != nil {
 			return max(after, min(drawn, end)), err
 		}
 	}

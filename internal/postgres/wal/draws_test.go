@@ -93,25 +93,6 @@ func TestWhatCannotBeReadCountsAsADrawUnlessItCannotBeFinished(t *testing.T) {
 	}
 }
 
-func TestGlanceLeavesAHalfCopiedRecordForLater(t *testing.T) {
-	data, ends := layOut([]int{8, 8})
-	whole := data[:ends[1]-testStart]
-	half := slices.Clone(whole)
-	clear(half[len(half)-8:])
-	memory, buffers := newBuffers(t, t.TempDir())
-	memory.put(half)
-	memory.reserve(ends[1])
-	draws := NewDraws(buffers)
-	if _, err := draws.Glance(t.Context(), ends[0], Drawing{}); err != nil {
-		t.Fatal(err)
-	}
-	memory.put(whole)
-	got, err := draws.Last(t.Context(), ends[0], Drawing{})
-	if _, unsure := draws.Commits(); got != ends[0] || unsure != 0 || err != nil {
-		t.Errorf("an answer waits for %s, and is unsure up to %s: %v", got, unsure, err)
-	}
-}
-
 func TestHurriedCallerReadsNoFile(t *testing.T) {
 	data, ends := layOut([]int{1, drawLength, PageSize, PageSize, PageSize, PageSize, 1})
 	memory, buffers := newBuffers(t, t.TempDir())
