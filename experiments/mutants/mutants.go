@@ -74,6 +74,13 @@ func mutants() []mutant {
 		{"lease-promise", "the end of a lease from fetches within the followers' promise", []edit{
 			{"internal/guard/leader/lease.go", "answered.Add(l.Timing.Lease(", "answered.Add(3 * l.Timing.Lease("},
 		}},
+		{"pipeline-sent", "the rule that a pipeline's fetch acknowledges only what is on disk, and not all that has been sent", []edit{
+			{"internal/guard/leader/fetch.go", "		return l.answerInTurn(", "if f.counts {\nl.acknowledge(f, p.place.position.Index, request)\n}\nreturn l.answerInTurn("},
+		}},
+		{"feeder-term", "the limit of a feeder to the neighbours that follow its own term", []edit{
+			{"internal/guard/site/giver.go", "end.Term == term && ", ""},
+			{"internal/guard/follower/report.go", " && f.Promise.Record().GetTerm() == term", ""},
+		}},
 		{"second-round", "the confirmation's second round", []edit{
 			{confirmGo, "second := c.poll(record, wanted)", "second := first"},
 		}},

@@ -97,6 +97,7 @@ func (e *watchedEngine) Commit(index uint64) {
 }
 
 func (e *watchedEngine) Append(chunk *api.Chunk) error {
+	e.judge.checkFarEntry(e.replica, shard.PositionOf(chunk.GetLast()))
 	err := e.DB.Append(chunk)
 	e.judge.stored(e.replica.id(), e.State().Durable)
 	return err

@@ -109,7 +109,9 @@ func (n *network) handshake(a, b *node) (takes time.Duration, connects bool) {
 
 // travel is a packet's time on a sound link.
 func (n *network) travel() time.Duration {
-	return n.lag + 50*time.Microsecond + time.Duration(n.fleet.world.Rand().Int64N(int64(300*time.Microsecond+n.fleet.shape.Latency)))
+	least := n.fleet.shape.leastLatency()
+	spread := 300*time.Microsecond + n.fleet.shape.Latency - 2*least
+	return n.lag + least + 50*time.Microsecond + time.Duration(n.fleet.world.Rand().Int64N(int64(spread)))
 }
 
 // blocked reports whether nothing gets from one node to another.

@@ -47,6 +47,7 @@ func newNetwork(f *fleet) *network {
 }
 
 func (n *network) route(p transport.Packet) []time.Duration {
+	n.fleet.verdict.noteDistance(p)
 	rand := n.fleet.world.Rand()
 	from, to := n.nodes[p.Caller.Name], n.nodes[p.Server.Name]
 	if p.Back {

@@ -46,6 +46,7 @@ func (s strike) changeSpec() {
 	switch {
 	case s.Action == ChangePolicy:
 		spec.Policy = &api.Policy{K: uint32(1 + s.Variant%2), Durability: api.Durability(s.Variant / 2 % 2), Reads: api.Reads(min(s.Variant/4, 1))}
+		spec.Policy.Regions = s.spec.GetPolicy().GetRegions()
 	case leaves:
 		spec.Cohort = slices.DeleteFunc(spec.Cohort, func(m *api.Member) bool { return m.GetId() == moved.id() })
 	default:

@@ -49,6 +49,8 @@ type Shape struct {
 	// Up to Latency is added to each packet, and about SyncTime to each sync.
 	// RequestEvery, unless it is zero, is the clients' pace.
 	Latency, SyncTime, RequestEvery time.Duration
+	// Steady gives every packet a third of Latency at least, and two thirds at most, as distance does.
+	Steady bool `json:",omitempty"`
 	// Step, unless it is zero, puts all replicas, hosts and agents on one processor, and is the cost of each step there.
 	Step time.Duration
 	// Processors is what each host paces its work by. It is 8 if it is zero.
@@ -115,6 +117,9 @@ func (s Shape) String() string {
 	text := fmt.Sprintf("cohort in cells %s, k=%d, %s, %d agents a cell", s.Cohort, s.K, policyName(s.Durability), s.Agents)
 	if s.Observers != "" {
 		text += ", observers in " + s.Observers
+	}
+	if s.Steady {
+		text += ", steady links"
 	}
 	if s.OtherShards > 0 {
 		text += fmt.Sprintf(", %d other shards", s.OtherShards)
