@@ -144,7 +144,7 @@ func replicaOf(g *api.Glance, cell string, fresh bool) replicaView {
 		id: g.GetReplica(), cell: cell, host: g.GetHost(), condition: g.GetCondition(), term: g.GetTerm(), build: g.GetBuild(),
 		status: g.GetStatus(), fresh: fresh, slowDisk: g.GetSlowDisk(), declared: g.GetDeclared(), primaryShutOut: g.GetPrimaryShutOut(),
 		backups: g.GetBackups(),
-		farLag: g.GetFarLag(),
+		farLag:  g.GetFarLag(),
 	}
 }
 
