@@ -3,7 +3,7 @@ about: >
   regions fail over by themselves, and lose nothing. An operator promotes the others' far site, which may lose only
   their last writes. The region returns and is fenced, and the shards move back with no loss.
 seed: 1
-length: {small: 45s, one-machine: 120s}
+length: {small: 45s, one-machine: 75s}
 fleet:
   engine: postgres
   cells:

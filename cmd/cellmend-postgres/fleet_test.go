@@ -73,6 +73,14 @@ func startFleetWith(t *testing.T, settings map[string]string) *fleet {
 }
 
 func startFleetAs(t *testing.T, declare func(lab.Topology)) *fleet {
+	topology, err := lab.Uniform(3, 2, 6)
+	must(t, err)
+	topology.Engine = lab.Postgres
+	declare(topology)
+	return startFleetOf(t, topology)
+}
+
+func startFleetOf(t *testing.T, topology lab.Topology) *fleet {
 	postgres, err := server.FindPrograms()
 	if err != nil {
 		t.Skip(err)
@@ -81,10 +89,6 @@ func startFleetAs(t *testing.T, declare func(lab.Topology)) *fleet {
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-w", "-o", programs, ".").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
-	topology, err := lab.Uniform(3, 2, 6)
-	must(t, err)
-	topology.Engine = lab.Postgres
-	declare(topology)
 	l, err := lab.Up(t.Context(), lab.Options{Dir: openDir(t), Programs: programs, Topology: topology})
 	must(t, err)
 	t.Cleanup(func() { must(t, l.Down()) })

@@ -124,7 +124,8 @@ func (d *draft) spread(number int) map[string]int {
 func (d *draft) spreadOver(cells []string, size, number int, observers bool) map[string]int {
 	each, members := size/len(cells), map[string]int{}
 	for _, r := range d.free {
-		if r.GetObserver() == observers {
+		promoted := d.record.GetSite() != nil && shard.Member(d.record, r.GetMember().GetId()) != nil
+		if r.GetObserver() == observers || promoted {
 			members[r.GetMember().GetCell()]++
 		}
 	}

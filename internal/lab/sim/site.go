@@ -200,16 +200,21 @@ func (d *disaster) insist(region *api.Region, what string, done func() bool, run
 func (d *disaster) promote() bool {
 	promoted := func() bool { return d.judge.newest().GetSite() != nil && d.primary().status().GetServing() }
 	return d.insist(d.site, "been promoted", promoted, func(a *agent.Agent) (*api.Repair, error) {
-		survey, err := a.Sites().Survey(&api.SiteRequest{Site: d.site, Lost: d.home})
-		if err != nil || len(survey.GetShards()) == 0 || survey.GetShards()[0].GetState() != api.SiteState_SITE_STATE_PROMOTABLE {
-			return nil, fmt.Errorf("the survey found %v", survey)
-		}
-		request := &api.PromoteRequest{Shard: firstShard, Site: d.site, Lost: d.home, Waiver: survey.GetShards()[0].GetWaiver()}
-		if request.Era, err = a.Global.BeginEra(); err != nil {
-			return nil, err
-		}
-		return a.Sites().Promote(request, operatorName)
+		return promoteSite(a, d.site, d.home)
 	})
+}
+
+// promoteSite does what `cellmend region promote` does for the first shard.
+func promoteSite(a *agent.Agent, site, lost *api.Region) (*api.Repair, error) {
+	survey, err := a.Sites().Survey(&api.SiteRequest{Site: site, Lost: lost})
+	if err != nil || len(survey.GetShards()) == 0 || survey.GetShards()[0].GetState() != api.SiteState_SITE_STATE_PROMOTABLE {
+		return nil, fmt.Errorf("the survey found %v", survey)
+	}
+	request := &api.PromoteRequest{Shard: firstShard, Site: site, Lost: lost, Waiver: survey.GetShards()[0].GetWaiver()}
+	if request.Era, err = a.Global.BeginEra(); err != nil {
+		return nil, err
+	}
+	return a.Sites().Promote(request, operatorName)
 }
 
 // promoted notes what a promotion does not excuse: whatever is on the disk of a member of the new cohort.
