@@ -107,6 +107,34 @@ func mutants() []mutant {
 			{"internal/repair/waiver.go", "	asked = withoutFormer(p.Record, asked, p.Registered)", "	_ = asked"},
 			{"internal/repair/reopened.go", "if len(c.plan.Options) == 0 || ", "if true || "},
 		}},
+		{"cross-region", "the regions in a write quorum: any other cell counts", []edit{
+			{"internal/shard/region.go", "return !SameRegion(policy, primary, follower)", "return primary.GetCell() != follower.GetCell()"},
+		}},
+		{"stay-in-region", "a failover's preference for the old primary's region", []edit{
+			{"internal/repair/region.go", "return !shard.SameRegion(", "return false && !shard.SameRegion("},
+		}},
+		{"era", "a promotion's new era: it has only the restored store's epoch", []edit{
+			{"internal/store/era.go", "era := shard.Era(old.epoch) + 1", "era := shard.Era(old.epoch)"},
+			{"internal/agent/site.go", "request.GetEra() <= shard.Era(", "request.GetEra() < shard.Era("},
+		}},
+		{"left-behind", "the refusal of a store that missed an era: it is reopened", []edit{
+			{"internal/store/link.go", "if l.leftBehind(found) {", "if false {"},
+		}},
+		{"fork", "the fork in a promotion's record, by which an abandoned log is kept", []edit{
+			{"internal/shard/site.go", "if end.Term < fork.GetTerm() &&", "if false &&"},
+		}},
+		{"abandoned-wins", "the report of an abandoned log as an empty one", []edit{
+			{"internal/guard/status.go", `if status.GetAbandoned() != "" {`, "if false {"},
+		}},
+		{"tell-demoted", "the showing of a promotion to the old cohort", []edit{
+			{"internal/agent/era/era.go", "m.Sched.Go(func() { m.repeat(m.tellDemoted) })", ""},
+		}},
+		{"ask-regions", "an agent's question to the other regions about the era", []edit{
+			{"internal/agent/era/era.go", "m.Sched.Go(func() { m.repeat(m.askOtherRegions) })", ""},
+		}},
+		{"stay-at-site", "the bar on a move back that no operator asked for", []edit{
+			{"internal/shard/site.go", "return r.GetSite() != nil && !In(", "return false && !In("},
+		}},
 		{"seal", "the reopening by the restore command; agents may still notice", []edit{unsealed}},
 		{"reopening", "all reopening of a restored store", []edit{
 			unsealed,

@@ -79,9 +79,13 @@ type disaster struct {
 	strays bool
 }
 
-func (sh *simShard) loseRegion(s Scenario) {
+func newDisaster(sh *simShard, loss SiteLoss) *disaster {
 	regions := sh.nearAndFar()
-	d := &disaster{simShard: sh, SiteLoss: *s.Loss, home: regions[0], site: regions[1]}
+	return &disaster{simShard: sh, SiteLoss: loss, home: regions[0], site: regions[1]}
+}
+
+func (sh *simShard) loseRegion(s Scenario) {
+	d := newDisaster(sh, *s.Loss)
 	sh.load.start(requestEvery)
 	sh.await(Setup, recoverWithin, sh.unhealthy)
 	sh.run(3 * time.Second) // for the cells to remember the global store

@@ -7,6 +7,8 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/agent"
+	"cellmend/internal/shard"
+	"cellmend/internal/transport"
 )
 
 func farSite(loss SiteLoss, events ...Event) Scenario {
@@ -90,4 +92,30 @@ func TestAQuorumOverTwoRegionsIsPromotedWithNoLoss(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The site's primary dies before its first entry, and a reopened store has the next term change ask every replica.
+func TestAnAbandonedLogIsNotTakenThoughItIsTheLongest(t *testing.T) {
+	tell(t, farSite(SiteLoss{}).Shape, func(s story) {
+		s.run(3 * time.Second)
+		d := newDisaster(s.simShard, SiteLoss{})
+		heal := s.cutCells(d.atHome, 0)
+		s.mustWrite()
+		for _, a := range d.agentsIn(d.home) {
+			a.process.Stop()
+		}
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			_, announces := p.Request.(*api.MendRequest)
+			return nil, announces && s.judge.newest().GetCause() == shard.PromotedCause
+		})
+		d.agentsIn(d.site)[0].command(func(a *agent.Agent) (*api.Repair, error) { return promoteSite(a, d.site, d.home) })
+		s.until(5*time.Second, "the promotion", func() bool { return s.judge.newest().GetSite() != nil })
+		heal()
+		s.hit(GlobalEmpty, "d1", 0)
+		s.primary().stop()
+		s.until(repairWithin, "a failover at the site", s.servesAfter(s.term()))
+		opened, fork := s.judge.openings[len(s.judge.openings)-1], s.judge.newest().GetForks()[0]
+		s.expect(opened.end == shard.PositionOf(fork.GetFrom()), "the site went on from %v, and not from its fork", opened.end)
+		d.restartAgents(d.home)
+	})
 }
