@@ -104,7 +104,9 @@ type Agent struct {
 	budgets   map[fault.Remedy]*repairBudget
 	// reseeding holds the replicas that receive a whole copy, or are about to.
 	reseeding map[*replicaWatch]bool
-	placer    *placer
+	// queuedCopies holds those that have lately had to wait for the others.
+	queuedCopies map[*repairer]queuedCopy
+	placer       *placer
 
 	// globalUp is the global store's health as last seen. It last fell at globalLost,
 	// and last returned from an outage at globalBack.
@@ -147,14 +149,14 @@ func New(o Options) *Agent {
 		firstStarts:     newAdmission(o.Sched, delay, policy, admissionSize{first: 64, most: 256, running: 256}),
 		// A failover mostly waits for others, and writes wait for it, so they all start at once until that proves too many.
 		failovers: newAdmission(o.Sched, delay, policy, admissionSize{first: 64, most: 64, running: 128}),
-		reseeding: map[*replicaWatch]bool{},
-		farthest:  map[string]time.Duration{},
-		machines:  map[string]*machine{},
-		peers:     map[string]*peer{},
-		oldPeers:  oldPeers{},
-		budgets:   map[fault.Remedy]*repairBudget{fault.Restart: {}, fault.Reseed: {}, fault.Replace: {}},
-		started:   o.Sched.Now(),
-		idPrefix:  fmt.Sprintf("%s-%06x", o.Self.GetName(), o.Sched.Rand().Uint32N(1<<24)),
+		reseeding: map[*replicaWatch]bool{}, queuedCopies: map[*repairer]queuedCopy{},
+		farthest: map[string]time.Duration{},
+		machines: map[string]*machine{},
+		peers:    map[string]*peer{},
+		oldPeers: oldPeers{},
+		budgets:  map[fault.Remedy]*repairBudget{fault.Restart: {}, fault.Reseed: {}, fault.Replace: {}},
+		started:  o.Sched.Now(),
+		idPrefix: fmt.Sprintf("%s-%06x", o.Self.GetName(), o.Sched.Rand().Uint32N(1<<24)),
 	}
 	a.FindHost, a.placer = a.findHost, newPlacer(a)
 	a.Heard, a.Slack = a.noteDistance, func() time.Duration { return max(delay.changeSlack(), a.verdicts.CellSlack()) }

@@ -134,6 +134,7 @@ type episode struct {
 	witnesses witnesses
 	// reseeds counts the attempts that began a whole copy.
 	attempts, reseeds int
+	copied            copyHeadway
 	lastError         error
 }
 

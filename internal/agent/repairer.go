@@ -279,6 +279,7 @@ func (r *repairer) mend(try *attempt, target repair.Target, reseedFrom *api.Memb
 	case err == nil:
 		if reseedFrom != nil {
 			r.copying = &wholeCopy{attempt: try, bootBefore: target.BootID, boot: status.GetBootId(), began: a.Sched.Now()}
+			r.copying.furthestBefore = r.episode.copied.furthest
 			r.episode.reseeds++
 		}
 		r.hear(status)

@@ -24,6 +24,9 @@ func (r *repairer) failingSince() (since time.Time, failing bool) {
 			since, failing = c.since, true
 		}
 	}
+	if failing && r.episode != nil && r.episode.copied.advanced.After(since) {
+		since = r.episode.copied.advanced // a replacement would have to begin that copy again
+	}
 	return since, failing
 }
 

@@ -2,12 +2,14 @@ package agent
 
 import (
 	"errors"
+	"maps"
 	"time"
 
 	"cellmend/api"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 	"cellmend/internal/shard"
+	"cellmend/internal/timing"
 )
 
 // maxReseeds bounds an agent's reseeds, apart from its quick repairs. Each host bounds those of its own machine.
@@ -16,13 +18,8 @@ const maxReseeds = 16
 func (r *repairer) reseed(try *attempt, target repair.Target) (*pause, error) {
 	a, entry, status := r.shard.agent, try.entry, r.status
 	failed := max(r.episode.reseeds, r.retries[entry.GetFault()].reseeds)
-	if r.ticket.Left() && len(a.reseeding) < maxReseeds {
-		r.ticket = a.copies.Take(a.hostsOf(r.member()), &r.changed)
-	}
-	// Large copies can keep their places for hours, and each repair must start in time.
-	crowded := r.ticket.Waiting() || len(a.reseeding) >= maxReseeds
-	if crowded && a.Sched.Now().Sub(r.ready) < a.Timing.ReseedQueue()+a.delay.changeSlack() {
-		return &pause{api.Wait_WAIT_TURN, "other reseeds to finish", a.Timing.Turn}, nil
+	if wait := r.awaitOtherReseeds(target); wait != nil {
+		return wait, nil
 	}
 	a.reseeding[r.replicaWatch] = true
 	defer func() {
@@ -36,7 +33,8 @@ func (r *repairer) reseed(try *attempt, target repair.Target) (*pause, error) {
 		return &pause{api.Wait_WAIT_REPLICAS, "other followers to form a write quorum without it", a.Timing.Pause}, nil
 	}
 	own := shard.PositionOf(status.GetPosition())
-	source := a.ReseedSource(target, own, failed)
+	var source *api.Member
+	source, target.SoundReplicas = a.ReseedSource(target, own, failed)
 	betweenCopies := r.episode.reseeds > 0 && r.episode.attempts%2 == 1
 	if (source == nil || betweenCopies) && !setToFollow(status.GetSettings()) {
 		return nil, r.mend(try, target, nil) // settings wait neither for a peer nor for a copy that keeps failing
@@ -53,6 +51,83 @@ func (r *repairer) reseed(try *attempt, target repair.Target) (*pause, error) {
 		return nil, copyFrom() // there is nothing to discard
 	}
 	return r.withinBudget(fault.Reseed, entry, copyFrom)
+}
+
+// queuedCopy is what is known of a reseed that waits for others.
+type queuedCopy struct {
+	// soundReplicas is how many its shard had when they were last counted.
+	soundReplicas uint32
+	counted       time.Time
+}
+
+// awaitOtherReseeds returns nil once the agent and the host have room for this one. The shards with the fewest sound replicas go first.
+func (r *repairer) awaitOtherReseeds(target repair.Target) *pause {
+	a := r.shard.agent
+	now := a.Sched.Now()
+	maps.DeleteFunc(a.queuedCopies, func(_ *repairer, q queuedCopy) bool { return now.Sub(q.counted) > 2*a.Timing.Watch() })
+	own, counted := a.queuedCopies[r]
+	places := maxReseeds - len(a.reseeding)
+	for other, q := range a.queuedCopies {
+		if other.ticket.Left() && q.soundReplicas > 0 && q.soundReplicas < own.soundReplicas {
+			places--
+		}
+	}
+	if r.ticket.Left() && places > 0 {
+		r.ticket = a.copies.Take(a.hostsOf(r.member()), &r.changed)
+	}
+	// Large copies can keep their places for hours, and each repair must start in time.
+	waited := now.Sub(r.ready)
+	if crowded := r.ticket.Waiting() || places <= 0; !crowded || waited >= a.Timing.ReseedQueue()+a.delay.changeSlack() {
+		delete(a.queuedCopies, r)
+		return nil
+	}
+	if waited >= a.Timing.Turn && (!counted || now.Sub(own.counted) >= a.Timing.Watch()) {
+		own = queuedCopy{a.SoundReplicas(target), a.Sched.Now()}
+		a.queuedCopies[r] = own
+	}
+	if !r.ticket.Left() {
+		r.ticket.SoundReplicas = own.soundReplicas
+	}
+	return &pause{api.Wait_WAIT_TURN, "other reseeds to finish", a.Timing.Turn}
+}
+
+// copyHeadway is how far the whole copies of one episode have got.
+type copyHeadway struct {
+	// done is the latest report, and furthest the most that any copy has done.
+	done, furthest uint64
+	// advanced is when one was last seen to get on in a way that may yet end the episode.
+	advanced time.Time
+}
+
+// hearCopy notes the progress of a copy. One that has been resumed first goes over what it has, which counts
+// too, unless so many have failed that they may all be failing at the same place.
+func (e *episode) hearCopy(p *api.CopyProgress, now time.Time) {
+	h, done := &e.copied, p.GetDoneBytes()
+	if done > timing.CheapCopy && (done > h.furthest || done > h.done && !e.stuck()) {
+		h.advanced, h.furthest = now, max(h.furthest, done)
+	}
+	h.done = done
+}
+
+// excuseCopy takes back the attempt of a large copy that was interrupted after it had got further than any before. The next goes
+// on from there, so it is no reason to back off, to give the replica up, or to turn to a worse source.
+func (r *repairer) excuseCopy(c *wholeCopy) {
+	e := r.episode
+	if e.copied.furthest <= c.furthestBefore+timing.CheapCopy {
+		return
+	}
+	e.reseeds, e.attempts = max(e.reseeds-1, 0), max(e.attempts-1, 0)
+	if retry := r.retries[c.attempt.entry.GetFault()]; retry != nil && retry.entry.Ladder == nil {
+		retry.reseeds, retry.attempts = max(retry.reseeds-1, 0), max(retry.attempts-1, 0)
+	}
+}
+
+// withCopy adds to a replica's fault, which may be nil, the progress of the copy that it takes.
+func withCopy(f *api.Fault, status *api.Status) *api.Fault {
+	if f != nil {
+		f.Copy = status.GetCopy()
+	}
+	return f
 }
 
 // setToFollow reports whether a replica's settings are those of a follower.
@@ -75,10 +150,15 @@ type wholeCopy struct {
 	attempt          *attempt
 	bootBefore, boot uint64
 	began            time.Time
+	// furthestBefore is how far the episode's earlier copies got.
+	furthestBefore uint64
 }
 
 // followCopy ends the attempt that began a reseed, once its outcome is known.
 func (r *repairer) followCopy(observed *fault.Replica, finding *fault.Finding) {
+	if r.episode != nil {
+		r.episode.hearCopy(r.status.GetCopy(), r.shard.agent.Sched.Now())
+	}
 	c := r.copying
 	if c == nil {
 		return
@@ -103,5 +183,7 @@ func (r *repairer) followCopy(observed *fault.Replica, finding *fault.Finding) {
 	entry := c.attempt.entry
 	entry.Steps = append(entry.Steps, &api.Step{Name: "copy", Micros: r.shard.agent.Sched.Now().Sub(c.began).Microseconds()})
 	c.attempt.end(err)
-	r.copying, r.episode.lastError = nil, err
+	if r.copying, r.episode.lastError = nil, err; err != nil {
+		r.excuseCopy(c)
+	}
 }

@@ -83,7 +83,7 @@ func (a *Agent) Survey(name string) *api.Survey {
 			survey.Replicas = append(survey.Replicas, sighting)
 			add(r.shortageReport())
 			if r.episode != nil && (len(s.before) == 0 || !r.episode.turnCame.IsZero() || now.Sub(r.episode.since) >= a.Timing.SlowTurn()) {
-				add(r.episode.report(a, name, r.member().GetId()))
+				add(withCopy(r.episode.report(a, name, r.member().GetId()), r.status))
 				if f := r.episode.finding; f != nil && f.Behind != nil {
 					add(r.episode.describe(a, f.Behind, name, r.member().GetId()))
 				}

@@ -21,8 +21,8 @@ var ErrNeedsCopy = errors.New("the log can't be continued without a whole copy")
 // entries. Indexes rise along the log but need not be consecutive.
 //
 // It runs under the guard's scheduler. State and Commit never yield. The guard
-// makes one call at a time among Seed, Append, Cut, Lead, Yield, Suspend and a
-// CopyWriter's Finish; the others may overlap with anything.
+// makes one call at a time among Seed, Append, Cut, Lead, Yield, Suspend and an
+// Installer's Finish; the others may overlap with anything.
 type Engine interface {
 	// Features says which optional parts the engine has. The guard asks once, when it has opened the engine.
 	Features() Features
@@ -56,10 +56,12 @@ type Engine interface {
 	// which Commit answers them, or until Yield. Nothing else that changes the log comes between.
 	Suspend() error
 
-	// OpenCopy begins a whole copy of the data, which reaches at least Durable.
-	OpenCopy() (CopyReader, error)
-	// Restore begins to receive such a copy.
-	Restore() (CopyWriter, error)
+	// GiveCopy begins a whole copy of the data, which reaches at least Durable.
+	GiveCopy() (CopySource, error)
+	// TakeCopy begins to receive such a copy. The guard takes one at a time.
+	TakeCopy() (CopyTarget, error)
+	// DiscardCopy deletes the files that an unfinished copy has left, if any. No copy is being taken meanwhile.
+	DiscardCopy() error
 }
 
 // State is an engine at one instant. Nothing that it points to is modified later.
@@ -105,23 +107,6 @@ type State struct {
 	Alerts []string
 }
 
-// CopyReader is the source of a whole copy. It returns io.EOF at the end.
-type CopyReader interface {
-	Next(maxBytes int) ([]byte, error)
-	Close()
-}
-
-// CopyWriter receives a whole copy beside the present data.
-type CopyWriter interface {
-	Write(data []byte) error
-	// Seal checks that the copy is whole and on disk, and returns where it ends.
-	Seal() (shard.Position, error)
-	// Finish atomically puts a sealed copy in place of the present data.
-	Finish() error
-	// Abort discards the copy, unless Finish succeeded.
-	Abort()
-}
-
 // Gate is the guard as its engine sees it.
 type Gate interface {
 	// Changed says that State is different. It does not yield.
@@ -149,6 +134,9 @@ type Gate interface {
 	ConfirmFresh(applied uint64, bound, timeout time.Duration) error
 	// AdmitHost refuses a host that the shard is not placed on. An engine asks before it gives a host's certificate anything. It does not yield.
 	AdmitHost(host string) error
+	// PaceRebuild counts bytes that the engine has taken from the primary by its own means, as in a rewind.
+	// It yields until the limits on copies allow more.
+	PaceRebuild(bytes int)
 	// Status is the replica's status now. It does not yield.
 	Status() *api.Status
 }

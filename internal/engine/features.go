@@ -14,6 +14,8 @@ type Features struct {
 	Quiescer         Quiescer
 	Greeter          Greeter
 	BackupKeeper     BackupKeeper
+	Streamer         Streamer
+	LogKeeper        LogKeeper
 }
 
 // Declarer is implemented by an engine whose database can be described in a fleet file.

@@ -43,8 +43,7 @@ func followerFaults(p timing.Policy) Faults {
 			Name: "reseeding", Scope: report, Remedy: None, Interim: true,
 			Test: "it is receiving a whole copy", Advice: "Wait: it follows as soon as the copy is whole. `cellmend history` shows why any earlier one failed.",
 			ofReplica: func(r *Replica) string {
-				failure := r.Status.GetReseedError()
-				return when(r.Status.GetReseeding(), fmt.Sprintf("a whole copy is under way, and this run has received %d MiB", r.Status.GetVitals().GetReceivedBytes()>>20)+when(failure != "", ", after one that failed: "+failure))
+				return when(r.Status.GetReseeding(), copyEvidence(r.Status))
 			},
 		},
 		{

@@ -71,7 +71,7 @@ func (e cohortEngine) State() engine.State {
 }
 
 func (e cohortEngine) Features() engine.Features {
-	return engine.Features{ApplyWaiter: e, RoomKeeper: e, Greeter: e}
+	return engine.Features{ApplyWaiter: e, RoomKeeper: e, Greeter: e, Streamer: e.r.db}
 }
 
 func (e cohortEngine) AppliedByQuorum(index uint64) { e.r.applied = index }
@@ -120,6 +120,8 @@ type replica struct {
 	ailment func(*engine.State)
 	// shortage, if set, is the error of each attempt to open a file on its data disk.
 	shortage error
+	// adjust, if set, changes the options of each run.
+	adjust func(*guard.Options)
 }
 
 // shortFS is a data disk that obeys its replica's shortage.
@@ -275,7 +277,7 @@ func (r *replica) open() (err error) {
 	c.world.Do(p, func() {
 		data, clock := shortFS{r.data.Mount(p), r}, rigged{p, &r.bootID, c, &r.paused}
 		var queue cpu.Queue
-		r.guard, err = guard.Open(guard.Options{
+		opts := guard.Options{
 			Sched: clock, Identity: r.identity, Member: r.member,
 			Net:  c.net.Dial(p, transport.Peer{Name: r.member.Host, Role: transport.RoleHost, Cell: r.member.Cell}),
 			Data: data, Host: r.host.Mount(p), Witness: r.witness.Mount(p),
@@ -301,8 +303,11 @@ func (r *replica) open() (err error) {
 				r.db = db
 				return cohortEngine{db, r}, err
 			},
-		})
-		if err == nil {
+		}
+		if r.adjust != nil {
+			r.adjust(&opts)
+		}
+		if r.guard, err = guard.Open(opts); err == nil {
 			mux := new(transport.Mux)
 			r.guard.Register(mux)
 			c.net.Listen(r.endpoint(), p, mux)

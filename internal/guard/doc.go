@@ -13,7 +13,8 @@
 //	peer       calls the other members
 //	health     measures the disk, the links and the flow of the log
 //	database   lets one change at a time reach the engine
-//	transfer   moves entries and whole copies in pieces that fit the link
+//	transfer   moves entries in pieces that fit the link
+//	copying    moves whole copies, block by block
 //	detector   finds out whether the primary is silent, or its port closed
 //	confirm    asks the cohort whether a primary's term is the newest
 //	exclusion  remembers which followers a primary has stopped counting

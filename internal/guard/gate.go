@@ -88,3 +88,6 @@ func (g *Guard) ConfirmFresh(applied uint64, bound, timeout time.Duration) error
 
 // AdmitHost implements engine.Gate.
 func (g *Guard) AdmitHost(host string) error { return g.callers.Admit(g.promise.Record(), host, nil) }
+
+// PaceRebuild implements engine.Gate.
+func (g *Guard) PaceRebuild(bytes int) { g.catchup.PaceRebuild(bytes) }

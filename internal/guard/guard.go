@@ -35,6 +35,8 @@ type Options struct {
 	Net      transport.Network
 	Identity *api.Identity
 	Member   *api.Member
+	// HostAddr is where its host listens, which sets the limits on its copies. If it is empty, there are none.
+	HostAddr string
 	// Data holds DataDir, which the guard shares with the engine. Host holds
 	// PromiseDir. Witness holds WitnessPath, and must not outlive the machine.
 	Data, Host, Witness              disk.FS

@@ -39,7 +39,7 @@ func (g *Guard) serveMend(from transport.Peer, request *api.MendRequest) (*api.S
 	}
 	if source != nil {
 		o.act, o.meanwhile = api.Act_ACT_RESEED, nil
-		o.carryOut = func(promise.Grant, time.Time) error { return g.catchup.BeginReseed(source) }
+		o.carryOut = func(promise.Grant, time.Time) error { return g.catchup.BeginReseed(source, request.GetSoundReplicas()) }
 	}
 	return g.obey(g.declaring(o))
 }

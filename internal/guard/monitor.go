@@ -26,6 +26,7 @@ func (g *Guard) monitor() {
 		g.db.WatchSuspension(look)
 		look.AgainWithin(g.port.Watch(look.Now))
 		g.catchup.CloseIdleCopies(look.Now)
+		g.catchup.TendLeftovers(look.Now, g.leader != nil || g.follower.Streaming())
 		g.sender.DropIdleReads(look.Now)
 		g.flow.Judge()
 		g.reporter.publish()

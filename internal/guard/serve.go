@@ -29,7 +29,15 @@ func (g *Guard) Register(mux *transport.Mux) {
 	mux.HandleBy(new(api.FetchRequest), func() transport.Exchange { return &fetchExchange{g: g} }, host)
 	transport.Handle(mux, admitting(g, g.serveFeed), host)
 	transport.Handle(mux, admitting(g, g.servePull), host)
-	transport.Handle(mux, admitting(g, g.serveCopy), host)
+	transport.Handle(mux, admitting(g, forAnyPeer(g.catchup.ServeCopy)), host)
+	transport.Handle(mux, admitting(g, forAnyPeer(g.catchup.ServeBlocks)), host)
+	transport.Handle(mux, admitting(g, forAnyPeer(g.catchup.ServeEndCopy)), host)
+	transport.Handle(mux, admitting(g, forAnyPeer(g.catchup.ServeKeepLog)), host)
+}
+
+// forAnyPeer is for a request whose answer does not depend on who has been admitted.
+func forAnyPeer[R, A any](serve func(R) (A, error)) func(transport.Peer, R) (A, error) {
+	return func(_ transport.Peer, request R) (A, error) { return serve(request) }
 }
 
 // admitting serves a host only if the shard is placed on it, and only in the name of its own replica.
@@ -169,8 +177,4 @@ func (g *Guard) holdQuestion(request *api.ConfirmRequest) {
 
 func (g *Guard) servePull(_ transport.Peer, request *api.PullRequest) (*api.Batch, error) {
 	return g.catchup.ServePull(request)
-}
-
-func (g *Guard) serveCopy(_ transport.Peer, request *api.CopyRequest) (*api.Piece, error) {
-	return g.catchup.ServeCopy(request)
 }

@@ -47,6 +47,7 @@ func (r *reporter) status() *api.Status {
 	status.Vitals, status.HaltedMicros = r.vitals(state), uint64(r.haltedFor().Microseconds())
 	status.SourceIndex, status.Bench = r.follower.SourceIndex(), r.notes.List()
 	status.PrimaryShutOut = r.follower.PrimaryShutOut()
+	status.Copy = r.catchup.CopyProgress()
 	open := r.promise.InOpenTerm()
 	if open {
 		status.OpenIdleMs = env.Millis(r.catchup.Idle())

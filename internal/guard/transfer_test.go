@@ -106,7 +106,7 @@ func TestLossOfLargeMessagesIsAStallAndNotSilence(t *testing.T) {
 
 func TestAReseedCrossesAThinLink(t *testing.T) {
 	c, primary, f, _ := serving(t)
-	primary.writeLarge("large")
+	primary.writeNoise("large")
 	c.world.Run(5 * time.Second)
 	c.thin(20 << 10)
 	f.reseed(primary)
@@ -173,34 +173,5 @@ func TestAnAskerThatTakesNoPartsIsSentWholeEntries(t *testing.T) {
 	c.must(primary.callAs(transport.Peer{Role: transport.RoleHost}, request, batch))
 	if batch.Part != nil || len(batch.Chunk.GetData()) < largeValue {
 		t.Errorf("it was sent %d bytes, as part %v", len(batch.Chunk.GetData()), batch.Part)
-	}
-}
-
-func TestAReseedGoesOnUnderANewTokenIfItsSourceIsTheSame(t *testing.T) {
-	for _, same := range []bool{true, false} {
-		c, primary, f, other := serving(t)
-		f.set("fetch", "no")
-		primary.outrun()
-		primary.writeLarge("large")
-		c.world.Run(5 * time.Second)
-		f.mend()
-		c.within(time.Second, "left behind", func() bool { return f.status().NeedsReseed })
-		c.thin(20 << 10)
-		received := func() uint64 { return f.status().Vitals.ReceivedBytes }
-		before, size := received(), primary.status().DataBytes
-		f.reseed(primary)
-		c.within(time.Minute, "half copied", func() bool { return received()-before > size/2 })
-
-		c.must(f.fence(2))
-		c.changeTerm(2, primary, other)
-		c.world.Run(2 * time.Second)
-		if f.status().Reseeding {
-			t.Fatal("it went on under a token that had been overtaken")
-		}
-		f.reseed(map[bool]*replica{true: primary, false: other}[same])
-		c.within(70*time.Second, "reseeded", func() bool { return f.healthy() && f.has("large") })
-		if took := received() - before; same != (took < size*5/4) {
-			t.Errorf("with the same source %v, it took %d bytes for %d", same, took, size)
-		}
 	}
 }

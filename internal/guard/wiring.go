@@ -8,6 +8,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/guard/catchup"
 	"cellmend/internal/guard/confirm"
+	"cellmend/internal/guard/copying"
 	"cellmend/internal/guard/database"
 	"cellmend/internal/guard/detector"
 	"cellmend/internal/guard/env"
@@ -53,7 +54,10 @@ func assemble(opts Options) *Guard {
 	g.confirmer = &confirm.Confirmer{Env: e, Promise: g.promise, Peers: g.peers, Detector: g.detector}
 	g.notes = &exclusion.Notes{Env: e, Promise: g.promise}
 	g.staleness = staleness.NewSurvey(e.Sched, e.ID(), g.peers.AskStaleness)
-	g.catchup = &catchup.Catchup{Env: e, Promise: g.promise, DB: g.db, Disk: g.disk, Sender: g.sender, Receiver: g.receiver, Parent: w}
+	g.catchup = &catchup.Catchup{
+		Env: e, Promise: g.promise, DB: g.db, Disk: g.disk, Sender: g.sender, Receiver: g.receiver, Parent: w,
+		Limiter: &copying.Limiter{Env: e, Net: opts.Net, HostAddr: opts.HostAddr},
+	}
 	g.follower = &follower.Follower{
 		Env: e, Promise: g.promise, Peers: g.peers, Memory: g.memory, DB: g.db, Disk: g.disk, Flow: g.flow, Receiver: g.receiver,
 		Detector: g.detector, Port: g.port, Confirmer: g.confirmer, Notes: g.notes, Staleness: g.staleness, Parent: w,
@@ -108,6 +112,13 @@ func (w wiring) RoundTrip() time.Duration {
 		return w.g.leader.RoundTrip()
 	}
 	return min(w.g.detector.RoundTrip(), w.g.Timing.LongestRoundTrip())
+}
+
+func (w wiring) WriteTime() time.Duration {
+	if w.Leading() {
+		return w.g.leader.CommitTime()
+	}
+	return w.g.disk.SyncTime(time.Time{})
 }
 
 func (w wiring) MeasureFlow() api.Flow {

@@ -24,6 +24,9 @@ func (h *Host) serveTicket(from transport.Peer, request *api.TicketRequest) (*ap
 	if request.GetWork() == api.Work_WORK_COPY {
 		kind = queue.Copy
 	}
+	if sound := request.GetSoundReplicas(); sound > 0 {
+		h.queue.Rank(name, sound)
+	}
 	return &api.Ticket{Called: h.queue.Await(name, kind, time.Duration(request.GetWaitMs())*time.Millisecond)}, nil
 }
 

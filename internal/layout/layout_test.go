@@ -21,7 +21,7 @@ const layers = `api internal/hbaline internal/archivecmd internal/backupplan int
 	internal/host internal/plan internal/agent internal/console client internal/simdb internal/postgres internal/mysql internal/lab cmd experiments record`
 
 // deterministic lists the packages that the simulation must replay exactly, beside the guard and all of its parts.
-const deterministic = `internal/shard internal/placement internal/fault internal/store internal/repair internal/agent internal/agent/era internal/agent/orders internal/agent/reach internal/agent/ticket internal/host/queue internal/agent/verdict internal/host/gauge internal/host internal/simdb internal/simdb/table`
+const deterministic = `internal/shard internal/placement internal/fault internal/store internal/repair internal/agent internal/agent/era internal/agent/orders internal/agent/reach internal/agent/ticket internal/host/queue internal/host/bandwidth internal/agent/verdict internal/host/gauge internal/host internal/simdb internal/simdb/table`
 
 func under(dir, top string) bool { return dir == top || strings.HasPrefix(dir, top+"/") }
 

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"cellmend/internal/disk"
 	"cellmend/internal/engine"
+	"cellmend/internal/engine/fileset"
 	"cellmend/internal/mysql/copies"
 	"cellmend/internal/mysql/home"
 	"cellmend/internal/mysql/server"
@@ -23,41 +25,39 @@ import (
 // stuckAfter is how long a primary's commits must have waited for a write quorum before its clone is given up.
 const stuckAfter = time.Second
 
-// OpenCopy implements engine.Engine.
-func (e *Engine) OpenCopy() (engine.CopyReader, error) {
+// GiveCopy implements engine.Engine.
+func (e *Engine) GiveCopy() (engine.CopySource, error) {
 	c := &outgoing{e: e, log: e.currentLog(), dir: e.home.Path(home.Outgoing, rand.Text())}
 	if c.log == nil {
 		return nil, errors.New("it has no data")
 	}
-	c.Sender = copies.NewSender(e.life, e.copies.Go, c.fill)
-	return c, nil
+	return fileset.Give(e.life, e.opts.Sched, e.copies.Go, c.fill), nil
 }
 
 // outgoing is a copy that this replica gives.
 type outgoing struct {
-	*copies.Sender
 	e   *Engine
 	log *txlog.Log
 	// dir has its snapshot of the server's files.
 	dir string
 }
 
-func (c *outgoing) Next(maxBytes int) (piece []byte, err error) {
-	c.e.opts.Sched.Outside(func() { piece, err = c.Sender.Next(maxBytes) })
-	return piece, err
-}
-
-func (c *outgoing) fill(ctx context.Context, w *copies.Writer) error {
+func (c *outgoing) fill(ctx context.Context, offer *fileset.Offer) error {
 	e := c.e
 	var after uint64
 	e.set(func() { after, e.files.copying = max(e.files.flushed, c.log.State().Start), e.files.copying+1 })
 	defer e.set(func() { e.files.copying-- })
 	defer os.RemoveAll(c.dir)
 	var files string
-	if err := w.While(func() (err error) { files, err = c.snapshot(ctx); return err }); err != nil {
+	// A server that hangs is its guard's to find and to stop, which ends the clone.
+	working := func(context.Context) bool { return true }
+	if err := offer.While(ctx, func() (err error) { files, err = c.snapshot(ctx); return err }, working); err != nil {
 		return err
 	}
-	if err := w.MoveFiles(files); err != nil {
+	if err := copies.AddFiles(offer, files); err != nil {
+		return err
+	}
+	if err := offer.AwaitTaken(); err != nil {
 		return err
 	}
 	var log *txlog.Log
@@ -66,7 +66,7 @@ func (c *outgoing) fill(ctx context.Context, w *copies.Writer) error {
 	if e.get(func() { log, end, damage = e.log, e.observe(), e.files.damage }); log != c.log || damage != "" {
 		return errors.New("its data was replaced, or found damaged, during the copy")
 	}
-	return w.AddLog(log, after, end)
+	return copies.AddLog(offer, log, after, end)
 }
 
 // snapshot returns a new directory with files from which a server can start.
@@ -142,34 +142,38 @@ func (r *run) cloneInTurn(ctx context.Context, dir string) error {
 	return nil
 }
 
-// Restore implements engine.Engine.
-func (e *Engine) Restore() (engine.CopyWriter, error) {
-	return incoming{e, copies.NewReceiver(e.life, e.copies.Go, e.home.Path(home.Incoming), e.logOptions())}, nil
+// TakeCopy implements engine.Engine.
+func (e *Engine) TakeCopy() (_ engine.CopyTarget, err error) {
+	e.opts.Sched.Outside(func() { err = os.MkdirAll(e.home.Path(home.Incoming), 0o700) })
+	dir := func(name string) *fileset.Dir {
+		return &fileset.Dir{Sched: e.opts.Sched, Open: func() (*os.Root, error) { return os.OpenRoot(e.home.Path(name)) }}
+	}
+	return engine.CopyTarget{Installer: &incoming{e: e}, Incoming: dir(home.Incoming), Present: dir(home.Current)}, err
+}
+
+// DiscardCopy implements engine.Engine.
+func (e *Engine) DiscardCopy() (err error) {
+	e.opts.Sched.Outside(func() { err = os.RemoveAll(e.home.Path(home.Incoming)) })
+	return err
 }
 
 // incoming is a copy that this replica takes. What goes wrong with it says nothing of the present data.
 type incoming struct {
 	e        *Engine
-	receiver *copies.Receiver
+	progress atomic.Uint64
 }
 
-func (c incoming) Write(piece []byte) (err error) {
-	c.e.opts.Sched.Outside(func() { err = c.receiver.Write(piece) })
-	return err
-}
-
-func (c incoming) Seal() (end shard.Position, err error) {
-	c.e.opts.Sched.Outside(func() { end, err = c.receiver.Close() })
+func (c *incoming) Seal() (end shard.Position, err error) {
+	c.e.opts.Sched.Outside(func() {
+		end, err = copies.Unpack(c.e.home.Path(home.Incoming), c.e.logOptions(), func() { c.progress.Add(1) })
+	})
 	return end, err
 }
 
-func (c incoming) Finish() error {
+func (c *incoming) Finish() error {
 	return c.e.change("taking up the copy", func() error { return c.e.makeCurrent(home.Incoming) })
 }
 
-func (c incoming) Abort() {
-	c.e.opts.Sched.Outside(func() {
-		_, _ = c.receiver.Close()                      // It need not be whole.
-		_ = os.RemoveAll(c.e.home.Path(home.Incoming)) // The next copy or start tries again.
-	})
-}
+func (c *incoming) Progress() uint64 { return c.progress.Load() }
+
+func (*incoming) Abort() {}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -19,6 +18,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/disk"
 	"cellmend/internal/engine"
+	"cellmend/internal/engine/enginetest"
 	"cellmend/internal/mysql/home"
 	"cellmend/internal/mysql/mysqltest"
 	"cellmend/internal/mysql/server"
@@ -287,22 +287,7 @@ func unanswered(t *testing.T, requests ...<-chan error) {
 
 func (n *node) copyFrom(source *node) {
 	n.t.Helper()
-	var reader engine.CopyReader
-	var writer engine.CopyWriter
-	source.do(func() (err error) { reader, err = source.OpenCopy(); return err })
-	defer source.do(func() error { reader.Close(); return nil })
-	n.do(func() (err error) { writer, err = n.Restore(); return err })
-	for {
-		var piece []byte
-		err := source.try(func() (err error) { piece, err = reader.Next(1 << 20); return err })
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		must(n.t, err)
-		n.do(func() error { return writer.Write(piece) })
-	}
-	n.do(func() error { _, err := writer.Seal(); return err })
-	n.do(writer.Finish)
+	n.do(func() error { _, err := enginetest.Copy(n.Engine, source.Engine, source.try); return err })
 }
 
 // pair is a shard of two, whose guards are one goroutine.

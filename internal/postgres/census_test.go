@@ -130,7 +130,7 @@ func TestStandbyThatLosesAFileIsDamagedThoughReplayMakesItAnew(t *testing.T) {
 // tryCopy reads a whole copy, and returns why that failed.
 func (n *node) tryCopy() error {
 	return n.do(func() error {
-		reader, err := n.engine.OpenCopy()
+		reader, err := streamer{n.engine}.OpenCopy()
 		if err != nil {
 			return err
 		}

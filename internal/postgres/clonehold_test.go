@@ -16,7 +16,7 @@ func TestCopyAfterOneThatACloneSpoiledIsSpared(t *testing.T) {
 			source := map[string]*node{"primary": a, "standby": b}[from]
 			duringCopy := func(work func()) {
 				stream := copyStream{source: source}
-				must(t, source.do(func() (err error) { stream.reader, err = source.engine.OpenCopy(); return err }))
+				must(t, source.do(func() (err error) { stream.reader, err = streamer{source.engine}.OpenCopy(); return err }))
 				defer func() { must(t, source.do(func() error { stream.reader.Close(); return nil })) }()
 				_, err := io.ReadFull(stream, make([]byte, 1<<10))
 				must(t, err)

@@ -74,7 +74,7 @@ func TestAClosedStandbyWithAShortFileIsDamagedAndGivesNoCopy(t *testing.T) {
 	b.damaged("pages are left")
 
 	stream := copyStream{source: b}
-	err := b.do(func() (err error) { stream.reader, err = b.engine.OpenCopy(); return err })
+	err := b.do(func() (err error) { stream.reader, err = streamer{b.engine}.OpenCopy(); return err })
 	if err == nil {
 		_, err = io.Copy(io.Discard, stream)
 		must(t, b.do(func() error { stream.reader.Close(); return nil }))

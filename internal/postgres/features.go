@@ -10,6 +10,8 @@ func (e *Engine) Features() engine.Features {
 		LocalKeeper:      e,
 		ApplyWaiter:      e,
 		LeisurelyApplier: feedPacer{e},
+		Streamer:         streamer{e},
+		LogKeeper:        logKeeper{e},
 		RoomKeeper:       &e.room,
 		Quiescer:         moves{e},
 		BackupKeeper:     e.backups,

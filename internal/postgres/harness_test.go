@@ -20,6 +20,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/disk"
 	"cellmend/internal/engine"
+	"cellmend/internal/engine/enginetest"
 	"cellmend/internal/pki"
 	"cellmend/internal/pki/pkitest"
 	"cellmend/internal/postgres/server"
@@ -106,6 +107,8 @@ func (g openGate) Horizon() engine.Horizon {
 
 // strangerHost is the one host that the shard is not placed on.
 const strangerHost = "stranger"
+
+func (openGate) PaceRebuild(int) {}
 
 func (openGate) AdmitHost(host string) error {
 	if host == strangerHost {
@@ -225,25 +228,7 @@ func (n *node) follow(primary *node) {
 
 func (n *node) copyFrom(source *node) {
 	n.t.Helper()
-	var reader engine.CopyReader
-	must(n.t, source.do(func() (err error) { reader, err = source.engine.OpenCopy(); return err }))
-	must(n.t, n.do(func() error {
-		writer, err := n.engine.Restore()
-		for err == nil {
-			var data []byte
-			if err = source.do(func() (err error) { data, err = reader.Next(1 << 20); return err }); err == nil {
-				err = writer.Write(data)
-			}
-		}
-		if !errors.Is(err, io.EOF) {
-			return err
-		}
-		if _, err := writer.Seal(); err != nil {
-			return err
-		}
-		return writer.Finish()
-	}))
-	must(n.t, source.do(func() error { reader.Close(); return nil }))
+	must(n.t, n.do(func() error { _, err := enginetest.Copy(n.engine, source.engine, source.do); return err }))
 }
 
 // pull appends one chunk of the source's, if it has any.

@@ -13,9 +13,14 @@ type rebuiltReplica struct{ e *Engine }
 
 func newRebuilder(e *Engine) *rebuild.Rebuilder {
 	return rebuild.New(rebuild.Options{
-		Replica: rebuiltReplica{e}, Overrides: e.settings, Tunnel: rebuild.Tunnel{Creds: e.opts.Creds, Admit: e.admitHost},
-		Home: e.home, Data: currentData, Timing: e.t, Log: e.opts.Log,
+		Replica: rebuiltReplica{e}, Overrides: e.settings,
+		Tunnel: rebuild.Tunnel{Creds: e.opts.Creds, Admit: e.admitHost, Pace: rebuiltReplica{e}.pace},
+		Home:   e.home, Data: currentData, Timing: e.t, Log: e.opts.Log,
 	})
+}
+
+func (r rebuiltReplica) pace(bytes int) {
+	_ = r.e.opts.Sched.Enter(func() { r.e.gate.PaceRebuild(bytes) }) // a stop ends the tunnel too
 }
 
 // TermAt implements rebuild.Eras.

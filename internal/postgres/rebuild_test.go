@@ -150,7 +150,7 @@ func TestCopyEndsWithTheLogThatWasWrittenWhileItTravelled(t *testing.T) {
 	t.Parallel()
 	a, _, _ := newPair(t)
 	conn, stream := a.connect(), copyStream{source: a}
-	must(t, a.do(func() (err error) { stream.reader, err = a.engine.OpenCopy(); return err }))
+	must(t, a.do(func() (err error) { stream.reader, err = streamer{a.engine}.OpenCopy(); return err }))
 	defer func() { must(t, a.do(func() error { stream.reader.Close(); return nil })) }()
 	var newest, last string
 	for in := tar.NewReader(stream); ; {

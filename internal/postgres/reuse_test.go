@@ -221,7 +221,7 @@ func TestCopyThatWouldSpoilACloneIsRefused(t *testing.T) {
 	t.Parallel()
 	a, _, _ := newPairWithTemplate(t)
 	c, stream := a.newNode(), copyStream{source: a}
-	must(t, a.do(func() (err error) { stream.reader, err = a.engine.OpenCopy(); return err }))
+	must(t, a.do(func() (err error) { stream.reader, err = streamer{a.engine}.OpenCopy(); return err }))
 	defer func() { must(t, a.do(func() error { stream.reader.Close(); return nil })) }()
 	first := make([]byte, 1<<10)
 	_, err := io.ReadFull(stream, first)
@@ -231,7 +231,7 @@ func TestCopyThatWouldSpoilACloneIsRefused(t *testing.T) {
 	must(t, err)
 	var writer engine.CopyWriter
 	must(t, c.do(func() (err error) {
-		if writer, err = c.engine.Restore(); err != nil {
+		if writer, err = c.engine.Features().Streamer.Restore(); err != nil {
 			return err
 		}
 		return errors.Join(writer.Write(first), writer.Write(rest))

@@ -62,7 +62,7 @@ func TestRevokingAHostEndsItsSessionsAtBothEnds(t *testing.T) {
 	begin(incoming)
 	revoke("other", own, incoming)
 
-	third := rebuild.Tunnel{Creds: fleet.Issue("third", transport.RoleHost, "c"), Admit: func(tls.ConnectionState) error { return nil }}
+	third := rebuild.Tunnel{Creds: fleet.Issue("third", transport.RoleHost, "c"), Admit: func(tls.ConnectionState) error { return nil }, Pace: func(int) {}}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	go third.Serve(t.Context(), listener, a.addr)

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -25,6 +24,8 @@ type Target struct {
 	BootID   uint64
 	// DataBytes is the size of its data, for which a replacement needs room.
 	DataBytes uint64
+	// SoundReplicas is MendRequest's, for a reseed.
+	SoundReplicas uint32
 	// Seize takes the lock from a holder that is not advancing.
 	Seize bool
 	// Stand uses the agent's standing lock if it can.
@@ -74,7 +75,7 @@ func (t *Tools) underCellLock(entry *api.Repair, target Target, step string, act
 func (t *Tools) Mend(entry *api.Repair, target Target, reseedFrom *api.Member) (*api.Status, error) {
 	status := new(api.Status)
 	return status, t.underCellLock(entry, target, "mend", func(lock store.Lock, change *api.Change) error {
-		request := &api.MendRequest{Change: change, ReseedFrom: reseedFrom}
+		request := &api.MendRequest{Change: change, ReseedFrom: reseedFrom, SoundReplicas: target.SoundReplicas}
 		err, ended := ErrOvertaken, false
 		t.Sched.Go(func() {
 			err, ended = t.callUnder(lock, Endpoint(target.Registration.GetMember()), request, status, t.Timing.Change()), true
@@ -151,59 +152,3 @@ func (t *Tools) Place(entry *api.Repair, target Target, on *api.Host, requested 
 		return nil
 	})
 }
-
-// ReseedSource returns the best peer to copy from: a proven one that keeps up
-// with the primary, in the same cell if there is one. Failing that it is a member
-// that the agent can't reach, as the replica may well be able to; or else nil.
-// Each copy that has failed moves on to the next best, since the fault may be the source's.
-func (t *Tools) ReseedSource(target Target, own shard.Position, failed int) *api.Member {
-	name, self := target.Registration.GetShard(), target.Registration.GetMember()
-	peers := Union(target.Record.GetCohort(), Members(t.Directory.Replicas(name)))
-	round, first := t.Ask(name, peers, t.Timing.Answer()), failed == 0
-	usable := func(m *api.Member) bool {
-		a := round.Answers[m.GetId()]
-		// The log of one that is in an open term stands still, and may be too old for the primary's to be joined to.
-		fenced := a.GetToken().GetTerm() > a.GetRecord().GetTerm()
-		recent := !position(a).Before(own) && a.GetToken().GetTerm() >= target.Record.GetTerm() && (!fenced || first)
-		return m.GetId() != self.GetId() && recent && fitToCopy(a)
-	}
-	unseen := func(m *api.Member) bool {
-		return m.GetId() != self.GetId() && m.GetCell() != self.GetCell() && !round.Answers.has(m.GetId())
-	}
-	if !round.Await(t.Timing.Answer(), func() bool { return slices.ContainsFunc(peers, usable) }) {
-		// A source that is unfit refuses, and a copy that is too short is not taken.
-		usable = unseen
-	} else if failed > 0 {
-		round.Linger(t.Timing.Answer()) // the quickest to answer may be the one that fails
-		// A peer that has no primary may be as far behind as the replica, so those that can't be seen get every other turn.
-		current := func(m *api.Member) bool { return usable(m) && keepsUp(round.Answers[m.GetId()]) }
-		if !slices.ContainsFunc(peers, current) && slices.ContainsFunc(peers, unseen) {
-			if failed%2 == 1 {
-				usable = unseen
-			}
-			failed /= 2
-		}
-	}
-	round.Linger(t.Timing.Turn / 5)
-	peers = slices.DeleteFunc(slices.Clone(peers), func(m *api.Member) bool { return !usable(m) })
-	slices.SortStableFunc(peers, func(x, y *api.Member) int {
-		a, b := round.Answers[x.GetId()], round.Answers[y.GetId()]
-		return cmp.Or(
-			shard.Prefer(keepsUp(a), keepsUp(b)),
-			shard.Prefer(x.GetCell() == self.GetCell(), y.GetCell() == self.GetCell()),
-			shard.Prefer(!a.GetLeading(), !b.GetLeading()),
-		)
-	})
-	if len(peers) == 0 {
-		return nil
-	}
-	return round.Answers.Located(peers)[failed%len(peers)]
-}
-
-// fitToCopy reports whether a replica has all of its data, and could give a whole copy of it now.
-func fitToCopy(a *api.Status) bool {
-	works := a.GetUnusable() == "" && a.GetDisk() != api.Disk_DISK_STALLED
-	return a.GetProven() && !a.GetNeedsReseed() && intact(a) && works
-}
-
-func keepsUp(a *api.Status) bool { return a.GetStreaming() || a.GetLeading() }

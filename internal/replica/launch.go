@@ -23,6 +23,8 @@ type Launch struct {
 	Identity *api.Identity `json:"identity"`
 	Member   *api.Member   `json:"member"`
 	Engine   string        `json:"engine"`
+	// HostAddr is guard.Options.HostAddr.
+	HostAddr string `json:"host_addr,omitempty"`
 	// Dir holds the replica's lock and log, and outlives its data.
 	Dir         string `json:"dir"`
 	DataDir     string `json:"data_dir"`

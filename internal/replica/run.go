@@ -167,7 +167,7 @@ func (e *Env) open(ctx context.Context, open Engine, files disk.FS, hooks Hooks)
 		queue = hooks.Shared.Queue
 	}
 	g, err := guard.Open(guard.Options{
-		Sched: e.Sched, Net: e.Net, Identity: e.Launch.Identity, Member: e.Launch.Member,
+		Sched: e.Sched, Net: e.Net, Identity: e.Launch.Identity, Member: e.Launch.Member, HostAddr: e.Launch.HostAddr,
 		Data: e.Data, Host: wrapped(hooks.Host), Witness: files,
 		DataDir: e.Launch.DataDir, PromiseDir: e.Launch.PromiseDir, WitnessPath: e.Launch.WitnessPath, PromiseMade: e.Launch.PromiseMade, ByHand: e.Launch.ByHand,
 		Placement: placement.Own{Notary: e.Creds, FS: files, Path: filepath.Join(e.Launch.Dir, placement.File)},

@@ -12,7 +12,7 @@ import (
 )
 
 // A whole copy is a snapshot of what is applied, then the entries after it, then
-// a second end.
+// a second end. Version 0.3 sends those frames as one stream, and later ones as files (copyfiles.go).
 
 type copyReader struct {
 	db    *DB
@@ -30,15 +30,19 @@ type copyReader struct {
 	ended         bool
 }
 
-// OpenCopy implements engine.Engine.
+// OpenCopy implements engine.Streamer.
 func (db *DB) OpenCopy() (engine.CopyReader, error) {
 	if db.damage != nil {
 		return nil, db.damage
 	}
+	return db.newCopyReader(), nil
+}
+
+func (db *DB) newCopyReader() *copyReader {
 	st := db.store
 	c := &copyReader{db: db, store: st, image: st.freeze(), sent: st.machine.applied, until: st.durable, rewinds: st.rewinds, gave: db.s.Now()}
 	st.copies = append(st.copies, c)
-	return c, nil
+	return c
 }
 
 // Writes wait while a piece is encoded and sent, so a piece is as short as leastPiece.
@@ -108,8 +112,10 @@ type copyWriter struct {
 
 var errCopyOver = errors.New("the copy has been finished or discarded")
 
-// Restore implements engine.Engine.
-func (db *DB) Restore() (engine.CopyWriter, error) {
+// Restore implements engine.Streamer.
+func (db *DB) Restore() (engine.CopyWriter, error) { return db.newCopyWriter() }
+
+func (db *DB) newCopyWriter() (*copyWriter, error) {
 	db.generation++
 	st := newStore(&db.env, filepath.Join(db.dir, numbered(incomingPrefix, db.generation)))
 	if err := db.fs.Remove(st.dir); err != nil {
@@ -167,6 +173,8 @@ func (c *copyWriter) Seal() (shard.Position, error) {
 	}
 	return c.store.end, c.err
 }
+
+func (c *copyWriter) Progress() uint64 { return uint64(c.stream.at.offset) }
 
 func (c *copyWriter) Finish() error {
 	db := c.db

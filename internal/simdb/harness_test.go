@@ -56,6 +56,8 @@ func (n *node) Changed() {
 
 func (n *node) Horizon() engine.Horizon { return engine.Horizon{} }
 
+func (n *node) PaceRebuild(int) {}
+
 func (n *node) AdmitHost(string) error { return nil }
 
 func (n *node) ConfirmFresh(uint64, time.Duration, time.Duration) error { return nil }
@@ -200,7 +202,7 @@ func (n *node) wholeCopy() (stream []byte) {
 	return stream
 }
 
-func restore(engine engine.Engine, stream []byte) error {
+func restore(engine engine.Streamer, stream []byte) error {
 	writer, err := engine.Restore()
 	if err != nil {
 		return err

@@ -52,7 +52,7 @@ func (db *DB) memoryLimit(bytes int64) int64 {
 }
 
 // Features implements engine.Engine.
-func (db *DB) Features() engine.Features { return engine.Features{RoomKeeper: db} }
+func (db *DB) Features() engine.Features { return engine.Features{Streamer: db, RoomKeeper: db} }
 
 // RoomUntil implements engine.RoomKeeper, in bytes of data.
 func (db *DB) RoomUntil() uint64 {

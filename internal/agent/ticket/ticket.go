@@ -35,6 +35,9 @@ func NewBook(opts Options, work api.Work) *Book {
 
 // Ticket is one piece of work in its hosts' queues. A nil Ticket is one that has left.
 type Ticket struct {
+	// SoundReplicas is TicketRequest's. It may be set at any time.
+	SoundReplicas uint32
+
 	book         *Book
 	news         *sched.Signal
 	called, left bool
@@ -88,6 +91,7 @@ func (t *Ticket) keepAt(host transport.Endpoint, passed func()) {
 	}
 	ask := func() (waits bool) {
 		answer := new(api.Ticket)
+		request.SoundReplicas = t.SoundReplicas
 		return o.Net.Call(host, request, answer, o.Timing.QueueWait()+o.Timing.Answer()) == nil && !answer.GetCalled()
 	}
 	for waits := true; waits && !t.left; {

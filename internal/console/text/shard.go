@@ -99,6 +99,9 @@ func links(vitals *api.Vitals) string {
 
 // copyProgress says how much a replica has received, beside the size of its primary's data.
 func copyProgress(r *api.ShardReport, status *api.Status) string {
+	if status.GetCopy() != nil {
+		return " (" + fault.CopyProgress(status.GetCopy()) + ")"
+	}
 	if status.GetVitals() == nil {
 		return ""
 	}
@@ -169,6 +172,7 @@ func state(r *api.ShardReport, s *api.Sighting) string {
 		{!status.GetProven(), "unproven"},
 		{status.GetLostData(), "lost data"},
 		{status.GetReseeding(), "reseeding" + copyProgress(r, status)},
+		{status.GetCopy() != nil && !status.GetReseeding(), "taking a whole copy" + copyProgress(r, status)},
 		{status.GetReseedError() != "", "its last reseed failed: " + status.GetReseedError()},
 		{status.GetUnready() != "", status.GetUnready()},
 		{status.GetUnusable() != "", "UNUSABLE: " + status.GetUnusable()},

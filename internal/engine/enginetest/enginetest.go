@@ -104,11 +104,12 @@ func (s *story) readOnly(t *testing.T) {
 func (s *story) abortCopy(t *testing.T) {
 	before := s.b.state().End
 	must(t, s.b.do(func(e engine.Engine) error {
-		writer, err := e.Restore()
-		if err == nil {
-			writer.Abort()
+		target, err := e.TakeCopy()
+		if err != nil {
+			return err
 		}
-		return err
+		target.Abort()
+		return e.DiscardCopy()
 	}))
 	if after := s.b.state().End; after != before {
 		t.Fatalf("its log went from %v to %v", before, after)

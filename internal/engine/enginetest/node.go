@@ -3,7 +3,6 @@ package enginetest
 import (
 	"context"
 	"errors"
-	"io"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -57,6 +56,7 @@ func (gate) Distance() time.Duration                       { return 0 }
 func (gate) ReadsOnLease() bool                                      { return false }
 func (gate) ConfirmTerm(time.Duration) error                         { return nil }
 func (gate) ConfirmFresh(uint64, time.Duration, time.Duration) error { return nil }
+func (gate) PaceRebuild(int)                                         {}
 func (gate) AdmitHost(string) error                                  { return nil }
 func (gate) Lease() time.Duration                                    { return time.Second }
 func (gate) Horizon() engine.Horizon                                 { return engine.Horizon{At: time.Now()} }
@@ -156,31 +156,16 @@ func (n *node) catchUp(t *testing.T, source *node) {
 
 func (n *node) copyFrom(t *testing.T, source *node) {
 	t.Helper()
-	var reader engine.CopyReader
 	least := source.state().Durable
-	must(t, source.do(func(e engine.Engine) (err error) { reader, err = e.OpenCopy(); return err }))
+	var from engine.Engine
+	must(t, source.do(func(e engine.Engine) error { from = e; return nil }))
 	must(t, n.do(func(e engine.Engine) error {
-		writer, err := e.Restore()
-		for err == nil {
-			var data []byte
-			err = source.do(func(engine.Engine) (err error) { data, err = reader.Next(1 << 20); return err })
-			if len(data) > 0 {
-				must(t, writer.Write(data))
-			}
-		}
-		if !errors.Is(err, io.EOF) {
-			return err
-		}
-		end, err := writer.Seal()
+		end, err := Copy(e, from, func(f func() error) error { return source.do(func(engine.Engine) error { return f() }) })
 		if err == nil && end.Before(least) {
 			err = errors.New("the copy ends below what its source had on disk")
 		}
-		if err != nil {
-			return err
-		}
-		return writer.Finish()
+		return err
 	}))
-	must(t, source.do(func(engine.Engine) error { reader.Close(); return nil }))
 }
 
 // replicate passes on a chunk, and commits what both have on disk, as the guards of a shard with k=1 would.

@@ -8,12 +8,14 @@ package catchup
 import (
 	"time"
 
+	"cellmend/internal/guard/copying"
 	"cellmend/internal/guard/database"
 	"cellmend/internal/guard/env"
 	"cellmend/internal/guard/health"
 	"cellmend/internal/guard/promise"
 	"cellmend/internal/guard/transfer"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 )
 
 // Parent is the guard as this package sees it.
@@ -26,6 +28,8 @@ type Parent interface {
 	Reboot()
 	// RestartFollowing ends any stream, and follows afresh if the replica may. It does not yield.
 	RestartFollowing()
+	// WriteTime is how long a commit takes now, or a sync if the replica follows. It does not yield.
+	WriteTime() time.Duration
 	// Mend makes the replica what its record says that it is.
 	Mend(promise.Grant) error
 }
@@ -38,22 +42,25 @@ type Catchup struct {
 	Disk     *health.Disk
 	Sender   *transfer.Sender
 	Receiver *transfer.Receiver
+	Limiter  *copying.Limiter
 	Parent   Parent
 
 	syncing *syncJob
 	// reseed is the one under way, or one that was overtaken. reseedErr is the outcome of the latest to run to its end.
 	reseed    *reseed
 	reseedErr error
-	// restoring is held while a whole copy is received.
+	// restoring is held while a whole copy is received, which taking then is, or while its leftovers are discarded.
 	restoring *sched.Limiter
-	outgoing  transfer.Copies
+	taking    *copying.Taking
+	leftovers leftovers
+	outgoing  copying.Source
 	// progressed is when the open term's change last moved on here.
 	progressed time.Time
 }
 
 // Start comes before any other method.
 func (c *Catchup) Start() {
-	c.restoring, c.outgoing = sched.NewLimiter(c.Sched, 1), transfer.Copies{Env: c.Env, Open: c.openCopy}
+	c.restoring, c.outgoing = sched.NewLimiter(c.Sched, 1), copying.Source{Env: c.Env, Giver: giver{c}}
 	c.NoteProgress()
 }
 
@@ -62,3 +69,6 @@ func (c *Catchup) NoteProgress() { c.progressed = c.Sched.Now() }
 
 // Idle is how long ago a term change last did. From that, agents tell that a change was abandoned.
 func (c *Catchup) Idle() time.Duration { return c.Sched.Now().Sub(c.progressed) }
+
+// PaceRebuild is engine.Gate's.
+func (c *Catchup) PaceRebuild(bytes int) { c.Limiter.Pace(shard.Primary(c.Promise.Record()), bytes) }

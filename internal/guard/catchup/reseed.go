@@ -14,6 +14,8 @@ import (
 type reseed struct {
 	grant  promise.Grant
 	source *api.Member
+	// soundReplicas is the request's.
+	soundReplicas uint32
 	// from is where the log ended when it began.
 	from shard.Position
 	// proven is set if the replica was when it began, and so has stayed.
@@ -26,7 +28,7 @@ type reseed struct {
 
 // BeginReseed starts to replace the data with a peer's, as a new run. A proven replica stays so, as it does through
 // a restart: it keeps its log until the copy is whole, and takes none that ends below it. So a failover can still count on it.
-func (c *Catchup) BeginReseed(source *api.Member) error {
+func (c *Catchup) BeginReseed(source *api.Member, soundReplicas uint32) error {
 	r := c.reseed
 	goesOn := r != nil && r.receiving && r.source.EqualVT(source) && c.mayResume(r)
 	proven := c.Promise.MarkedProven() && !c.Promise.Waived()
@@ -39,7 +41,7 @@ func (c *Catchup) BeginReseed(source *api.Member) error {
 		c.StatusChanged.Broadcast()
 		return c.Promise.Save()
 	}
-	r = &reseed{grant: c.Promise.Grant(), source: source, from: c.Promise.Position(), proven: proven}
+	r = &reseed{grant: c.Promise.Grant(), source: source, soundReplicas: soundReplicas, from: c.Promise.Position(), proven: proven}
 	c.reseed = r
 	c.Sched.Go(func() {
 		err := c.runReseed(r)

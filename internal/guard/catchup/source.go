@@ -37,11 +37,43 @@ func (c *Catchup) ServeCopy(request *api.CopyRequest) (*api.Piece, error) {
 	if err := c.fitSource(request.GetTarget(), request.GetSource()); err != nil {
 		return nil, err
 	}
-	piece, err := c.outgoing.Serve(request)
+	piece, err := c.outgoing.ServePiece(request)
 	if err != nil {
 		return nil, err
 	}
 	return piece, c.fitSource(request.GetTarget(), request.GetSource())
+}
+
+// ServeBlocks gives some blocks of such a copy.
+func (c *Catchup) ServeBlocks(request *api.BlocksRequest) (*api.Blocks, error) {
+	if err := c.fitSource(request.GetTarget(), request.GetSource()); err != nil {
+		return nil, err
+	}
+	blocks, err := c.outgoing.ServeBlocks(request)
+	if err != nil {
+		return nil, err
+	}
+	return blocks, c.fitSource(request.GetTarget(), request.GetSource())
+}
+
+// ServeEndCopy frees a copy that its asker has done with.
+func (c *Catchup) ServeEndCopy(request *api.EndCopyRequest) (*api.Empty, error) {
+	if err := c.Addressed(request.GetTarget()); err != nil {
+		return nil, err
+	}
+	c.outgoing.End(request.GetCopyId())
+	return new(api.Empty), nil
+}
+
+// ServeKeepLog keeps the log for a replica that is putting a copy in place, if the engine can.
+func (c *Catchup) ServeKeepLog(request *api.KeepLogRequest) (*api.Empty, error) {
+	if err := c.Addressed(request.GetTarget()); err != nil {
+		return nil, err
+	}
+	if keeper := c.DB.Features.LogKeeper; keeper != nil {
+		keeper.KeepLog(request.GetAfter())
+	}
+	return new(api.Empty), nil
 }
 
 // CloseIdleCopies drops the copies whose askers have gone. It does not yield.
@@ -68,7 +100,12 @@ func (c *Catchup) fitSource(target *api.Identity, fenced *api.Fenced) error {
 	return nil
 }
 
-func (c *Catchup) openCopy(request *api.CopyRequest) (engine.CopyReader, error) {
+// giver implements copying.Giver.
+type giver struct{ *Catchup }
+
+func (c giver) WriteTime() time.Duration { return c.Parent.WriteTime() }
+
+func (c giver) EngineToCopy(request *api.CopyRequest) (engine.Engine, error) {
 	if why := c.DB.Seen.Blocking(engine.Copy); why != "" {
 		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "%s is unfit to copy: %s", c.ID(), why)
 	}
@@ -79,10 +116,7 @@ func (c *Catchup) openCopy(request *api.CopyRequest) (engine.CopyReader, error) 
 		// A database that still runs can't give a copy that ends where its log does.
 		err = c.DB.Locked(c.DB.YieldSuspended)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return c.DB.Engine.OpenCopy()
+	return c.DB.Engine, err
 }
 
 // unfitToReseed says why a copy of this replica would be of no use to its asker,

@@ -17,6 +17,7 @@ import (
 	"cellmend/internal/config"
 	"cellmend/internal/disk"
 	"cellmend/internal/host"
+	"cellmend/internal/host/bandwidth"
 	"cellmend/internal/host/gauge"
 	"cellmend/internal/pki"
 	"cellmend/internal/replica"
@@ -123,6 +124,9 @@ func Run(ctx context.Context, opts Options) error {
 		return err
 	}
 	gauge.Register(mux, turns, m.totals)
+	toHosts := mtls.NewDialer(creds, mtls.Options{Source: self.Addr})
+	defer toHosts.Close()
+	bandwidth.Register(mux, turns, toHosts.Network(turns), opts.Config, settings.Self)
 	server.Add(self.Name, turns, mux)
 	opts.Log.Info("serving", "addr", self.Addr, "data", opts.Layout.Data)
 	if opts.Started != nil {
@@ -191,9 +195,10 @@ func onDisk[T any](read func(disk.FS) (T, error)) (value T, err error) {
 // LaunchOf is what a host tells one of its replicas.
 func LaunchOf(cfg *config.Config, layout host.Layout, r *api.Registration) replica.Launch {
 	id := r.GetMember().GetId()
+	self, _, _ := cfg.Host(r.GetMember().GetHost()) // Run has found it
 	return replica.Launch{
 		Identity: shard.Identity(cfg.Fleet, r.GetShard(), r.GetMember()), Member: r.GetMember(), Engine: r.GetEngine(),
 		Dir: layout.Dir(id), DataDir: layout.DataDir(id), PromiseDir: layout.PromiseDir(id), WitnessPath: layout.WitnessPath(id),
-		PromiseMade: true, Certs: cfg.Certs, PasswordFile: cfg.PasswordFile,
+		PromiseMade: true, Certs: cfg.Certs, PasswordFile: cfg.PasswordFile, HostAddr: self.Addr,
 	}
 }

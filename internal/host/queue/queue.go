@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -28,13 +29,16 @@ type Queue struct {
 	sched   sched.Scheduler
 	timing  timing.Policy
 	tickets map[string]*ticket
-	// lines holds the tickets that wait, oldest first. One that has left stays until it reaches the front.
+	// lines holds the tickets that wait, by rank and then oldest first. One that has left stays until it reaches the front.
 	lines  [kinds][]*ticket
 	places [kinds]*places
 }
 
 type ticket struct {
 	name string
+	kind Kind
+	// rank orders its line, lowest first.
+	rank uint32
 	// wanted is until when somebody is known to want it. called is when it got its place, or zero.
 	wanted, called time.Time
 	left           bool
@@ -69,7 +73,7 @@ func New(s sched.Scheduler, t timing.Policy, processors float64) *Queue {
 func (q *Queue) Await(name string, kind Kind, wait time.Duration) bool {
 	t := q.tickets[name]
 	if t == nil {
-		t = &ticket{name: name}
+		t = &ticket{name: name, kind: kind, rank: math.MaxUint32}
 		q.tickets[name], q.lines[kind] = t, append(q.lines[kind], t)
 	}
 	wait = min(wait, q.timing.QueueWait())
@@ -77,6 +81,14 @@ func (q *Queue) Await(name string, kind Kind, wait time.Duration) bool {
 	q.call()
 	sched.Until(q.sched, &t.changed, wait, func() bool { return t.left || !t.called.IsZero() })
 	return !t.called.IsZero()
+}
+
+// Rank moves a ticket that waits ahead of those with a higher rank, or with none. It does not yield.
+func (q *Queue) Rank(name string, rank uint32) {
+	if t := q.tickets[name]; t != nil && t.rank != rank {
+		t.rank = rank
+		slices.SortStableFunc(q.lines[t.kind], func(a, b *ticket) int { return cmp.Compare(a.rank, b.rank) })
+	}
 }
 
 // Has reports whether somebody has a ticket under a name.
@@ -127,7 +139,7 @@ func (q *Queue) free(p *places) {
 	})
 }
 
-// first returns the oldest ticket of a kind that still waits, or nil.
+// first returns the foremost ticket of a kind that still waits, or nil.
 func (q *Queue) first(kind Kind) *ticket {
 	for ; len(q.lines[kind]) > 0; q.lines[kind] = q.lines[kind][1:] {
 		t := q.lines[kind][0]

@@ -94,3 +94,25 @@ func TestATicketThatNobodyWaitsForTakesNoPlace(t *testing.T) {
 		}
 	})
 }
+
+func TestCopiesOfTheLeastProtectedShardsAreCalledFirst(t *testing.T) {
+	world := sched.NewWorld(1)
+	defer world.Close()
+	p := world.NewProcess()
+	world.Do(p, func() {
+		q, waiting := queue.New(p, timing.Default(), 1), []string{"unknown", "three", "two", "two again", "one"}
+		for _, name := range append([]string{"0", "1", "2", "3"}, waiting...) {
+			q.Await(name, queue.Copy, 0)
+		}
+		for i, rank := range []uint32{3, 2, 2, 1} {
+			q.Rank(waiting[i+1], rank)
+		}
+		last := "0"
+		for _, next := range []string{"one", "two", "two again", "three", "unknown"} {
+			if q.Leave(last); !q.Await(next, queue.Copy, 0) {
+				t.Errorf("%q was not called after %q", next, last)
+			}
+			last = next
+		}
+	})
+}

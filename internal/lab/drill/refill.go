@@ -65,7 +65,7 @@ func (p *repairProbe) refilling(ctx context.Context, status *api.Status, v view)
 	}
 	if found, _ := p.lab.Processes(ctx, p.subject.Name); len(found) == 1 { // one that was retired has no headway
 		if status.GetReseeding() || status.GetUnready() != "" {
-			h.stored = diskBytes(found[0].DataDir)
+			h.stored = diskBytes(found[0].DataDir) + int64(status.GetCopy().GetReusedBytes()) // a resumed copy first checks what it has
 		}
 		if status == nil && !found[0].Frozen && !p.Topology.Packed {
 			h.loaded = bytesRead(found[0].PID)

@@ -110,13 +110,14 @@ func (e *watchedEngine) Cut(index uint64) error {
 	return e.DB.Cut(index)
 }
 
-func (e *watchedEngine) Restore() (engine.CopyWriter, error) {
-	writer, err := e.DB.Restore()
-	return watchedCopy{writer, e}, err
+func (e *watchedEngine) TakeCopy() (engine.CopyTarget, error) {
+	target, err := e.DB.TakeCopy()
+	target.Installer = watchedCopy{target.Installer, e}
+	return target, err
 }
 
 type watchedCopy struct {
-	engine.CopyWriter
+	engine.Installer
 	engine *watchedEngine
 }
 
@@ -124,10 +125,12 @@ func (c watchedCopy) Finish() error {
 	e, before := c.engine, c.engine.State().End
 	sound := e.replica.status().GetDisk() != api.Disk_DISK_DAMAGED
 	e.replica.shard.reach(Installing, "", e.replica.id())
-	err := c.CopyWriter.Finish()
+	err := c.Installer.Finish()
 	if err == nil {
 		e.unready, e.damage, e.replica.lostIn = "", "", 0 // whatever this run had lost is back once it is proven
-		e.judge.reached(WholeCopy)
+		if e.judge.reached(WholeCopy); e.replica.status().GetCopy().GetReusedBytes() >= 16<<10 {
+			e.judge.reached(CopyResumed)
+		}
 		e.judge.notef("%s takes a whole copy, from %v to %v", e.replica.id(), before, e.State().End)
 		e.judge.stored(e.replica.id(), e.State().Durable)
 		if sound && e.State().End.Before(before) {

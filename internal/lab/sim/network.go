@@ -114,6 +114,8 @@ func (n *network) momentOf(p transport.Packet) Moment {
 		return either(SyncSent, "")
 	case *api.PullRequest, *api.CopyRequest:
 		return either(Copying, "")
+	case *api.BlocksRequest:
+		return either("", Transferring)
 	case *api.StatusRequest:
 		if request.GetWaitMs() == 0 && judge.fencing[p.Caller.Name] {
 			return either(RecheckSent, Rechecked)

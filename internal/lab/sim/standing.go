@@ -12,7 +12,7 @@ const rackOfShards = 30
 
 // Generate makes the scenario of a seed.
 func Generate(seed uint64) Scenario {
-	return withDistance(withRegions(withShortages(withForgottenOrders(withStandingFaults(seed)))))
+	return withDistance(withRegions(withInterruptedCopies(withShortages(withForgottenOrders(withStandingFaults(seed))))))
 }
 
 // withStandingFaults gives a third of the seeds faults that stand until the oracle has no more to ask. Half of those have no other fault.

@@ -1,8 +1,6 @@
-// Package copies is the format of a MySQL replica's whole copy, and its two ends.
+// Package copies is the format of a MySQL replica's whole copy.
 //
-// A copy is a tar archive in an S2 stream, which has checksums and leaves out the zeros that fill InnoDB's files. It has, in this
-// order: its version, the server's files as a crash or a clone left them, the history before some index that those files have
-// reached, the log's entries from there on, and an end mark. The log comes last, so that it covers all that the files reflect.
-//
-// A [Sender] and a [Receiver] each run on a goroutine of their own, and meet the guard's calls through a pipe.
+// A copy is a set of files. Under data/ it has the server's, as a crash or a clone left them. Under entries/ it has its version, the
+// history before some index that those files have reached, and the log's entries from there on, in numbered files.
+// The log is listed last, so that it covers all that the server's files reflect.
 package copies

@@ -43,12 +43,12 @@ func In(dataDir string) Dir { return Dir(filepath.Join(dataDir, "mysql")) }
 // Path is that of a name in the home.
 func (d Dir) Path(names ...string) string { return filepath.Join(string(d), filepath.Join(names...)) }
 
-// Prepare makes the home if there is none, and deletes what an earlier process left unfinished.
+// Prepare makes the home if there is none, and deletes what an earlier process left unfinished. A copy stays, since the next can use it.
 func (d Dir) Prepare() error {
 	if err := os.MkdirAll(d.Path(), 0o700); err != nil {
 		return err
 	}
-	return errors.Join(disk.SyncPath(d.Path("..")), os.RemoveAll(d.Path(Incoming)), os.RemoveAll(d.Path(New)), os.RemoveAll(d.Path(Outgoing)))
+	return errors.Join(disk.SyncPath(d.Path("..")), os.RemoveAll(d.Path(New)), os.RemoveAll(d.Path(Outgoing)))
 }
 
 // Damage returns why the server's files have been marked as wrong, or "".

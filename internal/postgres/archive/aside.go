@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"archive/tar"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"cellmend/internal/engine/fileset"
 	"cellmend/internal/postgres/server"
 )
 
@@ -78,18 +78,12 @@ func (s *Aside) each(visit func(name string, content []byte) error) error {
 	return nil
 }
 
-// AddToCopy writes the files into a whole copy.
-func (s *Aside) AddToCopy(out *tar.Writer) error {
-	if err := out.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: AsideDir}); err != nil {
+// AddToCopy lists the files in a whole copy.
+func (s *Aside) AddToCopy(offer *fileset.Offer) error {
+	if err := offer.AddDir(AsideDir); err != nil {
 		return err
 	}
-	return s.each(func(name string, content []byte) error {
-		if err := out.WriteHeader(&tar.Header{Name: asidePath(name), Size: int64(len(content))}); err != nil {
-			return err
-		}
-		_, err := out.Write(content)
-		return err
-	})
+	return s.each(func(name string, content []byte) error { return offer.AddBytes(asidePath(name), content) })
 }
 
 // TakeFromCopy moves the files out of a whole copy, which has been unpacked in that directory.

@@ -2,8 +2,7 @@ package rebuild
 
 import (
 	"archive/tar"
-	"bufio"
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,74 +10,58 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"cellmend/internal/engine"
+	"cellmend/internal/engine/fileset"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
 
-const (
-	// stageBuffer is how much passes between two stages of a copy at once. Pipes join them, and each pass wakes a goroutine.
-	stageBuffer = 256 << 10
-	// CopyBuffer holds one of the guard's pieces, at each end of the network.
-	CopyBuffer = 1 << 20
-)
-
-// WriteBackup writes a base backup under the name of the data's directory, and returns where its replay begins.
-// That of a closed server, which takes no session, is read from its files.
-func (r *Rebuilder) WriteBackup(ctx context.Context, out *tar.Writer, closed bool) (wal.LSN, error) {
-	r.passClones(ctx)
-	reader, writer := io.Pipe()
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		gathered := bufio.NewWriterSize(writer, stageBuffer)
-		if closed {
-			err = r.opts.Home.BackupFiles(ctx, r.opts.Data, r.opts.Replica.Snapshot().Log.Size, gathered)
+// OfferBackup gives a base backup under the name of the data's directory, and returns where its replay begins.
+// A closed server is one that takes no session.
+func (r *Rebuilder) OfferBackup(ctx context.Context, offer *fileset.Offer, closed bool) (wal.LSN, error) {
+	var backup *server.FileBackup
+	err := offer.While(ctx, func() (err error) {
+		if r.passClones(ctx); closed {
+			backup, err = r.opts.Home.BeginClosedBackup(ctx, r.opts.Data, r.opts.Replica.Snapshot().Log.Size)
 		} else {
-			err = r.opts.Home.Backup(ctx, server.Local, gathered)
+			backup, err = r.opts.Home.BeginBackup(ctx, r.opts.Data)
 		}
-		if err == nil {
-			err = gathered.Flush()
-		}
-		writer.CloseWithError(err)
 		return err
-	})
-	var label bytes.Buffer
-	group.Go(func() error {
-		defer reader.Close()
-		buffer := make([]byte, stageBuffer)
-		for in := tar.NewReader(bufio.NewReaderSize(reader, stageBuffer)); ; {
-			header, err := in.Next()
-			if errors.Is(err, io.EOF) {
-				_, err = io.Copy(io.Discard, reader)
-				return err
-			}
-			if err != nil {
-				return err
-			}
-			var content io.Reader = in
-			if header.Name == "backup_label" {
-				content = io.TeeReader(in, &label)
-			}
-			name := filepath.Join(filepath.Base(r.opts.Data), header.Name)
-			if err := out.WriteHeader(&tar.Header{Typeflag: header.Typeflag, Name: name, Size: header.Size}); err != nil {
-				return err
-			}
-			if _, err := io.CopyBuffer(out, content, buffer); err != nil {
-				return err
-			}
-		}
-	})
-	if err := group.Wait(); err != nil {
+	}, r.Advances())
+	if err != nil {
 		return 0, err
 	}
-	return server.BackupStart(label.Bytes())
+	defer backup.Close()
+	top := filepath.Base(r.opts.Data)
+	add := func(file engine.CopyFile) error {
+		file.Name = filepath.Join(top, file.Name)
+		return offer.Add(file)
+	}
+	if err := cmp.Or(offer.AddDir(top), backup.List(add)); err != nil {
+		return 0, err
+	}
+	if err := offer.AwaitTaken(); err != nil {
+		return 0, err
+	}
+	return backup.Start, backup.End(ctx, add)
 }
 
-// Extract unpacks a tar into a directory of the home. It calls next with the name of each entry before it takes that.
-func Extract(home *server.Dir, stream io.Reader, dir string, next func(name string) error) error {
+// Advances returns a test of whether this replica has got on since the last, or its server is at work on a checkpoint.
+func (r *Rebuilder) Advances() func(context.Context) bool {
+	last := r.progress()
+	return func(ctx context.Context) bool {
+		before := last
+		last = r.progress()
+		return last != before || r.isCheckpointing(ctx, server.Local, time.Second)
+	}
+}
+
+// Extract unpacks a tar into a directory of the home.
+func Extract(home *server.Dir, stream io.Reader, dir string) error {
 	root, err := home.OpenRoot(dir)
 	if err != nil {
 		return err
@@ -88,9 +71,6 @@ func Extract(home *server.Dir, stream io.Reader, dir string, next func(name stri
 	defer files.close()
 	for in := tar.NewReader(stream); ; {
 		header, err := in.Next()
-		if err == nil {
-			err = next(header.Name)
-		}
 		switch {
 		case errors.Is(err, io.EOF):
 			_, err = io.Copy(io.Discard, stream)

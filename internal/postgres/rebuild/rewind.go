@@ -111,7 +111,7 @@ func (r *Rebuilder) fetch(ctx context.Context, source *Source, data string) erro
 	reader, writer := io.Pipe()
 	var extractor errgroup.Group
 	extractor.Go(func() error {
-		err := Extract(home.Dir, reader, data, func(string) error { return nil })
+		err := Extract(home.Dir, reader, data)
 		reader.CloseWithError(err)
 		return err
 	})

@@ -99,7 +99,7 @@ func (s *Source) whileWorking(ctx context.Context) (context.Context, context.Can
 		if count := s.r.progress(); count != arrived {
 			arrived, heard = count, time.Now()
 		} else if time.Since(heard) > patience/3 {
-			if heard = time.Now(); s.isCheckpointing(asking, patience/3) {
+			if heard = time.Now(); s.r.isCheckpointing(asking, s.conninfo, patience/3) {
 				excuses++
 			}
 		}
@@ -112,10 +112,10 @@ func (s *Source) whileWorking(ctx context.Context) (context.Context, context.Can
 const checkpointing = `select exists (select from pg_stat_get_activity(null)
 	where backend_type = 'checkpointer' and coalesce(wait_event, '') !~ '^Checkpoint(erMain|WriteDelay)')`
 
-func (s *Source) isCheckpointing(ctx context.Context, timeout time.Duration) bool {
+func (r *Rebuilder) isCheckpointing(ctx context.Context, conninfo string, timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	conn, err := s.connect(ctx, "")
+	conn, err := r.opts.Home.Connect(ctx, conninfo)
 	if err != nil {
 		return server.Full(err) // it can't be told
 	}

@@ -21,6 +21,28 @@ type Tunnel struct {
 	Creds *pki.Credentials
 	// Admit refuses a peer on a host that the shard is not placed on.
 	Admit func(tls.ConnectionState) error
+	// Pace is told of the bytes that come from the peer, and returns once the limits on copies allow more.
+	Pace func(bytes int)
+}
+
+// paced holds back a peer's bytes.
+type paced struct {
+	io.Reader
+	pace func(bytes int)
+	// uncounted bytes gather up to paceEvery, so that a short answer never waits.
+	uncounted int
+}
+
+const paceEvery = 64 << 10
+
+func (p *paced) Read(into []byte) (int, error) {
+	if p.uncounted >= paceEvery {
+		p.pace(p.uncounted)
+		p.uncounted = 0
+	}
+	n, err := p.Reader.Read(into)
+	p.uncounted += n
+	return n, err
 }
 
 // dial connects to another replica's database port.
@@ -61,7 +83,7 @@ func (t Tunnel) Serve(ctx context.Context, listener net.Listener, addr string) {
 				defer far.Close()
 				_, _ = io.Copy(far, near) // either side left
 			})
-			_, _ = io.Copy(near, far)
+			_, _ = io.Copy(near, &paced{Reader: far, pace: t.Pace})
 		})
 	}
 }

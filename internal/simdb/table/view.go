@@ -124,3 +124,9 @@ func Records(run []byte) iter.Seq[[]byte] {
 		}
 	}
 }
+
+// Key returns the key of the first of some records.
+func Key(run []byte) []byte {
+	key, _, _ := parse(run)
+	return key
+}
