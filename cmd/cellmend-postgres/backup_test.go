@@ -177,6 +177,7 @@ func TestBackupsGoOnThroughFailures(t *testing.T) {
 		t.Errorf("with the global store down, a group's backup gave:\n%s", said)
 	}
 	back()
+	b.awaitOutput("Failovers can run", "status")
 
 	// One shard's repository fails, and the other's goes on.
 	folder := filepath.Join(b.repository, "s0002", "backup")
@@ -184,6 +185,13 @@ func TestBackupsGoOnThroughFailures(t *testing.T) {
 	b.refused("s0002: the repository can't be read", "backup", "cohort-of-3")
 	b.awaitOutput("Backups are FAILING", "status", "s0002", "--as", "viewer")
 	must(t, os.Chmod(folder, 0o750))
+
+	// A new primary that finds the folder empty, as if it were not mounted, begins no second archive there.
+	folder = filepath.Dir(folder)
+	must(t, os.Rename(folder, folder+".shared"))
+	b.run("failover", "s0002")
+	b.refused("mount the shared one", "backup", "s0002")
+	must(t, os.Rename(folder+".shared", folder))
 	b.run("backup", "s0002")
 	if seen := b.run("status", "s0002", "--json"); strings.Contains(seen, cipherPass) {
 		t.Errorf("the status has the repository's key:\n%s", seen)

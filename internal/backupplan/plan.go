@@ -6,6 +6,7 @@ package backupplan
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -145,6 +146,12 @@ func (s *Shard) Options() []string {
 		options = append(options, "--repo1-"+name+"="+s.Repository[name])
 	}
 	return options
+}
+
+// RepositoryID is a short name for where the repository is.
+func (s *Shard) RepositoryID() string {
+	r := s.Repository
+	return fmt.Sprintf("%.6x", sha256.Sum256(fmt.Appendln(nil, r["path"], r["s3-bucket"], r["gcs-bucket"], r["azure-container"])))
 }
 
 // Compression is the option for both the WAL and the backups.

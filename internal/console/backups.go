@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"cellmend/api"
@@ -20,7 +21,11 @@ type relayed interface {
 // relay passes a request on. A command asks many times while it waits, so only one that names its asker is put in the history.
 func relay[Answer transport.Message](c *Console, from transport.Peer, r relayed, name string, ask transport.Message, answer Answer) (Answer, error) {
 	call := func(string) (Answer, *api.Repair, error) {
-		return answer, nil, c.Net.Call(transport.Replica(r.GetReplica()), ask, answer, timing.Default().Change())
+		err := c.Net.Call(transport.Replica(r.GetReplica()), ask, answer, timing.Default().Change())
+		if errors.Is(err, transport.ErrSilent) {
+			err = api.Refuse(api.Code_CODE_BUSY, "%v", err)
+		}
+		return answer, nil, err
 	}
 	if r.GetAsker() == nil {
 		_, _, err := call("")

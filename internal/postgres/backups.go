@@ -7,6 +7,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/postgres/backups"
+	"cellmend/internal/postgres/pgbackrest"
 	"cellmend/internal/postgres/restore"
 )
 
@@ -24,14 +25,18 @@ func newBackupKeeper(e *Engine) *backupKeeper {
 		Replica: k, Home: e.home, Data: currentData, TurnFile: filepath.Join(hostDir, "backup-turns"), Log: e.opts.Log,
 	})
 	// A restore has turns of its own, so that it never waits behind hours of backups.
-	k.preparer = restore.Open(restore.Options{
+	k.preparer = restore.Open(e.life, restore.Options{
 		Replica: k, Home: e.home, Programs: e.opts.Programs, TurnFile: filepath.Join(hostDir, "restore-turns"),
 		FreeSpace: e.opts.FreeSpace, Log: e.opts.Log,
 	})
-	if err := k.old.Tidy(k.restoredIn); err != nil {
-		e.opts.Log.Warn("what a restore left could not be deleted", "error", err)
-	}
 	return k
+}
+
+func (k *backupKeeper) run(ctx context.Context) {
+	if err := k.old.Tidy(k.restoredIn); err != nil {
+		k.e.opts.Log.Warn("what a restore left could not be deleted", "error", err)
+	}
+	k.taker.Run(ctx)
 }
 
 // Backups implements engine.BackupKeeper.
@@ -52,9 +57,12 @@ func (k *backupKeeper) Backup(request *api.BackupRequest) (*api.BackupReport, er
 }
 
 func (k *backupKeeper) Snapshot() (now backups.Snapshot) {
-	cluster := k.Cluster()
+	v := k.e.look()
 	k.e.get(func() { now.Serving = k.e.leading && k.e.commits.Serving() })
-	now.System, now.FirstTimeline, now.Notes = cluster.System, restore.Last(cluster.Lineage.Restores).Timeline, cluster.Notes()
+	now.System, now.Notes, now.Repository = v.cluster().System, v.cluster().Notes(), v.archived.Repository
+	now.Took = func(b pgbackrest.Backup) bool {
+		return v.ledger != nil && b.Timeline >= v.lastRestore().Timeline && b.Timeline == v.TimelineAt(b.Stop)
+	}
 	return now
 }
 
@@ -65,4 +73,4 @@ func (k *backupKeeper) Archives(ctx context.Context) (bool, error) {
 	return err == nil && row[0] != "off", err
 }
 
-func (k *backupKeeper) Changed() { k.e.announce(func() {}) }
+func (k *backupKeeper) NoteRepository(id string) { k.e.archive.NoteRepository(id) }

@@ -28,7 +28,6 @@ func (k *backupKeeper) RestoreStep(request *api.RestoreStepRequest) (report *api
 			report, err = k.preparer.Step(k.e.life, request)
 		}
 	})
-	k.e.gate.Changed()
 	return report, err
 }
 
@@ -45,6 +44,7 @@ func (k *backupKeeper) Install(term uint64, request *api.InstallRequest) error {
 		}
 		return k.preparer.Take(request.GetPrepared(), func(result *restore.Result, dir string) error {
 			book := restoredLedger(result, lineage, restore.Made{To: result.Point, At: request.GetAtUnixMicros(), Term: term})
+			book.Archived.Repository = e.archive.Mark().Repository
 			if err := e.home.Put(filepath.Join(dir, ledgerFile), book.encode()); err != nil {
 				return err
 			}
@@ -83,8 +83,9 @@ func (k *backupKeeper) restoredIn(dir string) uint64 {
 	return book.lastRestore().Term
 }
 
-func (k *backupKeeper) Cluster() restore.Cluster {
-	v := k.e.look()
+func (k *backupKeeper) Cluster() restore.Cluster { return k.e.look().cluster() }
+
+func (v view) cluster() restore.Cluster {
 	if v.ledger == nil {
 		return restore.Cluster{}
 	}

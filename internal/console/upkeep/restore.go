@@ -256,7 +256,7 @@ func (j *Job) tidy(ctx context.Context, shards []string, step api.RestoreStep, n
 				failures = errors.Join(failures, fmt.Errorf("%s does not answer, so run this again once it does", id))
 			} else if !needs(seen.GetStatus().GetBackups()) {
 				continue
-			} else if _, err := j.Client.RestoreStep(ctx, name, seen.GetMember(), &api.RestoreStepRequest{Step: step}); err != nil {
+			} else if err := j.delete(ctx, name, seen.GetMember(), step); err != nil {
 				failures = errors.Join(failures, fmt.Errorf("%s: %w", id, err))
 			} else {
 				done = append(done, id)
@@ -265,4 +265,15 @@ func (j *Job) tidy(ctx context.Context, shards []string, step api.RestoreStep, n
 		return done, failures
 	})
 	return append([]string{}, slices.Concat(done...)...), err
+}
+
+// delete asks again while a replica is silent, since much data takes longer to delete than a call may.
+func (j *Job) delete(ctx context.Context, name string, replica *api.Member, step api.RestoreStep) error {
+	return j.await(ctx, func() error {
+		_, err := j.Client.RestoreStep(ctx, name, replica, &api.RestoreStepRequest{Step: step})
+		if api.Refused(err, api.Code_CODE_BUSY) {
+			return waitFor("%s to delete the data", replica.GetId())
+		}
+		return err
+	})
 }

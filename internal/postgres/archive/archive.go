@@ -98,6 +98,15 @@ func (a *Archive) Mark() (mark Mark) {
 // SetMark takes the mark that came with a primary's log, or that was stored.
 func (a *Archive) SetMark(mark Mark) { a.locked(func() { a.mark = mark }) }
 
+// NoteRepository has a primary tell its followers that the shard's cluster is in a repository, so that none of them begins that anew.
+func (a *Archive) NoteRepository(id string) {
+	a.locked(func() {
+		if a.mark.Kept() && a.mark.Repository != id {
+			a.mark.Repository, a.term.unpublished = id, true
+		}
+	})
+}
+
 func (a *Archive) locked(use func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

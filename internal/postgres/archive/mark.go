@@ -20,6 +20,8 @@ type Mark struct {
 	Ending bool `json:"ending,omitzero"`
 	// Folder is where a primary last found or put the shard's marker file.
 	Folder string `json:"folder,omitzero"`
+	// Repository stands for the declared repository in which a primary last found the shard's cluster.
+	Repository string `json:"repository,omitzero"`
 	// Checked is false in a mark from version 0.3, which ran any command. Spared is the digest
 	// of the command that was then in use, which goes on running so that an upgrade stops no archive.
 	Checked bool   `json:"checked,omitzero"`

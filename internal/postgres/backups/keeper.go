@@ -26,8 +26,10 @@ type Snapshot struct {
 	// Serving says that it is a primary with a write quorum.
 	Serving bool
 	System  uint64
-	// FirstTimeline is the lowest of the present history, if a restore began that.
-	FirstTimeline uint32
+	// Took reports whether a backup is of the present history, and not from before a restore, or of writes that a waiver gave up.
+	Took func(pgbackrest.Backup) bool
+	// Repository is what NoteRepository was last told, here or on an earlier primary.
+	Repository string
 	// Notes are what a restore needs beside the data, in case every replica has lost its own.
 	Notes map[string]string
 }
@@ -39,8 +41,8 @@ type Replica interface {
 	Settings() []string
 	// Archives reports whether the running server's archive_mode is on.
 	Archives(ctx context.Context) (bool, error)
-	// Changed is told that Status has a new answer.
-	Changed()
+	// NoteRepository is told the ID of one that has the shard's cluster.
+	NoteRepository(id string)
 }
 
 // Options configure a Keeper.
@@ -192,5 +194,7 @@ func words(err error) string {
 var (
 	errNotServing = errors.New("the primary has lost its write quorum")
 	errNoArchive  = errors.New("the primary has yet to restart with archive_mode on: run `cellmend roll`")
-	errForeign    = errors.New("the repository holds another cluster under this shard's name: declare another path, or move that one away")
+	errMissing    = errors.New("the repository that the shard has used is empty as this machine sees it: " +
+		"mount the shared one here, or declare another path if it is lost")
+	errForeign = errors.New("the repository holds another cluster under this shard's name: declare another path, or move that one away")
 )

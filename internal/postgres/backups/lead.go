@@ -27,12 +27,12 @@ const (
 func (k *Keeper) lead(ctx context.Context) {
 	t := new(term)
 	k.locked(func() { k.term = t })
-	defer k.publish(nil)
+	defer k.status.Store(nil)
 	defer k.locked(func() { k.term = nil })
 	for rest, retry := settleTime, firstRetry; k.rest(ctx, rest); {
 		plan, err := backupplan.In(k.opts.Replica.Settings())
 		if rest = longestRest; plan == nil {
-			if k.publish(nil); err != nil {
+			if k.status.Store(nil); err != nil {
 				k.opts.Log.Error("no backups are taken", "error", err)
 			}
 			continue
@@ -84,12 +84,6 @@ func (k *Keeper) whileServing(ctx context.Context, work func(context.Context) er
 	return work(ctx)
 }
 
-func (k *Keeper) publish(status *api.Backups) {
-	if !k.status.Swap(status).EqualVT(status) {
-		k.opts.Replica.Changed()
-	}
-}
-
 // round reads the repository, and takes one backup if any is due or asked for.
 type round struct {
 	*Keeper
@@ -112,6 +106,8 @@ func (r *round) run(ctx context.Context) error {
 	}
 	now := r.opts.Replica.Snapshot()
 	switch {
+	case contents.System == 0 && now.Repository == r.plan.RepositoryID():
+		err = errMissing // a new one in its place would leave a gap in the old one's WAL
 	case contents.System == 0:
 		err = r.repository().Create(ctx)
 	case contents.System != now.System:
@@ -120,7 +116,8 @@ func (r *round) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	last, lastFull := newest(contents.Backups, now.FirstTimeline)
+	r.opts.Replica.NoteRepository(r.plan.RepositoryID())
+	last, lastFull := newest(contents.Backups, now.Took)
 	if r.request == nil && !last.Before(r.plan.Due(time.Now())) {
 		return nil
 	}
@@ -136,10 +133,10 @@ func (r *round) run(ctx context.Context) error {
 	return r.take(ctx, full, now.Notes)
 }
 
-// newest returns when the last good backup began, and the last good full one. Those from before a restore don't count.
-func newest(backups []pgbackrest.Backup, firstTimeline uint32) (last, lastFull time.Time) {
+// newest returns when the last good backup began, and the last good full one.
+func newest(backups []pgbackrest.Backup, counts func(pgbackrest.Backup) bool) (last, lastFull time.Time) {
 	for _, b := range backups {
-		if b.Damaged || b.Timeline < firstTimeline {
+		if b.Damaged || !counts(b) {
 			continue
 		}
 		if last = b.Began; b.Full {
@@ -211,11 +208,11 @@ func (r *round) report() {
 	status := &api.Backups{EveryMs: uint64(r.plan.Every.Milliseconds())}
 	var backups []pgbackrest.Backup
 	r.locked(func() { backups, status.Failure = r.term.contents.Backups, words(r.term.failure) })
-	if last, _ := newest(backups, r.opts.Replica.Snapshot().FirstTimeline); !last.IsZero() {
+	if last, _ := newest(backups, r.opts.Replica.Snapshot().Took); !last.IsZero() {
 		status.LastGoodUnixMs = last.UnixMilli()
 	}
 	if len(backups) > 0 {
 		status.EarliestUnixMs = backups[0].Ended.Add(time.Second).UnixMilli()
 	}
-	r.publish(status)
+	r.status.Store(status)
 }

@@ -52,6 +52,8 @@ func (o *OldData) Replace(from, current string, term uint64) error {
 
 // Tidy deletes what a crash has left of Replace or Discard. restoredIn returns the term of the last restore of the data in a directory.
 func (o *OldData) Tidy(restoredIn func(dir string) uint64) error {
+	o.moving.Lock()
+	defer o.moving.Unlock()
 	entries, _ := fs.ReadDir(o.Home.FS(), oldDir) // most replicas have none
 	err := o.Home.RemoveAll(trashDir)
 	for _, entry := range entries {

@@ -60,8 +60,6 @@ type Replica interface {
 	Archive(ctx context.Context) error
 	// Accept makes data in the replica's home a standby that takes all its WAL from a log.
 	Accept(ctx context.Context, data string, system uint64, log *wal.Log) error
-	// Changed is told that Occupied has a new answer.
-	Changed()
 }
 
 // Options configure a Preparer.
@@ -131,13 +129,12 @@ func begin(ctx context.Context, request *api.RestoreStepRequest, step string, wo
 }
 
 // Open takes up what an earlier run prepared, and deletes what one left unfinished.
-func Open(opts Options) *Preparer {
+func Open(life context.Context, opts Options) *Preparer {
 	p := &Preparer{opts: opts, result: new(Result)}
 	content, err := opts.Home.ReadFile(filepath.Join(homeDir, resultFile))
 	if err != nil || sealed.Decode("the prepared restore", content, p.result) != nil {
-		if err := p.discard(); err != nil {
-			opts.Log.Warn("an unfinished restore could not be deleted", "error", err)
-		}
+		p.result = nil
+		p.preparing = begin(life, nil, "deleting an unfinished restore", func(context.Context, *job) error { return p.discard() })
 	}
 	return p
 }
@@ -241,7 +238,6 @@ func (p *Preparer) prepare(life context.Context, request *api.RestoreStepRequest
 	last.stop()
 	p.locked(func() { p.result = nil })
 	p.preparing = begin(life, request, "reading the repository", func(ctx context.Context, j *job) error {
-		defer p.opts.Replica.Changed()
 		err := p.recover(ctx, plan, j)
 		if err != nil {
 			p.opts.Log.Warn("a restore could not be prepared", "to", point.Words(), "error", err)

@@ -1,0 +1,108 @@
+package repair_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"cellmend/api"
+	"cellmend/internal/repair"
+	"cellmend/internal/sched"
+	"cellmend/internal/store"
+	"cellmend/internal/transport"
+)
+
+// restoringFleet is a scene's replicas, each with data prepared up to an index, and their store.
+type restoringFleet struct {
+	store.Global
+	grantedLock
+	scene    scene
+	prepared map[string]uint64
+	// fails has the requests that are refused, each as "replica method".
+	fails []string
+	// installed names the replicas that have taken the data.
+	fenced, installed []string
+	committed         *api.Record
+}
+
+func (f *restoringFleet) Reserve(store.Claim) (store.Reservation, error) { return f, nil }
+func (f *restoringFleet) Commit(r *api.Record) error                     { f.committed = r; return nil }
+func (f *restoringFleet) Holder() string                                 { return "x" }
+
+func (f *restoringFleet) Call(to transport.Endpoint, request, answer transport.Message, _ time.Duration) error {
+	replica := f.scene.Answers[to.Name]
+	if slices.Contains(f.fails, to.Name+" "+transport.Method(request)) {
+		return transport.ErrDown
+	}
+	switch request := request.(type) {
+	case *api.RestoreStepRequest:
+		if index := f.prepared[to.Name]; index != 0 {
+			answer.(*api.Preparation).Prepared = &api.Prepared{Index: index}
+		}
+		return nil
+	case *api.FenceRequest:
+		replica.Token, f.fenced = request.GetChange().GetToken(), append(f.fenced, to.Name)
+	case *api.InstallRequest:
+		replica.Position, f.installed = &api.Position{Term: 2, Index: request.GetPrepared().GetIndex()}, append(f.installed, to.Name)
+	}
+	proto.Merge(answer.(*api.Status), replica)
+	return nil
+}
+
+func TestARestoreReplacesNoLogUntilEveryWriteQuorumIsFenced(t *testing.T) {
+	for name, c := range map[string]struct {
+		arrange func(*restoringFleet)
+		// outcome lists the replicas that are fenced and those that install, and says whether one of the latter leads.
+		outcome, says string
+	}{
+		"all are ready":         {func(*restoringFleet) {}, "[a1 b1 c1] [a1 b1 c1] leads", "<nil>"},
+		"the primary is silent": {func(f *restoringFleet) { delete(f.scene.Answers, "a1") }, "[b1 c1] [b1 c1] leads", "<nil>"},
+		"one has other data":    {func(f *restoringFleet) { f.prepared["c1"]++ }, "[a1 b1 c1] [a1 b1] leads", "<nil>"},
+		"the primary has none":  {func(f *restoringFleet) { delete(f.prepared, "a1") }, "[a1 b1 c1] [b1 c1] leads", "<nil>"},
+		"too few are ready":     {func(f *restoringFleet) { f.prepared = map[string]uint64{"a1": 3} }, "[] []", "Nothing was changed"},
+		"one is of 0.3":         {func(f *restoringFleet) { f.scene.Answers["c1"].Backups = nil }, "[] []", "knows no restores"},
+		"too few take the fence": {
+			func(f *restoringFleet) { f.fails = []string{"a1 FenceRequest", "b1 FenceRequest"} }, "[c1] []", "completed the fence",
+		},
+		"too few take the data": {
+			func(f *restoringFleet) { f.fails = []string{"a1 InstallRequest", "b1 InstallRequest"} }, "[a1 b1 c1] [c1]", "completed the restore",
+		},
+		"another restore came first": {func(f *restoringFleet) {
+			for _, a := range f.scene.Answers {
+				a.Backups.Restored = &api.Restored{Term: 1}
+			}
+		}, "[] []", "restored meanwhile"},
+		"all have lost their data": {func(f *restoringFleet) {
+			for _, a := range f.scene.Answers {
+				a.Proven, a.LostData, a.Leading, a.Serving, a.Position = false, true, false, false, nil
+			}
+		}, "[a1 b1 c1] [a1 b1 c1] leads", "<nil>"},
+	} {
+		f := &restoringFleet{scene: serving("a1 b1 c1", "a1 b1 c1"), prepared: map[string]uint64{"a1": 3, "b1": 3, "c1": 3}}
+		for _, a := range f.scene.Answers {
+			a.Backups = new(api.Backups)
+		}
+		c.arrange(f)
+		turns := sched.NewReal()
+		tools := &repair.Tools{Sched: turns, Net: f, Directory: noSpecs{}, Global: f, Timing: f.scene.Timing}
+		var err error
+		if stopped := turns.Enter(func() { err = tools.Restore(new(api.Repair), *f.scene.Planner, repair.Attempt{}, nil, 0) }); stopped != nil {
+			t.Fatal(stopped)
+		}
+		turns.Stop()
+		outcome := fmt.Sprint(slices.Sorted(slices.Values(f.fenced)), slices.Sorted(slices.Values(f.installed)))
+		lacks := func(b *api.Boot) bool { return !slices.Contains(f.installed, b.GetReplica()) }
+		if slices.Contains(f.installed, f.committed.GetPrimary()) && !slices.ContainsFunc(f.committed.GetSynced(), lacks) {
+			outcome += " leads"
+		} else if f.committed != nil {
+			outcome += fmt.Sprint(" and the record ", f.committed)
+		}
+		if outcome != c.outcome || !strings.Contains(fmt.Sprint(err), c.says) {
+			t.Errorf("when %s: got %s, with %v", name, outcome, err)
+		}
+	}
+}
