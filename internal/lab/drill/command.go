@@ -84,7 +84,7 @@ func (k *strike) expand(args []string, u unit) ([]string, error) {
 	placeholders := strings.NewReplacer("{name}", u.name, "{shard}", u.shard, "{cell}", u.cell, "{host}", u.host, "{file}", path)
 	args = slices.Clone(args)
 	for i, arg := range args {
-		args[i] = placeholders.Replace(arg)
+		args[i] = k.expandMoments(placeholders.Replace(arg))
 	}
 	if k.action.name == doSwitchover && k.target.kind != kindShard {
 		args = append(args, "--to", u.name)

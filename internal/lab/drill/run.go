@@ -118,6 +118,11 @@ func (r *run) perform(ctx context.Context) (err error) {
 	if err := r.findEarlierRun(); err != nil {
 		return err
 	}
+	removeRepository, err := r.lendRepository()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, removeRepository()) }()
 	r.lab, err = lab.Up(ctx, lab.Options{
 		Dir: r.Work, DataDir: r.dataDir(), Topology: r.Topology, Isolated: r.Isolated, Programs: r.Programs, From: r.From,
 		Prepared: r.Prepared, Machine: r.Machine, Progress: r.Progress, SparedCores: r.clientCores(),
