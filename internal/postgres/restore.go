@@ -57,6 +57,7 @@ func (k *backupKeeper) Install(term uint64, request *api.InstallRequest) error {
 // restoredLedger begins a history. All of its log has the restore's term, and its next timeline is above any that the old one may have used.
 func restoredLedger(result *restore.Result, lineage restore.Lineage, made restore.Made) *ledger {
 	made.Timeline = max(timelineAfter(lineage.Timeline, lineage.Term, made.Term), lineage.Archived+1)
+	made.Left = lineage.Timeline
 	book := &ledger{
 		System: result.Cluster.System, Secret: result.Cluster.Secret, SegmentSize: result.SegmentSize, Ancestry: result.Ancestry,
 		Sealed: result.End, Data: sound, Restores: lineage.With(made),

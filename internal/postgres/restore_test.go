@@ -155,3 +155,13 @@ func TestARestoredHistoryTakesNoTimelineOfTheOldOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAPromotedSiteTakesNoTimelineOfARegionThatReopenedItsOwnStore(t *testing.T) {
+	promoted := uint64(1)
+	for shard.Era(promoted) == 0 {
+		promoted *= 2
+	}
+	if lost, site := timelineAfter(5, 4, shard.EpochStart(1)+epochGap), timelineAfter(5, 4, shard.EpochStart(promoted)+1); site <= lost {
+		t.Errorf("the site begins at timeline %d, and the lost region has got to %d", site, lost)
+	}
+}

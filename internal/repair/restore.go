@@ -48,7 +48,7 @@ func (t *Tools) Restore(entry *api.Repair, p Planner, try Attempt, point *api.Re
 	return r.replaceLog(entry)
 }
 
-// checkPrepared is step 0. Of the members that are ready, the one with the highest log knows most of the old history, so the others must agree with it.
+// checkPrepared is step 0. Of the members that are ready, the one with the highest log knows most of the old history, so its lineage is used.
 func (r *restore) checkPrepared(point *api.RestorePoint, lastRestore uint64) error {
 	members := r.seen.of(r.plan.Involved())
 	slices.SortStableFunc(members, func(x, y *api.Member) int { return position(r.seen[y.GetId()]).Compare(position(r.seen[x.GetId()])) })
@@ -59,18 +59,20 @@ func (r *restore) checkPrepared(point *api.RestorePoint, lastRestore uint64) err
 		return errors.New("the shard has been restored meanwhile")
 	}
 	preparations := r.askPreparations(members)
-	r.ready = map[string]bool{}
 	for _, m := range members {
 		said := preparations[m.GetId()]
-		if prepared := said.GetPrepared(); r.order == nil && prepared != nil && prepared.GetPoint().GetUnixMicros() == point.GetUnixMicros() {
-			r.order = &api.InstallRequest{Prepared: prepared, Lineage: said.GetLineage()}
+		if said.GetPrepared().GetPoint().GetUnixMicros() != point.GetUnixMicros() {
+			continue
 		}
-		r.ready[m.GetId()] = r.order.GetPrepared().Same(said.GetPrepared())
+		r.order, r.ready = &api.InstallRequest{Prepared: said.GetPrepared(), Lineage: said.GetLineage()}, map[string]bool{}
+		for _, other := range members {
+			r.ready[other.GetId()] = said.GetPrepared().Same(preparations[other.GetId()].GetPrepared())
+		}
+		if r.plan.allows(r.asRestored(r.seen)) {
+			return r.superseded(r.seen)
+		}
 	}
-	if _, blocked := r.plan.Next(r.asRestored(r.seen)); blocked != nil {
-		return fmt.Errorf("too few members answer with the restored data ready: %w", blocked)
-	}
-	return r.superseded(r.seen)
+	return errors.New("too few members answer with the restored data ready")
 }
 
 func (r *restore) askPreparations(members []*api.Member) map[string]*api.Preparation {

@@ -30,6 +30,8 @@ type Made struct {
 	// Term is that of the restored log, and Timeline the number that a promotion in that term takes.
 	Term     uint64 `json:"term"`
 	Timeline uint32 `json:"timeline"`
+	// Left is the last timeline of the history that it ended.
+	Left uint32 `json:"left"`
 }
 
 // Last returns the latest of some restores, or zero.
@@ -70,14 +72,32 @@ func (l Lineage) With(next Made) []Made {
 	return append(slices.Clone(l.Restores[max(0, len(l.Restores)+1-maxMade):]), next)
 }
 
-// bound is above each timeline of the history that was the shard's at a point, and no higher than any of a later one.
-func (l Lineage) bound(point *api.RestorePoint) uint32 {
+// historyAt describes the history that was the shard's at a point: the last timeline that it is known to have had, and one that it stayed below.
+func (l Lineage) historyAt(point *api.RestorePoint) (known, bound uint32) {
 	for _, made := range l.Restores {
 		if !point.Latest() && point.GetUnixMicros() < made.At {
-			return made.Timeline
+			return made.Left, made.Timeline
 		}
 	}
-	return math.MaxUint32
+	return l.Timeline, math.MaxUint32
+}
+
+// descentAt picks the line of timelines that was the shard's at a point, from those of which the archive has WAL, in order.
+// The highest need not be the shard's, since a region that has been given up may go on archiving.
+func (l Lineage) descentAt(point *api.RestorePoint, timelines []uint32, history func(uint32) (string, error)) (descent, error) {
+	known, bound := l.historyAt(point)
+	below, _ := slices.BinarySearch(timelines, bound)
+	for _, timeline := range slices.Backward(timelines[:below]) {
+		text, err := history(timeline)
+		if err != nil {
+			return nil, err
+		}
+		line, err := parseDescent(timeline, text)
+		if err != nil || !slices.Contains(timelines, known) || slices.ContainsFunc(line, func(b Branch) bool { return b.Timeline == known }) {
+			return line, err
+		}
+	}
+	return nil, nil
 }
 
 // Cluster is what a replica keeps of its shard beside the data. It is zero if the replica has lost that.

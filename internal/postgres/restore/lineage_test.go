@@ -10,10 +10,13 @@ import (
 )
 
 func TestATimeNamesTheHistoryThatTheShardHadThen(t *testing.T) {
-	l := Lineage{Restores: []Made{{To: 10, At: 100, Timeline: 5}, {To: 50, At: 200, Timeline: 9}}}
-	for micros, want := range map[int64]uint32{5: 5, 99: 5, 100: 9, 199: 9, 200: math.MaxUint32, 0: math.MaxUint32} {
-		if got := l.bound(&api.RestorePoint{UnixMicros: micros}); got != want {
-			t.Errorf("at %d the timelines are those below %d, want %d", micros, got, want)
+	// Restores ended the histories of timelines 2 and 3. Only the archive knows of 6 yet, and 7 is of a region that was given up.
+	parents := map[uint32]string{2: "1 0/1", 3: "1 0/1\n2 0/2", 4: "1 0/1\n2 0/3", 5: "4 0/5", 6: "5 0/6", 7: "4 0/7"}
+	l := Lineage{Timeline: 5, Restores: []Made{{To: 10, At: 100, Left: 2, Timeline: 3}, {To: 50, At: 200, Left: 3, Timeline: 4}}}
+	for micros, want := range map[int64]uint32{5: 2, 99: 2, 100: 3, 199: 3, 200: 6, 0: 6} {
+		line, err := l.descentAt(&api.RestorePoint{UnixMicros: micros}, []uint32{2, 3, 4, 5, 6, 7}, func(n uint32) (string, error) { return parents[n], nil })
+		if got := line.at(math.MaxUint64); got != want {
+			t.Errorf("at %d the timeline is %d (%v), want %d", micros, got, err, want)
 		}
 	}
 }

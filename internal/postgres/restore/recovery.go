@@ -108,14 +108,9 @@ func (r *recovery) choose(ctx context.Context) error {
 		return err
 	}
 	r.cluster.Lineage.Archived = highest
-	if n, _ := slices.BinarySearch(timelines, r.cluster.Lineage.bound(r.point)); n > 0 {
-		history, err := r.repo.History(ctx, r.contents, timelines[n-1])
-		if err == nil {
-			r.descent, err = parseDescent(timelines[n-1], history)
-		}
-		if err != nil {
-			return err
-		}
+	history := func(timeline uint32) (string, error) { return r.repo.History(ctx, contents, timeline) }
+	if r.descent, err = r.cluster.Lineage.descentAt(r.point, timelines, history); err != nil {
+		return err
 	}
 	for _, b := range slices.Backward(contents.Backups) {
 		if !b.Damaged && r.descent.at(b.Stop-1) == b.Timeline && b.Ended.Unix() < r.instant().Unix() {
