@@ -165,3 +165,28 @@ func TestAPromotedSiteTakesNoTimelineOfARegionThatReopenedItsOwnStore(t *testing
 		t.Errorf("the site begins at timeline %d, and the lost region has got to %d", site, lost)
 	}
 }
+
+func TestARestoreBringsBackADatabaseThatWasDroppedWithNoCommitInBetween(t *testing.T) {
+	t.Parallel()
+	a, b, stop, _ := newBackedUpPair(t, backupplan.Plan{})
+	conn, earliest := a.connect(), a.engine.backups.Backups().GetEarliestUnixMs()*1000
+	query(t, conn, "create database shop")
+	query(t, conn, "begin; insert into t values ('prepared'); prepare transaction 'p'")
+	to := time.Now().UnixMicro()
+	query(t, conn, "drop database shop with (force)")
+	a.restoreStep(api.RestoreStep_RESTORE_STEP_ARCHIVE, 0)
+	if said := a.restoreStep(api.RestoreStep_RESTORE_STEP_PREPARE, earliest); said.GetPrepared() == nil {
+		t.Errorf("for the earliest time, with no commit since the backup: %v", said)
+	}
+	stop()
+	said := b.restoreStep(api.RestoreStep_RESTORE_STEP_PREPARE, to)
+	must(t, b.do(func() error {
+		return b.engine.backups.Install(2, &api.InstallRequest{Prepared: said.GetPrepared(), Lineage: said.GetLineage()})
+	}))
+	const whole = `select datconnlimit = -1 and exists (select from pg_ls_dir('base/' || oid, true, false))
+		and exists (select from pg_prepared_xacts) from pg_database where datname = 'shop'`
+	b.lead(2)
+	if got := b.apart(whole); got != "t" {
+		t.Errorf("asked whether the database and the prepared transaction are back, it said %q", got)
+	}
+}

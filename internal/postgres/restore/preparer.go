@@ -258,9 +258,6 @@ func (p *Preparer) recover(ctx context.Context, plan *backupplan.Shard, j *job) 
 		return err
 	}
 	defer home.Close()
-	if err := errors.Join(home.MakeDir(resultDir), home.MakeData(resultData), home.MakeData(fetchedDir)); err != nil {
-		return err
-	}
 	repo := pgbackrest.Repository{Home: home, Plan: plan, Data: resultData, Progress: &j.progress}
 	result, err := (&recovery{opts: p.opts, home: home, repo: repo, point: j.point}).run(ctx)
 	if err == nil {

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -20,13 +19,12 @@ import (
 )
 
 const (
-	// fetchedDir holds the archive's files while they are read.
-	fetchedDir = "fetched"
 	// spareRoom is what a preparation leaves free for the replicas that serve from its disk. It looks every roomPoll.
 	spareRoom, roomPoll = 512 << 20, 250 * time.Millisecond
-	// unreached is how a server says that the archive ended before its target.
-	unreached = "recovery ended before configured recovery target was reached"
 )
+
+// Replay would clone the template as the backup has it, which may be with the later change.
+var errCloneSpoiled = errors.New("during the backup a database was cloned with STRATEGY FILE_COPY, and its template was then changed")
 
 // replayedFile is in the server's log for each segment that it takes.
 var replayedFile = regexp.MustCompile(`restored log file "([0-9A-F]{24})"`)
@@ -38,11 +36,14 @@ type recovery struct {
 	repo  pgbackrest.Repository
 	point *api.RestorePoint
 
-	// choose fills in the rest.
+	// choose fills in the next four.
 	contents pgbackrest.Contents
 	cluster  Cluster
 	descent  descent
-	backup   pgbackrest.Backup
+	// backups are those that lead up to the point, oldest first.
+	backups []pgbackrest.Backup
+	// size is known once a backup has been copied.
+	size wal.SegmentSize
 }
 
 // instant is the point as a time. The end of the archive is one that no transaction is after.
@@ -62,9 +63,6 @@ func (r *recovery) run(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	defer release()
-	if err := r.checkRoom(r.backup.Bytes); err != nil {
-		return nil, err
-	}
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	ctx, end := context.WithCancelCause(ctx)
@@ -91,7 +89,7 @@ func (r *recovery) checkRoom(bytes uint64) error {
 	return err
 }
 
-// choose finds the line of timelines that was the shard's at the point, and the last backup on it that had ended by then.
+// choose finds the line of timelines that was the shard's at the point, and the backups on it that had ended by then.
 func (r *recovery) choose(ctx context.Context) error {
 	contents, err := r.repo.List(ctx)
 	if err != nil {
@@ -112,53 +110,108 @@ func (r *recovery) choose(ctx context.Context) error {
 	if r.descent, err = r.cluster.Lineage.descentAt(r.point, timelines, history); err != nil {
 		return err
 	}
-	for _, b := range slices.Backward(contents.Backups) {
+	for _, b := range contents.Backups {
 		if !b.Damaged && r.descent.at(b.Stop-1) == b.Timeline && b.Ended.Unix() < r.instant().Unix() {
-			r.backup = b
-			return nil
+			r.backups = append(r.backups, b)
 		}
+	}
+	if len(r.backups) > 0 {
+		return nil
 	}
 	return fmt.Errorf("no backup leads up to %s. The oldest one allows a restore to %s or later",
 		r.point.Words(), contents.Backups[0].Ended.Add(time.Second).UTC().Format(time.RFC3339))
 }
 
-func (r *recovery) recover(ctx context.Context) (*Result, error) {
-	r.repo.Progress.Begin("copying the backup " + r.backup.Label)
-	if err := r.repo.Restore(ctx, r.backup.Label); err != nil {
-		return nil, err
+// recover turns to an older backup if the newer one can't be replayed soundly.
+func (r *recovery) recover(ctx context.Context) (result *Result, err error) {
+	for _, backup := range slices.Backward(r.backups) {
+		if result, err = r.recoverFrom(ctx, backup); !errors.Is(err, errCloneSpoiled) {
+			break
+		}
 	}
-	// An archive that ends early is no error yet, since its last transaction has yet to be found.
-	if err := r.replay(ctx); err != nil && !strings.Contains(err.Error(), unreached) {
-		return nil, fmt.Errorf("replaying the archive: %w", err)
-	}
-	r.repo.Progress.Begin("making the new log")
-	return r.makeLog(ctx)
+	return result, err
 }
 
-func (r *recovery) replay(ctx context.Context) error {
+func (r *recovery) recoverFrom(ctx context.Context, backup pgbackrest.Backup) (*Result, error) {
+	if err := errors.Join(r.home.MakeDir(resultDir), r.home.MakeData(resultData), r.checkRoom(backup.Bytes)); err != nil {
+		return nil, err
+	}
+	r.repo.Progress.Begin("copying the backup " + backup.Label)
+	if err := r.repo.Restore(ctx, backup.Label); err != nil {
+		return nil, err
+	}
+	control, err := r.home.ReadControl(ctx, resultData)
+	if err != nil {
+		return nil, err
+	}
+	r.size = control.SegmentSize
+	moment, err := r.findMoment(ctx, backup)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.replay(ctx, backup.Start, moment); err != nil {
+		return nil, fmt.Errorf("replaying the archive: %w", err)
+	}
+	return r.makeLog(ctx, moment)
+}
+
+// findMoment reads the archive from a backup on, to find where the replay must stop. Given only the time, a server would go on until the next
+// commit, and so through all of a later DROP DATABASE but that. See journal/bugs/restore-replays-a-later-drop.md.
+func (r *recovery) findMoment(ctx context.Context, backup pgbackrest.Backup) (*wal.Moment, error) {
+	r.repo.Progress.Begin("searching the archive for the time")
+	moment, clones := &wal.Moment{Instant: r.instant(), Least: backup.Stop}, &wal.Clones{At: backup.Start}
+	archived, err := openArchived(ctx, r.repo, r.descent, r.size, backup.Start)
+	for err == nil && !moment.Passed {
+		var records []byte
+		if at := archived.at; at < backup.Stop {
+			if records, err = archived.read(ctx, backup.Stop); clones.Read(r.size, records) != 0 {
+				return nil, errCloneSpoiled
+			}
+		} else {
+			records, err = archived.read(ctx, math.MaxUint64)
+		}
+		moment.Read(r.size, records, archived.at-wal.LSN(len(records)))
+	}
+	switch ended := errors.Is(err, pgbackrest.ErrAbsent); {
+	case moment.End >= backup.Stop && (err == nil || ended && r.point.Latest()):
+		return moment, nil
+	case err == nil:
+		return nil, fmt.Errorf("the backup %s has a transaction from after %s, so a clock has been set back", backup.Label, r.point.Words())
+	case !ended:
+		return nil, err
+	}
+	if err = fmt.Errorf("the archive ends before %s (%w)", r.point.Words(), err); !moment.Transaction.IsZero() {
+		err = fmt.Errorf("%w. Its last transaction is of %s, so choose a time before that", err, moment.Transaction.UTC().Format(time.RFC3339Nano))
+	}
+	return nil, err
+}
+
+func (r *recovery) replay(ctx context.Context, from wal.LSN, to *wal.Moment) error {
 	r.repo.Progress.Begin("replaying the archive")
 	pinned := []string{
 		"restore_command=" + r.repo.RestoreCommand(), fmt.Sprint("recovery_target_timeline=", r.descent.at(math.MaxUint64)),
-		"recovery_target_time=" + r.instant().Format("2006-01-02 15:04:05.000000+00"), "recovery_target_inclusive=on",
-		"recovery_target_action=shutdown",
+		"recovery_target_lsn=" + to.Begin.String(), "recovery_target_inclusive=on", "recovery_target_action=shutdown",
 	}
 	return r.home.Recover(ctx, resultData, r.opts.Replica.Settings(), pinned, func(line string) {
 		if match := replayedFile.FindStringSubmatch(line); match != nil {
-			r.repo.Progress.Begin("replaying the archive, at " + match[1])
+			_, at, _ := r.size.ParseName(match[1])
+			r.repo.Progress.Reach(int(100 * (min(max(at, from), to.End) - from) / (to.End - from)))
 		}
 	})
 }
 
 // makeLog gives the recovered data a log, from where its next recovery begins to where this one stopped.
-func (r *recovery) makeLog(ctx context.Context) (*Result, error) {
-	control, err := r.home.ReadControl(ctx, resultData)
-	start, unread := r.home.ReadStart(ctx, resultData)
-	if err := errors.Join(err, unread); err != nil {
+func (r *recovery) makeLog(ctx context.Context, to *wal.Moment) (*Result, error) {
+	r.repo.Progress.Begin("making the new log")
+	start, err := r.home.ReadStart(ctx, resultData)
+	if err != nil {
 		return nil, err
 	}
-	archived := &archivedWAL{recovery: r, files: wal.Files{Dir: r.home.Path(fetchedDir), Size: control.SegmentSize}}
-	archived.next = control.SegmentSize.Floor(start.Redo)
-	if err := archived.fetch(ctx); err != nil {
+	if r.descent.at(start.Checkpoint) != start.Timeline || to.End < max(start.Reached, start.Checkpoint+1) {
+		return nil, fmt.Errorf("the replay did not stop at %s of the shard's history", to.End)
+	}
+	archived, err := openArchived(ctx, r.repo, r.descent, r.size, start.Redo)
+	if err != nil {
 		return nil, err
 	}
 	log, err := wal.Create(r.home.Path(resultLog), archived.files, start.Redo)
@@ -166,40 +219,20 @@ func (r *recovery) makeLog(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	defer log.Release()
-	last, err := archived.copyTo(ctx, log)
-	if errors.Is(err, pgbackrest.ErrAbsent) {
-		err = r.judgeEnd(err, last)
+	for archived.at < to.End {
+		records, err := archived.read(ctx, to.End)
+		if err := errors.Join(err, log.Append(records)); err != nil {
+			return nil, err
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	end := log.End()
-	strayed := r.descent.at(start.Checkpoint) != start.Timeline || start.Reached > 0 && r.descent.at(start.Reached-1) > start.ReachedTimeline
-	if strayed || end < max(start.Reached, start.Checkpoint+1, r.backup.Stop) {
-		return nil, fmt.Errorf("the archive's WAL ends at %s, and does not account for the recovered data", end)
-	}
-	result := &Result{
-		Point: r.point.GetUnixMicros(), Cluster: r.cluster, SegmentSize: control.SegmentSize, Branches: r.descent.between(start.Redo, end), End: end,
-	}
-	if !last.IsZero() {
-		result.LastCommit = last.UnixMicro()
+	result := &Result{Point: r.point.GetUnixMicros(), Cluster: r.cluster, SegmentSize: r.size, End: to.End}
+	if result.Branches = r.descent.between(start.Redo, to.End); !to.Transaction.IsZero() {
+		result.LastCommit = to.Transaction.UnixMicro()
 	}
 	if result.Ancestry, err = r.repo.History(ctx, r.contents, result.Branches[0].Timeline); err != nil {
 		return nil, err
 	}
 	return result, r.finish(ctx, log)
-}
-
-// judgeEnd says whether the point is reached by an archive that ends after a transaction of that time.
-func (r *recovery) judgeEnd(absent error, last time.Time) error {
-	if r.point.Latest() {
-		return nil
-	}
-	err := fmt.Errorf("the archive ends before %s (%w)", r.point.Words(), absent)
-	if !last.IsZero() {
-		err = fmt.Errorf("%w. Its last transaction is of %s, so choose a time before that", err, last.UTC().Format(time.RFC3339Nano))
-	}
-	return err
 }
 
 func (r *recovery) finish(ctx context.Context, log *wal.Log) error {
@@ -208,60 +241,4 @@ func (r *recovery) finish(ctx context.Context, log *wal.Log) error {
 		return err
 	}
 	return r.home.SyncTree(resultDir)
-}
-
-// archivedWAL reads the archive along a recovery's line of timelines.
-type archivedWAL struct {
-	*recovery
-	files wal.Files
-	// next is the first segment that has not been fetched.
-	next wal.LSN
-}
-
-// fetch adds the next segment to the files. A segment is archived under the timeline in which it ends.
-func (a *archivedWAL) fetch(ctx context.Context) error {
-	start := a.next
-	a.next += wal.LSN(a.files.Size)
-	a.repo.Progress.Reach(0)
-	name := wal.Files{Size: a.files.Size, Timeline: a.descent.at(a.next - 1)}.Name(start)
-	return a.repo.Fetch(ctx, name, filepath.Join(fetchedDir, a.files.Name(start)))
-}
-
-// copyTo continues a log up to the point, or until the archive ends. It returns the time of the last transaction that it copied, or zero.
-func (a *archivedWAL) copyTo(ctx context.Context, log *wal.Log) (last time.Time, err error) {
-	size := a.files.Size
-	for {
-		at := log.End()
-		records, err := a.files.Records(at, a.next, 1<<20)
-		if errors.Is(err, wal.ErrInvalid) {
-			if err = a.fetchRest(ctx, at, err); err == nil {
-				continue
-			}
-		}
-		if err != nil {
-			return last, err
-		}
-		stop, ended := size.UpTo(records, at, a.instant())
-		if !ended.IsZero() {
-			last = ended
-		}
-		if err := log.Append(records[:stop-at]); err != nil || stop < at+wal.LSN(len(records)) {
-			return last, err
-		}
-		for used := size.Floor(at); used < size.Floor(stop); used += wal.LSN(size) {
-			_ = a.home.Remove(filepath.Join(fetchedDir, a.files.Name(used))) // the whole folder goes in the end
-		}
-	}
-}
-
-// fetchRest gets more of a record that could not be read, unless the files have all of it, and so are damaged.
-func (a *archivedWAL) fetchRest(ctx context.Context, at wal.LSN, unread error) error {
-	head, err := a.files.Read(at, min(at+2*wal.PageSize, a.next))
-	if err != nil {
-		return err
-	}
-	if a.files.Size.Reach(head, at) <= a.next {
-		return fmt.Errorf("the archive is damaged: %w", unread)
-	}
-	return a.fetch(ctx)
 }

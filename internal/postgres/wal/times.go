@@ -8,28 +8,56 @@ import (
 // serverEpoch is the start of the year 2000, from which the server counts microseconds.
 const serverEpoch = 946_684_800_000_000
 
-// UpTo finds where a recovery to an instant stops, in checked records that begin at the boundary at: before the first commit or
-// rollback that is later. It returns that boundary, or else the records' end, and the time of the last transaction before it, or zero.
-func (s SegmentSize) UpTo(records []byte, at LSN, instant time.Time) (stop LSN, last time.Time) {
-	const abortInfo = 0x20
-	for stop = at; stop < at+LSN(len(records)); {
-		r, err := s.outline(records[stop-at:], stop)
+// Moment finds where a log ended at an instant, as nearly as its records show: after the last one that has a time, and is no later.
+// The records between that and the next to have a time may be from any moment in between, and some can't be undone, as when a database is dropped.
+type Moment struct {
+	Instant time.Time
+	// Least is a boundary that the log is known to have reached by then.
+	Least LSN
+
+	// The last record that is known to be no later is from the boundary Begin to End.
+	Begin, End LSN
+	// Transaction is the last time that any of those records has, or zero.
+	Transaction time.Time
+	// Passed says that a later record has been read, so that the rest is final.
+	Passed bool
+}
+
+// Read takes the next checked records, which begin at the boundary at.
+func (m *Moment) Read(s SegmentSize, records []byte, at LSN) {
+	for begin := at; !m.Passed; {
+		r, err := s.outline(records[begin-at:], begin)
 		if err != nil {
-			break
+			return
 		}
-		if r.header[recordManagerAt] == xactManager {
-			switch r.header[recordInfoAt] & xactOperation {
-			case commitInfo, abortInfo, commitPreparedInfo, abortPreparedInfo:
-				body := r.head(cursor{size: s, data: records[stop-at:], at: stop})
-				body.skipHeaders()
-				ended := time.UnixMicro(serverEpoch + int64(binary.LittleEndian.Uint64(body.take(8))))
-				if ended.After(instant) {
-					return stop, last
-				}
-				last = ended
-			}
+		stamp := r.time(cursor{size: s, data: records[begin-at:], at: begin})
+		if m.Passed = stamp.After(m.Instant); m.Passed {
+			return
 		}
-		stop = r.end
+		if !stamp.IsZero() {
+			m.Transaction = stamp
+		}
+		if !stamp.IsZero() || begin < m.Least {
+			m.Begin, m.End = begin, r.end
+		}
+		begin = r.end
 	}
-	return stop, last
+}
+
+// time returns when a transaction was committed, rolled back or prepared, or zero for any other record.
+func (r *record) time(c cursor) time.Time {
+	const prepareInfo, abortInfo, preparedAt = 0x10, 0x20, 16 // the last is in xl_xact_prepare
+	operation := r.header[recordInfoAt] & xactOperation
+	if r.header[recordManagerAt] != xactManager {
+		return time.Time{}
+	}
+	body := r.head(c)
+	switch body.skipHeaders(); operation {
+	case prepareInfo:
+		body.take(preparedAt)
+	case commitInfo, abortInfo, commitPreparedInfo, abortPreparedInfo:
+	default:
+		return time.Time{}
+	}
+	return time.UnixMicro(serverEpoch + int64(binary.LittleEndian.Uint64(body.take(8))))
 }

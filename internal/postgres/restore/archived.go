@@ -1,0 +1,72 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"cellmend/internal/postgres/pgbackrest"
+	"cellmend/internal/postgres/wal"
+)
+
+const (
+	// fetchedDir holds the archive's files while they are read.
+	fetchedDir = "fetched"
+	readBytes  = 1 << 20
+)
+
+// archivedWAL reads the archive along a line of timelines. It keeps only the segments of the records at hand.
+type archivedWAL struct {
+	repo    pgbackrest.Repository
+	descent descent
+	files   wal.Files
+	// at is the boundary up to which it has read, and next the first segment that it has not fetched.
+	at, next wal.LSN
+}
+
+// openArchived returns a reader whose files have the segment of the boundary from.
+func openArchived(ctx context.Context, repo pgbackrest.Repository, line descent, size wal.SegmentSize, from wal.LSN) (*archivedWAL, error) {
+	a := &archivedWAL{repo: repo, descent: line, files: wal.Files{Dir: repo.Home.Path(fetchedDir), Size: size}, at: from, next: size.Floor(from)}
+	if err := repo.Home.MakeData(fetchedDir); err != nil {
+		return nil, err
+	}
+	return a, a.fetch(ctx)
+}
+
+// fetch adds the next segment to the files. A segment is archived under the timeline in which it ends.
+func (a *archivedWAL) fetch(ctx context.Context) error {
+	start := a.next
+	a.next += wal.LSN(a.files.Size)
+	a.repo.Progress.Reach(0)
+	name := wal.Files{Size: a.files.Size, Timeline: a.descent.at(a.next - 1)}.Name(start)
+	return a.repo.Fetch(ctx, name, filepath.Join(fetchedDir, a.files.Name(start)))
+}
+
+// read returns the next whole records, up to a boundary at most. At the end of the archive it returns pgbackrest.ErrAbsent.
+func (a *archivedWAL) read(ctx context.Context, until wal.LSN) ([]byte, error) {
+	records, err := a.files.Records(a.at, min(until, a.next), readBytes)
+	for ; errors.Is(err, wal.ErrInvalid); records, err = a.files.Records(a.at, min(until, a.next), readBytes) {
+		if err := a.fetchRest(ctx, err); err != nil {
+			return nil, err
+		}
+	}
+	size := a.files.Size
+	used := size.Floor(a.at)
+	for a.at += wal.LSN(len(records)); used < size.Floor(a.at); used += wal.LSN(size) {
+		_ = a.repo.Home.Remove(filepath.Join(fetchedDir, a.files.Name(used))) // the whole folder goes in the end
+	}
+	return records, err
+}
+
+// fetchRest gets more of a record that could not be read, unless the files have all of it, and so are damaged.
+func (a *archivedWAL) fetchRest(ctx context.Context, unread error) error {
+	head, err := a.files.Read(a.at, min(a.at+2*wal.PageSize, a.next))
+	if err != nil {
+		return err
+	}
+	if a.files.Size.Reach(head, a.at) <= a.next {
+		return fmt.Errorf("the archive is damaged: %w", unread)
+	}
+	return a.fetch(ctx)
+}
