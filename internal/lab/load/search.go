@@ -65,6 +65,11 @@ type searchedRoute struct {
 	// asking holds the addresses with a question under way.
 	asking   map[string]bool
 	searched time.Time
+	// doubters counts the requests for which the search goes on, and searching says that it does.
+	doubters  int
+	searching bool
+	// found is closed, and replaced, when a primary is.
+	found chan struct{}
 }
 
 func (s Servers) connect(dial func(addr string) candidate) *searchingClient {
@@ -77,7 +82,7 @@ func (c *searchingClient) route(shard string) (*searchedRoute, candidate) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.routes[shard] == nil {
-		c.routes[shard] = &searchedRoute{asking: map[string]bool{}}
+		c.routes[shard] = &searchedRoute{asking: map[string]bool{}, found: make(chan struct{})}
 	}
 	// A retry on a server that refused could be cut short by the move to the next.
 	if route := c.routes[shard]; route.timeline != "" {
@@ -117,6 +122,8 @@ func (c *searchingClient) ask(route *searchedRoute, addr string) {
 	defer c.mu.Unlock()
 	delete(route.asking, addr)
 	if timeline > route.timeline && c.life.Err() == nil {
+		close(route.found)
+		route.found = make(chan struct{})
 		// The same server may have led again since, and then has requests under way.
 		if route.timeline = timeline; route.primary == nil || route.addr != addr {
 			route.addr, route.primary, direct = addr, direct, route.primary
@@ -133,15 +140,10 @@ func (c *searchingClient) do(ctx context.Context, shard string, request func(con
 		route, primary := c.route(shard)
 		err := errors.Join(ErrRefused, errors.New("no primary is known"))
 		if primary != nil {
-			pending, done := context.WithCancel(ctx)
-			doubt := time.AfterFunc(doubtAfter, func() {
-				for ; pending.Err() == nil; time.Sleep(2 * retryPause) {
-					c.search(shard, route)
-				}
-			})
-			err = request(ctx, primary)
-			doubt.Stop()
-			done()
+			doubt := time.AfterFunc(doubtAfter, func() { c.addDoubters(shard, route, 1) })
+			if err = request(ctx, primary); !doubt.Stop() {
+				c.addDoubters(shard, route, -1)
+			}
 		}
 		if err == nil {
 			return nil
@@ -155,8 +157,46 @@ func (c *searchingClient) do(ctx context.Context, shard string, request func(con
 		if c.search(shard, route); !errors.Is(err, ErrRefused) || ctx.Err() != nil {
 			return err
 		}
-		time.Sleep(retryPause / 2)
+		c.awaitRetry(ctx, shard, route)
 	}
+}
+
+// addDoubters keeps one search going for all the requests that are in doubt. With a loop for each, a backlog would starve the drill itself.
+func (c *searchingClient) addDoubters(shard string, route *searchedRoute, more int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if route.doubters += more; route.searching || route.doubters <= 0 {
+		return
+	}
+	route.searching = true
+	go func() {
+		for doubted := true; doubted; {
+			c.search(shard, route)
+			time.Sleep(retryPause)
+			c.mu.Lock()
+			doubted = route.doubters > 0
+			route.searching = doubted
+			c.mu.Unlock()
+		}
+	}()
+}
+
+// awaitRetry returns when a request that looked twice in each retryPause would next see a primary.
+func (c *searchingClient) awaitRetry(ctx context.Context, shard string, route *searchedRoute) {
+	const lookEvery = retryPause / 2
+	began := time.Now()
+	c.mu.Lock()
+	known, found := route.timeline != "", route.found
+	c.mu.Unlock()
+	if !known {
+		c.addDoubters(shard, route, 1)
+		select {
+		case <-found:
+		case <-ctx.Done():
+		}
+		c.addDoubters(shard, route, -1)
+	}
+	time.Sleep(lookEvery - time.Since(began)%lookEvery)
 }
 
 // prepare makes a shard's table, and closes the client.
