@@ -43,3 +43,9 @@ Filling the pools before the start would hide the trigger, and a lost cell would
 `drills/postgres-fleet.yaml` sends clients through gateways, so that they do not search. Its rows have 1,900 bytes, since the server compresses a larger one of the drill's to almost nothing.
 A replica with 1 MiB of rows took 120 to 137 MB of disk after three promotions, because each timeline leaves a whole segment. A spare segment of 16 MB has gone since.
 No run on several machines is worth making until one machine holds.
+
+## The question for several machines
+
+With gateways, 200 shards hold every promise on one machine of 32 cores. That has a tmpfs, loopback, and 20 writes a second for each shard.
+It can't show whether a machine of 8 cores carries 94 servers and 1,875 writes a second on a real disk, with 2 ms between cells, or how soon
+a cell returns from a real power cut. Eight such machines have that density, so they come first. Only 32 can show what 1,000 shards cost the agents and the global store.
