@@ -259,14 +259,8 @@ func (p *Process) BinlogEndsAt(end binlog.Position) bool {
 // PID implements child.Server.
 func (p *Process) PID() int { return p.process.Pid }
 
-// Processes implements child.Server. Its first thread takes the connections, and any other may hold what an answer needs.
-func (p *Process) Processes() (own, clients []int) {
-	threads, _ := procfs.AllThreads(p.PID()) // One that has gone has none.
-	for _, thread := range threads {
-		clients = append(clients, thread.PID)
-	}
-	return []int{p.PID()}, clients
-}
+// Processes implements child.Server. It is one process, whose counts are those of all its threads.
+func (p *Process) Processes() (own, clients []int) { return []int{p.PID()}, nil }
 
 // AwaitsGuard implements child.Server. No probe needs anything of the guard's.
 func (p *Process) AwaitsGuard() bool { return false }
