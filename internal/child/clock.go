@@ -129,7 +129,8 @@ func (c *Clock) look() look {
 	runtime.Gosched()
 	now := look{guardBusy: time.Since(yielded) > busyAfter || c.server.AwaitsGuard(), diskStalled: c.server.DiskStalled()}
 	own, clients := c.server.Processes()
-	now.at, now.guard, now.own, now.clients = time.Now(), cpu.Of(os.Getpid()), countEach(own), countEach(c.sample(clients))
+	now.at, now.guard = time.Now(), cpu.Of(os.Getpid())
+	now.own, now.clients = countEach(own, func(pid int) cpu.Counts { return cpu.Of(pid) }), countEach(c.sample(clients), cpu.OfThread)
 	now.guard.Runnable = false // it is, as it looks
 	return now
 }
@@ -148,10 +149,10 @@ func (c *Clock) sample(clients []int) (chosen []int) {
 	return append(chosen, others[:min(len(others), sampleSize)]...)
 }
 
-func countEach(pids []int) map[int]cpu.Counts {
+func countEach(pids []int, count func(int) cpu.Counts) map[int]cpu.Counts {
 	counts := make(map[int]cpu.Counts, len(pids))
 	for _, pid := range pids {
-		counts[pid] = cpu.Of(pid)
+		counts[pid] = count(pid)
 	}
 	return counts
 }

@@ -34,6 +34,9 @@ const (
 // scheduler would give each of those one share among hundreds, and the followers would take that silence for a death. So the
 // backends are put behind by as many steps as make the busy ones weigh, together, no more than one process for each processor.
 type Crowd struct {
+	// Weigh puts a backend behind. Where those are threads, it must be changed before the Crowd is used.
+	Weigh func(id, steps int)
+
 	server  Server
 	present atomic.Bool
 	// outran is when the backends last wrote faster than the followers took it.
@@ -53,7 +56,9 @@ type Crowd struct {
 }
 
 // NewCrowd returns one that has put nobody behind.
-func NewCrowd(server Server) *Crowd { return &Crowd{server: server, filled: make(chan struct{}, 1)} }
+func NewCrowd(server Server) *Crowd {
+	return &Crowd{Weigh: cpu.Weigh, server: server, filled: make(chan struct{}, 1)}
+}
 
 // Run weighs the backends until ctx ends.
 func (c *Crowd) Run(ctx context.Context) {
@@ -128,7 +133,7 @@ func (c *Crowd) weigh() {
 	c.behind = make(map[int]int, len(serving))
 	for _, pid := range serving {
 		if c.behind[pid] = c.steps; was[pid] != c.steps {
-			cpu.Weigh(pid, c.steps)
+			c.Weigh(pid, c.steps)
 		}
 	}
 }

@@ -15,7 +15,8 @@ package child
 type Server interface {
 	// PID is the id of its first process, from which any others descend.
 	PID() int
-	// Processes returns the ids of the server's own processes, with those that serve the guard, and of those that serve clients.
+	// Processes returns the ids of the server's own processes, with those that serve the guard, and of the processes or threads
+	// that serve clients.
 	Processes() (own, clients []int)
 	// AwaitsGuard reports whether one of them waits for something that the guard has yet to get round to.
 	AwaitsGuard() bool

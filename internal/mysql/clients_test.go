@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"cellmend/api"
 	"cellmend/internal/engine"
 	"cellmend/internal/mysql/mysqltest"
@@ -192,4 +194,29 @@ func TestAFollowerWithABoundShowsNothingStale(t *testing.T) {
 	await(t, "the fault is reported", func() bool { return !p.follower.State().Settings.GetApply() })
 	p.follower.repair()
 	p.follower.expect(rows, "1 2")
+}
+
+func TestBusySessionsArePutBehindTheGuard(t *testing.T) {
+	p := newPair(t)
+	process := p.primary.server()
+	// The server's new threads are kept to one processor, so that a few sessions are a crowd, and take little from other tests.
+	var allowed, one unix.CPUSet
+	must(t, unix.SchedGetaffinity(0, &allowed))
+	for id := 0; one.Count() == 0; id++ {
+		if allowed.IsSet(id) {
+			one.Set(id)
+		}
+	}
+	must(t, unix.SchedSetaffinity(process.PID(), &one))
+	for range 8 {
+		p.primary.begin("do benchmark(1e15, rand())")
+	}
+	await(t, "the crowd is reported", func() bool { return p.primary.State().Crowded })
+	// The kernel's number falls as a thread is put behind.
+	own, _ := unix.Getpriority(unix.PRIO_PROCESS, process.PID())
+	await(t, "its sessions are behind", func() bool {
+		_, sessions := process.Processes()
+		priority, _ := unix.Getpriority(unix.PRIO_PROCESS, sessions[len(sessions)-1])
+		return priority < own || own == 1
+	})
 }

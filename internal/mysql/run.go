@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cellmend/internal/child"
+	"cellmend/internal/cpu"
 	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/port"
 	"cellmend/internal/mysql/replay"
@@ -40,6 +42,7 @@ type run struct {
 	process *server.Process
 	marks   *pages.Keeper
 	source  *stream.Source
+	crowd   *child.Crowd
 	// ctx ends with the run, for the cause that is given to end. The helpers are waited for.
 	ctx     context.Context
 	end     context.CancelCauseFunc
@@ -73,6 +76,8 @@ type run struct {
 func newRun(ctx context.Context, e *Engine, log *txlog.Log, process *server.Process, marks *pages.Keeper) *run {
 	r := &run{e: e, log: log, process: process, marks: marks, cloning: make(chan struct{}, 1)}
 	r.wake, r.trimDue, r.marksDue, r.auditDue = newBell(), newBell(), newBell(), newBell()
+	r.crowd = child.NewCrowd(process)
+	r.crowd.Weigh = cpu.WeighThread
 	r.ctx, r.end = context.WithCancelCause(ctx)
 	return r
 }
@@ -113,6 +118,7 @@ func (r *run) followAndWatch() (err error) {
 	}
 	r.resumeAt = r.log.State().End.Index
 	r.helpers.Go(func() { r.source.Serve(r.ctx, r.feed) })
+	r.helpers.Go(func() { r.crowd.Run(r.ctx) })
 	r.helpers.Go(r.keepTrimming)
 	r.helpers.Go(r.keepAuditing)
 	r.helpers.Go(r.keepMarking)

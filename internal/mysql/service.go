@@ -135,7 +135,10 @@ func (b backend) ConfirmFresh(ctx context.Context, floor uint64, bound time.Dura
 	return fmt.Errorf("%w, and its --max-staleness is %v", cmp.Or(stale, errors.New("this follower is stopping")), bound)
 }
 
-func (b backend) Dial(ctx context.Context) (net.Conn, error) { return b.process.Dial(ctx) }
+func (b backend) Dial(ctx context.Context) (net.Conn, error) {
+	b.crowd.Arrive()
+	return b.process.Dial(ctx)
+}
 
 func (b backend) MaxClients() (room int) {
 	b.e.get(func() { room = max(1, b.maxConnections-server.GuardConnections) })

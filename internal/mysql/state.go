@@ -58,6 +58,7 @@ func (e *Engine) State() engine.State {
 		state.Backlogged = r.heldUp || log.End.Index > state.Applied+maxBacklog
 	}
 	if e.run != nil {
+		state.Crowded = e.run.crowd.Present()
 		state.Report(engine.SettingsRejected, e.settings.Rejection())
 	}
 	if e.run != nil && e.run.service != nil {

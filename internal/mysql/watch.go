@@ -214,11 +214,14 @@ func (w *watcher) probe(ctx context.Context) error {
 	}
 	now.maxConnections = seen.MaxConnections
 	e.settings.NoteDrift(w.undeclared)
+	var clients int
 	e.announce(func() {
+		clients = w.service.Clients()
 		if w.reading, w.reached = now, max(w.reached, reached); w.ctx.Err() == nil {
 			e.run, e.stop.why = w.run, nil
 		}
 	})
+	w.crowd.Expect(clients)
 	if now.channel.Failure != "" && now.channel.Source == now.wanted.Source {
 		return fmt.Errorf("%w: %s", errApplyFailed, now.channel.Failure)
 	}

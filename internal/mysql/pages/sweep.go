@@ -9,7 +9,7 @@ import (
 )
 
 // A round reads at most roundPages, and shares them among at most roundFiles.
-const roundPages, roundFiles = 1024, 32
+const roundPages, roundFiles = 128, 8
 
 // sweep is how far the reading of a file has got. Read counts the pages since it was last modified, and is -1 once that is all of them.
 type sweep struct {
@@ -41,7 +41,9 @@ func (k *Keeper) survey() (due []string) {
 		}
 		s := k.sweeps[name]
 		if s == nil {
-			s = new(sweep)
+			// What was written before its mark was made is not worth the reading of every file at each start.
+			s = &sweep{read: -1}
+			k.locked(func() { s.modified = time.Unix(0, k.Marks[name].Modified) })
 		}
 		if sweeps[name] = s; !s.modified.Equal(info.ModTime()) {
 			s.modified, s.read = info.ModTime(), 0

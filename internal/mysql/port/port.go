@@ -86,6 +86,14 @@ func (s *Service) Run() {
 	s.Moves.Finish()
 }
 
+// Clients counts its sessions. A nil Service has none.
+func (s *Service) Clients() int {
+	if s == nil {
+		return 0
+	}
+	return int(s.clients.Load())
+}
+
 // Port takes one replica's clients.
 type Port struct {
 	admit func(context.Context) (*Service, error)

@@ -259,8 +259,16 @@ func (p *Process) BinlogEndsAt(end binlog.Position) bool {
 // PID implements child.Server.
 func (p *Process) PID() int { return p.process.Pid }
 
-// Processes implements child.Server. It is one process, whose counts are those of all its threads.
-func (p *Process) Processes() (own, clients []int) { return []int{p.PID()}, nil }
+// Processes implements child.Server. It is one process, with a thread for each session.
+func (p *Process) Processes() (own, clients []int) {
+	threads, _ := procfs.AllThreads(p.PID()) // One that has gone has none.
+	for _, thread := range threads {
+		if name, _ := thread.Comm(); name == "connection" {
+			clients = append(clients, thread.PID)
+		}
+	}
+	return []int{p.PID()}, clients
+}
 
 // AwaitsGuard implements child.Server. No probe needs anything of the guard's.
 func (p *Process) AwaitsGuard() bool { return false }
