@@ -143,7 +143,7 @@ func (in *intake) readEarly(ctx context.Context, timeline uint32) {
 		return
 	}
 	defer tail.Close()
-	context.AfterFunc(ctx, func() { _ = tail.Close() }) // only read
+	context.AfterFunc(ctx, tail.Interrupt)
 	for tail.Wait() == nil {
 		_ = e.checkSync(in.takeEarly(tail)) // the stream brings the same records, and reports what is wrong
 		if tail.Barren(in.log.End()) {

@@ -239,13 +239,14 @@ func (p *promotion) endRecovery(ctx context.Context) error {
 func (p *promotion) warmSession(ctx context.Context) {
 	// Whoever needs these for real meets any failure again.
 	_, _ = p.e.access.AskForLogin(ctx, server.Briefly+"do $$ begin perform 1; end $$")
+	_, _ = p.e.access.AskForLogin(ctx, fmt.Sprintf(roleQuery, server.Superuser, server.UsualDatabase))
 	_, _ = p.e.commitDefaults.WaitsForApply(ctx, server.Superuser, server.UsualDatabase)
 }
 
 // holdDatabases lets nobody enter a database of a server that is about to be promoted, until its sequences have been passed over.
 func (p *promotion) holdDatabases(ctx context.Context) error {
 	e := p.e
-	pass := sequences.NewPass(promoted{e.home, e.session}, e.opts.Log)
+	pass := sequences.NewPass(promoted{e}, e.opts.Log)
 	workers := p.process.HoldEntrance(timedEntrance{pass, e.logins.entrance})
 	if e.sequences.Store(pass); len(workers) == 0 {
 		return nil
@@ -270,12 +271,6 @@ func (p *promotion) prepareForClients(ctx context.Context) error {
 	e := p.e
 	if err := e.commits.PassOverTransactions(ctx, e.advance); err != nil {
 		e.opts.Log.Warn("a transaction ID that was lost in a failover may be given out again", "error", err)
-	}
-	// The shard must not stay down for unlogged sequences.
-	limited, cancel := context.WithTimeout(ctx, e.t.Lead()/2)
-	defer cancel()
-	if err := e.unlogged.ResetSequences(limited, e.advance); err != nil {
-		e.opts.Log.Warn("a new unlogged sequence may give no value until the primary next moves or restarts", "error", err)
 	}
 	if err := e.home.RefuseTablespaces(currentData); err != nil {
 		e.opts.Log.Warn("CREATE TABLESPACE will not be refused", "error", err)

@@ -110,7 +110,7 @@ func TestAStandbysWorkerIsEndedOnlyIfItCouldDrawAValueAgain(t *testing.T) {
 	copiedSequence(t, a, a.clientOf("shop"), "s")
 	a.run(insert("one"))
 	b.shows("one")
-	pass := sequences.NewPass(promoted{b.engine.home, b.engine.session}, slog.New(slog.DiscardHandler))
+	pass := sequences.NewPass(promoted{b.engine}, slog.New(slog.DiscardHandler))
 	for database, lives := range map[string]bool{"postgres": true, "shop": false} {
 		worker := b.enter(database)
 		id, err := strconv.Atoi(query(t, worker, "select oid from pg_database where datname = current_database()"))

@@ -27,7 +27,8 @@ type Mover interface {
 	// MaySurvey reports whether the state of a session that has merely been idle for some time may be read now. It must not wait.
 	MaySurvey(idleFor time.Duration) bool
 	// Move logs in at the shard's primary with a ticket, and gives the new backend a state. It may wait for that primary.
-	Move(ctx context.Context, ticket []byte, state *sessionstate.State) (Moved, error)
+	// In a planned move, planned is closed once the next primary is known. Otherwise it is nil.
+	Move(ctx context.Context, ticket []byte, state *sessionstate.State, planned <-chan struct{}) (Moved, error)
 	// Stays is told why a session that has lost its primary between transactions ends. It must not wait.
 	Stays(why error)
 }
@@ -321,8 +322,12 @@ func (s *movingSession) leave() {
 	}
 	s.moving = true
 	ticket, state := s.ticket, s.state
+	var planned <-chan struct{}
+	if s.hold != nil {
+		planned = s.superseded.Done()
+	}
 	s.pump.Go(func() {
-		moved, err := s.mover.Move(s.pump.Context(), ticket, state)
+		moved, err := s.mover.Move(s.pump.Context(), ticket, state, planned)
 		s.pump.Step(func() error {
 			if s.moving = false; err == nil {
 				return s.arrive(moved)

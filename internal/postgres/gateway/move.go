@@ -21,6 +21,9 @@ import (
 // maxMoveMessage is above any answer to a login, or to the restoring of a state.
 const maxMoveMessage = 4 << 20
 
+// fencePatience is how long a session that was held for a move waits to be told of the next primary, before it searches.
+const fencePatience = 100 * time.Millisecond
+
 // Stays implements front.Mover.
 func (s *session) Stays(why error) {
 	s.log.Info("a session can't follow its primary", "reason", why)
@@ -28,7 +31,15 @@ func (s *session) Stays(why error) {
 }
 
 // Move implements front.Mover. Nothing that it sends changes the database, so it tries again if the next primary fails too.
-func (s *session) Move(ctx context.Context, ticket []byte, state *sessionstate.State) (front.Moved, error) {
+func (s *session) Move(ctx context.Context, ticket []byte, state *sessionstate.State, planned <-chan struct{}) (front.Moved, error) {
+	// Each try at the old primary would cost both ends a handshake, only to be refused.
+	if planned != nil {
+		select {
+		case <-planned:
+		case <-ctx.Done():
+		case <-time.After(fencePatience):
+		}
+	}
 	s.ticket = ticket
 	s.unwatch()
 	limited, cancel := context.WithTimeout(ctx, s.Wait)

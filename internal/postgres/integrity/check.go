@@ -100,7 +100,7 @@ func (k *Check) Close() {
 	if k.changes != nil {
 		k.changes.Close()
 	}
-	k.checker.locked(func() { k.checker.findings.Alerts = nil })
+	k.checker.locked(func() { k.checker.findings.Alerts, k.checker.putOff = nil, nil })
 }
 
 // awaitLook waits until a look is due. It returns the count of requests for a thorough one, and whether any is unanswered.
@@ -245,7 +245,10 @@ func (k *Check) look(ctx context.Context, judgeable, thorough bool) error {
 		if own = suspects[d.OID]; d.Open {
 			own = slices.Concat(own, suspects[0]) // any database knows the shared catalogs
 		}
-		delete(suspects, d.OID)
+		if delete(suspects, d.OID); len(own) == 0 && k.extents.putsOff() {
+			untold = errors.New("a promotion goes first")
+			continue
+		}
 		if err := k.search(ctx, d, own); errors.Is(err, server.ErrDamaged) || server.BlamesData(err) {
 			// A database that is dropped or moved meanwhile takes its files with it.
 			if now, failed := c.opts.Session.Databases(ctx); failed != nil || slices.Contains(now, d) {

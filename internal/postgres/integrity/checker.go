@@ -94,6 +94,9 @@ type Checker struct {
 	findings Findings
 	// accepted says that an operator wants the next promotion to go ahead all the same.
 	accepted bool
+	// waived says that the latest did so. putOff is set once a promotion of the running server has not measured every file.
+	waived bool
+	putOff *extents
 	// asked counts the requests for a thorough look at the files, and answered those that have had one.
 	asked, answered uint64
 	// rounds are those of the latest Check to run, or nil.
@@ -149,7 +152,7 @@ func (c *Checker) Accept() error {
 // VerifyForPromotion is Verify, unless an operator has accepted the files since the last promotion.
 func (c *Checker) VerifyForPromotion(ctx context.Context) error {
 	var accepted bool
-	if c.locked(func() { accepted, c.accepted = c.accepted, false }); accepted {
+	if c.locked(func() { accepted, c.waived, c.accepted = c.accepted, c.accepted, false }); accepted {
 		return nil
 	}
 	return c.Verify(ctx)

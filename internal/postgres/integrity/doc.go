@@ -7,7 +7,7 @@
 //   - It reads every page (scrub.go).
 //
 // What it finds becomes the [Losses], which are stored, since replay soon hides a loss by making the file anew. The [Checker] keeps them,
-// and a promotion or a copy first asks it to Verify the files.
+// and a promotion or a copy first asks it to Verify the files. With many databases, a promotion leaves most until they are entered (entrance.go).
 //
 // A Checker sees its engine only through [Replica], and never calls that with its own lock held. So the engine may ask for the
 // Checker's findings under its lock.

@@ -43,6 +43,8 @@ type extents struct {
 	allDoubted bool
 	// due is the soonest that all of them are measured again unasked.
 	due time.Time
+	// many says that there were over manyFiles at the last check.
+	many bool
 }
 
 type storedExtents struct {
@@ -229,8 +231,11 @@ func (x *extents) check(ctx context.Context, removed map[wal.File]string, asked 
 		}
 	}
 	files, all := maps.Keys(x.doubted), asked || x.allDoubted && !time.Now().Before(x.due)
-	if all {
-		files = maps.Keys(x.least)
+	if x.many = len(x.least) > manyFiles; x.putsOff() {
+		all = false
+		x.doubt(false, x.filesOf(0))
+	} else if all {
+		files = x.politely(func() { all = false })
 	}
 	short, err := x.shortfalls(ctx, files, gone)
 	if all {

@@ -43,6 +43,8 @@ const databasesQuery = `select coalesce(string_agg(oid || ':' || datallowconn::i
 type Server interface {
 	// Ask runs a query about the whole cluster, and returns its first row.
 	Ask(ctx context.Context, query string) ([]string, error)
+	// Prepare does whatever else must come before anybody enters a database, given its ID.
+	Prepare(ctx context.Context, database uint32) error
 	// Connect opens a session of the guard's in a database.
 	Connect(ctx context.Context, database string) (*pgconn.PgConn, error)
 }
@@ -398,6 +400,9 @@ func (p *Pass) carryOut(ctx context.Context, v *visit, progress chan<- struct{})
 
 // try admits everybody if it succeeds.
 func (p *Pass) try(ctx context.Context, v *visit) error {
+	if err := p.server.Prepare(ctx, v.id); err != nil {
+		return err
+	}
 	if v.hasNone(ctx) {
 		p.admit(v, everybody)
 		return nil

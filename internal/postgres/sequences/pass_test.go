@@ -24,6 +24,8 @@ func (unenterable) Ask(_ context.Context, query string) ([]string, error) {
 	return []string{""}, nil
 }
 
+func (unenterable) Prepare(context.Context, uint32) error { return nil }
+
 func (u unenterable) Connect(ctx context.Context, _ string) (*pgconn.PgConn, error) {
 	return nil, u(ctx)
 }

@@ -242,9 +242,10 @@ func (c *Changes) Take(removed map[wal.File]string) (heard Heard) {
 	return heard
 }
 
-// Close ends the watch.
+// Close ends the watch. It does not wait for the kernel to let go of each directory, since a fence would wait for that.
 func (c *Changes) Close() {
-	_ = c.events.Close() // it is only read
+	_ = c.events.SetReadDeadline(time.Unix(1, 0)) // it fails only once closed
 	c.reading.Wait()
+	go c.events.Close()
 	c.lull.SetHearing(false)
 }

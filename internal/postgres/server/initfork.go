@@ -74,10 +74,11 @@ func (n notification) initFork() (fork InitFork, is bool, err error) {
 }
 
 // initForks lists those in data, by their names within it.
-func (d *Dir) initForks(data string) (files []string) {
-	root := d.Path(data)
-	for _, dir := range fileDirs(root) {
-		found, _ := fs.Glob(os.DirFS(root), dir+"/*"+initFork) // the pattern is sound
+func (d *Dir) initForks(data string) []string { return d.initForksIn(data, fileDirs(d.Path(data))) }
+
+func (d *Dir) initForksIn(data string, dirs []string) (files []string) {
+	for _, dir := range dirs {
+		found, _ := fs.Glob(os.DirFS(d.Path(data)), dir+"/*"+initFork) // the pattern is sound
 		files = append(files, found...)
 	}
 	return files
@@ -94,11 +95,12 @@ func (d *Dir) UnloggedDatabases(data string) (ids []uint32) {
 	return slices.Compact(ids)
 }
 
-// BlankUnlogged names the unlogged relations in data whose file is one page of zeros, though their init fork has a page.
+// BlankUnlogged names the unlogged relations of a database whose file is one page of zeros, though their init fork has a page.
 // It is for a server that has just ended recovery, and so copied each init fork over its relation.
-func (d *Dir) BlankUnlogged(data string) (files []string) {
+func (d *Dir) BlankUnlogged(data string, database uint32) (files []string) {
 	blank := make([]byte, PageSize)
-	for _, fork := range d.initForks(data) {
+	dirs := slices.DeleteFunc(fileDirs(d.Path(data)), func(dir string) bool { return ParseOID(filepath.Base(dir)) != database })
+	for _, fork := range d.initForksIn(data, dirs) {
 		file := filepath.Join(data, strings.TrimSuffix(fork, initFork))
 		if info, err := d.Stat(file + initFork); err != nil || info.Size() != PageSize {
 			continue

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -38,10 +39,15 @@ func OpenTail(files Files) (*Tail, error) {
 	return t, nil
 }
 
-// Close ends a Wait. It may overlap with anything, but must then be called again.
+// Interrupt ends a Wait, and every later one. It may overlap with anything.
+func (t *Tail) Interrupt() { _ = t.writes.SetReadDeadline(time.Unix(1, 0)) } // it fails only once closed
+
+// Close does not wait for the kernel, which takes tens of milliseconds to let go of an inotify instance. A fence would wait for that.
 func (t *Tail) Close() error {
+	t.Interrupt()
 	t.segment.release()
-	return t.writes.Close()
+	go t.writes.Close()
+	return nil
 }
 
 // Wait returns once a file has been written since it last returned.
