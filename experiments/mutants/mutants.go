@@ -114,7 +114,7 @@ func mutants() []mutant {
 			{"internal/repair/region.go", "return !shard.SameRegion(", "return false && !shard.SameRegion("},
 		}},
 		{"era", "a promotion's new era: it has only the restored store's epoch", []edit{
-			{"internal/store/era.go", "era := shard.Era(old.epoch) + 1", "era := shard.Era(old.epoch)"},
+			{"internal/store/era.go", "era := shard.Era(old.epoch) + 1", "era := shard.Era(old.epoch)\nif l.up() {\nreturn era, nil\n}"},
 			{"internal/agent/site.go", "request.GetEra() <= shard.Era(", "request.GetEra() < shard.Era("},
 		}},
 		{"left-behind", "the refusal of a store that missed an era: it is reopened", []edit{

@@ -325,6 +325,7 @@ func (d *disaster) rejoin() {
 		}
 	})
 	d.applySpec(spec)
+	d.run(repairWithin / 2) // agents must not carry that spec out by themselves
 }
 
 func (d *disaster) moveBack() {

@@ -63,6 +63,9 @@ func (s story) putRegionsApart() {
 
 func TestAQuorumOverRegionsFailsOverWithinItsRegionAndThenOutOfIt(t *testing.T) {
 	tell(t, spanning("abcd"), func(s story) {
+		spec := s.spec.CloneVT()
+		spec.Revision, spec.PreferredCells = spec.Revision+1, []string{"c", "d"}
+		s.applySpec(spec)
 		s.putRegionsApart()
 		s.hitFor(PowerOff, "a1", 0, 4*time.Second)
 		s.until(4*time.Second, "a failover", s.servesAfter(s.term()))
