@@ -33,7 +33,9 @@ type Declaration struct {
 	// The locale of a new database.
 	Locale string `protobuf:"bytes,4,opt,name=locale,proto3" json:"locale,omitempty"`
 	// It is being tried on this replica alone, which undoes it unless the next one is the same.
-	TrialOn       string `protobuf:"bytes,5,opt,name=trial_on,json=trialOn,proto3" json:"trial_on,omitempty"`
+	TrialOn string `protobuf:"bytes,5,opt,name=trial_on,json=trialOn,proto3" json:"trial_on,omitempty"`
+	// What the primary makes inside the database. It needs no trial.
+	Objects       *Objects `protobuf:"bytes,40,opt,name=objects,proto3" json:"objects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +103,13 @@ func (x *Declaration) GetTrialOn() string {
 		return x.TrialOn
 	}
 	return ""
+}
+
+func (x *Declaration) GetObjects() *Objects {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
 }
 
 // Declared is a replica's account of how it stands to its declaration.
@@ -194,17 +203,202 @@ func (x *Declared) GetReliedOn() bool {
 	return false
 }
 
+// Objects are the roles and databases that each shard of a group has. Both lists are sorted by name.
+type Objects struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Roles         []*DeclaredRole        `protobuf:"bytes,1,rep,name=roles,proto3" json:"roles,omitempty"`
+	Databases     []*DeclaredDatabase    `protobuf:"bytes,2,rep,name=databases,proto3" json:"databases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Objects) Reset() {
+	*x = Objects{}
+	mi := &file_declaration_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Objects) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Objects) ProtoMessage() {}
+
+func (x *Objects) ProtoReflect() protoreflect.Message {
+	mi := &file_declaration_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Objects.ProtoReflect.Descriptor instead.
+func (*Objects) Descriptor() ([]byte, []int) {
+	return file_declaration_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Objects) GetRoles() []*DeclaredRole {
+	if x != nil {
+		return x.Roles
+	}
+	return nil
+}
+
+func (x *Objects) GetDatabases() []*DeclaredDatabase {
+	if x != nil {
+		return x.Databases
+	}
+	return nil
+}
+
+type DeclaredRole struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The SCRAM verifier of its password. Without one it can't log in.
+	Verifier string   `protobuf:"bytes,2,opt,name=verifier,proto3" json:"verifier,omitempty"`
+	MemberOf []string `protobuf:"bytes,3,rep,name=member_of,json=memberOf,proto3" json:"member_of,omitempty"`
+	// Words such as createdb, from a fixed list.
+	Attributes    []string `protobuf:"bytes,4,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclaredRole) Reset() {
+	*x = DeclaredRole{}
+	mi := &file_declaration_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclaredRole) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclaredRole) ProtoMessage() {}
+
+func (x *DeclaredRole) ProtoReflect() protoreflect.Message {
+	mi := &file_declaration_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclaredRole.ProtoReflect.Descriptor instead.
+func (*DeclaredRole) Descriptor() ([]byte, []int) {
+	return file_declaration_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DeclaredRole) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DeclaredRole) GetVerifier() string {
+	if x != nil {
+		return x.Verifier
+	}
+	return ""
+}
+
+func (x *DeclaredRole) GetMemberOf() []string {
+	if x != nil {
+		return x.MemberOf
+	}
+	return nil
+}
+
+func (x *DeclaredRole) GetAttributes() []string {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+type DeclaredDatabase struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Empty for the superuser.
+	Owner         string   `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Extensions    []string `protobuf:"bytes,3,rep,name=extensions,proto3" json:"extensions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclaredDatabase) Reset() {
+	*x = DeclaredDatabase{}
+	mi := &file_declaration_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclaredDatabase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclaredDatabase) ProtoMessage() {}
+
+func (x *DeclaredDatabase) ProtoReflect() protoreflect.Message {
+	mi := &file_declaration_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclaredDatabase.ProtoReflect.Descriptor instead.
+func (*DeclaredDatabase) Descriptor() ([]byte, []int) {
+	return file_declaration_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DeclaredDatabase) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DeclaredDatabase) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *DeclaredDatabase) GetExtensions() []string {
+	if x != nil {
+		return x.Extensions
+	}
+	return nil
+}
+
 var File_declaration_proto protoreflect.FileDescriptor
 
 const file_declaration_proto_rawDesc = "" +
 	"\n" +
-	"\x11declaration.proto\x12\vcellmend.v1\"\x90\x01\n" +
+	"\x11declaration.proto\x12\vcellmend.v1\"\xc0\x01\n" +
 	"\vDeclaration\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettings\x12\x16\n" +
 	"\x06access\x18\x03 \x03(\tR\x06access\x12\x16\n" +
 	"\x06locale\x18\x04 \x01(\tR\x06locale\x12\x19\n" +
-	"\btrial_on\x18\x05 \x01(\tR\atrialOn\"\xba\x01\n" +
+	"\btrial_on\x18\x05 \x01(\tR\atrialOn\x12.\n" +
+	"\aobjects\x18( \x01(\v2\x14.cellmend.v1.ObjectsR\aobjects\"\xba\x01\n" +
 	"\bDeclared\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05drift\x18\x02 \x03(\tR\x05drift\x12\x1e\n" +
@@ -213,7 +407,23 @@ const file_declaration_proto_rawDesc = "" +
 	"objections\x12%\n" +
 	"\x0eawaits_restart\x18\x04 \x03(\tR\rawaitsRestart\x12\x18\n" +
 	"\achecked\x18\x05 \x01(\bR\achecked\x12\x1b\n" +
-	"\trelied_on\x18\x06 \x01(\bR\breliedOnB\x0eZ\fcellmend/apib\x06proto3"
+	"\trelied_on\x18\x06 \x01(\bR\breliedOn\"w\n" +
+	"\aObjects\x12/\n" +
+	"\x05roles\x18\x01 \x03(\v2\x19.cellmend.v1.DeclaredRoleR\x05roles\x12;\n" +
+	"\tdatabases\x18\x02 \x03(\v2\x1d.cellmend.v1.DeclaredDatabaseR\tdatabases\"{\n" +
+	"\fDeclaredRole\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bverifier\x18\x02 \x01(\tR\bverifier\x12\x1b\n" +
+	"\tmember_of\x18\x03 \x03(\tR\bmemberOf\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\x04 \x03(\tR\n" +
+	"attributes\"\\\n" +
+	"\x10DeclaredDatabase\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1e\n" +
+	"\n" +
+	"extensions\x18\x03 \x03(\tR\n" +
+	"extensionsB\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_declaration_proto_rawDescOnce sync.Once
@@ -227,17 +437,23 @@ func file_declaration_proto_rawDescGZIP() []byte {
 	return file_declaration_proto_rawDescData
 }
 
-var file_declaration_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_declaration_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_declaration_proto_goTypes = []any{
-	(*Declaration)(nil), // 0: cellmend.v1.Declaration
-	(*Declared)(nil),    // 1: cellmend.v1.Declared
+	(*Declaration)(nil),      // 0: cellmend.v1.Declaration
+	(*Declared)(nil),         // 1: cellmend.v1.Declared
+	(*Objects)(nil),          // 2: cellmend.v1.Objects
+	(*DeclaredRole)(nil),     // 3: cellmend.v1.DeclaredRole
+	(*DeclaredDatabase)(nil), // 4: cellmend.v1.DeclaredDatabase
 }
 var file_declaration_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: cellmend.v1.Declaration.objects:type_name -> cellmend.v1.Objects
+	3, // 1: cellmend.v1.Objects.roles:type_name -> cellmend.v1.DeclaredRole
+	4, // 2: cellmend.v1.Objects.databases:type_name -> cellmend.v1.DeclaredDatabase
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_declaration_proto_init() }
@@ -251,7 +467,7 @@ func file_declaration_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declaration_proto_rawDesc), len(file_declaration_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

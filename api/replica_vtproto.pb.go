@@ -187,6 +187,7 @@ func (m *Status) CloneVT() *Status {
 	r.PrimaryShutOut = m.PrimaryShutOut
 	r.DatabaseVersion = m.DatabaseVersion
 	r.Copy = m.Copy.CloneVT()
+	r.Complaint = m.Complaint
 	if rhs := m.Followers; rhs != nil {
 		tmpContainer := make([]*Follower, len(rhs))
 		for k, v := range rhs {
@@ -923,6 +924,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.DatabaseVersion != that.DatabaseVersion {
+		return false
+	}
+	if this.Complaint != that.Complaint {
 		return false
 	}
 	if !this.Backups.EqualVT(that.Backups) {
@@ -1728,6 +1732,15 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1d
 		i--
 		dAtA[i] = 0xb2
+	}
+	if len(m.Complaint) > 0 {
+		i -= len(m.Complaint)
+		copy(dAtA[i:], m.Complaint)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Complaint)))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xd2
 	}
 	if len(m.DatabaseVersion) > 0 {
 		i -= len(m.DatabaseVersion)
@@ -3725,6 +3738,10 @@ func (m *Status) SizeVT() (n int) {
 		n += 3
 	}
 	l = len(m.DatabaseVersion)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Complaint)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -6652,6 +6669,38 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.DatabaseVersion = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 442:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Complaint", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Complaint = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 470:
 			if wireType != 2 {
