@@ -151,6 +151,22 @@ groups:
           summary: "{{ $value }} shards can fail over only with every cell's store, since the global store was reopened."
           runbook: docs/runbook.md#shardsexposed
 
+      - alert: BackupFailing
+        expr: max by (shard) (cellmend_backup_failing)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The backups of {{ $labels.shard }} fail.
+          runbook: docs/runbook.md#backupfailing
+
+      - alert: BackupOverdue
+        expr: max by (shard) (max_over_time(cellmend_backup_overdue[2m]))
+        for: 1h
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.shard }} has no good backup from its last two periods."
+          runbook: docs/runbook.md#backupoverdue
+
       - alert: CertificateExpiring
         expr: min by (role) (cellmend_certificate_seconds_left) < 30 * 86400
         labels: {severity: ticket}

@@ -191,3 +191,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="CertificateExpiring"}', value: 1}
           - {labels: '{alertname="ShardsExposed"}', value: 1}
+
+  - name: backups name their shard, and a failover does not restart the wait
+    interval: 1m
+    input_series:
+      - {series: 'cellmend_backup_failing{cell="a", shard="s0001"}', values: 1x70}
+      - {series: 'cellmend_backup_overdue{cell="a", shard="s0002"}', values: 1x30 stale}
+      - {series: 'cellmend_backup_overdue{cell="b", shard="s0002"}', values: _x32 1x38}
+    promql_expr_test:
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="BackupFailing", shard="s0001"}', value: 1}
+          - {labels: '{alertname="BackupOverdue", shard="s0002"}', value: 1}

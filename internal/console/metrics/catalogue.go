@@ -26,6 +26,9 @@ const (
 	stuckFaults    = "stuck_faults"
 	longestOutage  = "longest_outage_seconds"
 	exposedShards  = "exposed_shards"
+	backupAge      = "backup_age_seconds"
+	backupOverdue  = "backup_overdue"
+	backupFailing  = "backup_failing"
 	oldestHold     = "oldest_hold_seconds"
 	certificates   = "certificate_seconds_left"
 	repairs        = "repairs_total"
@@ -61,6 +64,9 @@ func Catalogue() []Metric {
 		of(stuckFaults, "gauge", "Open faults whose remedy keeps failing."),
 		of(longestOutage, "gauge", "The longest that a shard which the agent watches has taken no writes, or 0. It covers every shard that `status` calls down."),
 		of(exposedShards, "gauge", "Shards of the fleet whose term is older than the global store's reopening, so that their failover needs every cell."),
+		of(backupAge, "gauge", "Time since the last good backup began, of a shard whose primary the agent watches.", "shard"),
+		of(backupOverdue, "gauge", "1 for such a shard that has no good backup from its last two periods. Otherwise absent.", "shard"),
+		of(backupFailing, "gauge", "1 for such a shard whose latest attempt at a backup failed. Otherwise absent.", "shard"),
 		of(oldestHold, "gauge", "Age of the oldest hold (kind repairs) or drain (kind primaries) in force.", "kind"),
 		of(certificates, "gauge", "Time until the first certificate of a role runs out, among the cell's servers, the global store's members, the gateways, the authority, and the clients, viewers and operators that have called the agent within an hour. The role revocation-list is one that is overdue.", "role"),
 		of(repairs, "counter", "Attempts at repairs, and operators' commands, that this agent has ended. The outcome is ok or failed.", "scope", "fault", "outcome"),

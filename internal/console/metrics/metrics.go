@@ -127,6 +127,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	for _, m := range digest.GetMachines() {
 		gauge(machines, api.Word(m.GetState())).Inc()
 	}
+	readBackups(reading, gauge)
 	gauge(exposedShards).Set(float64(reading.Exposed))
 	for cell, n := range reading.Answering {
 		gauge(cellAgents, cell).Set(float64(n))
