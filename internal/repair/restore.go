@@ -13,7 +13,7 @@ import (
 
 // A restore is a term change whose step 3 gives the members a new log in place of the highest one. That log is of the reserved term, and
 // so is higher than any of the old history. Later term changes, followers and reseeds therefore need to know nothing of restores.
-// docs/protocol.md has the argument, under rule 7.
+// docs/protocol.md has the argument, under rule 8.
 
 // restore is one run of that.
 type restore struct {

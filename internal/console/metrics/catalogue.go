@@ -42,7 +42,7 @@ const (
 const prefix = "cellmend_"
 
 // Catalogue lists an agent's own metrics. Each label has a few values, fixed by
-// the code or by the lists of cells and gateways: none names a shard, a replica or a host.
+// the code or by the lists of cells and gateways: only those of backups name a shard, and none a replica or a host.
 func Catalogue() []Metric {
 	of := func(name, kind, help string, labels ...string) Metric {
 		return Metric{prefix + name, kind, help, labels}
