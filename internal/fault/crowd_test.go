@@ -50,3 +50,24 @@ func TestSlowPrimaryIsNotMovedForItsOwnClients(t *testing.T) {
 		t.Error("no member would do better than a primary with slow links")
 	}
 }
+
+func TestFollowerThatStallsOnThePrimarysLossyLinksCanStillRelieveIt(t *testing.T) {
+	cohort := []*api.Member{{Id: "a", Cell: "a"}, {Id: "b", Cell: "b"}, {Id: "c", Cell: "c"}}
+	record := &api.Record{Term: 1, Primary: "a", Cohort: cohort, Policy: &api.Policy{K: 1}}
+	s := &Shard{Timing: timing.Default(), Record: record, Answers: map[string]*api.Status{}}
+	for _, m := range cohort {
+		s.Answers[m.GetId()] = &api.Status{
+			Identity: &api.Identity{Replica: m.GetId()}, Record: record, Proven: true, Streaming: m.GetId() != "a", Vitals: new(api.Vitals),
+		}
+	}
+	primary, toC := s.Answers["a"], &api.Link{Peer: "c", RoundTripMicros: 900_000}
+	primary.Flow, primary.Vitals.CommitMicros = api.Flow_FLOW_SLOW, 1_500_000
+	primary.Vitals.Links = []*api.Link{{Peer: "b", RoundTripMicros: 900_000}, toC}
+	s.Answers["b"].Flow, s.Answers["b"].Vitals.Links = api.Flow_FLOW_STALLED, []*api.Link{{Peer: "c", RoundTripMicros: 1000}}
+	if better := s.notSlow(); len(better) != 2 {
+		t.Errorf("only %v would do better", better)
+	}
+	if toC.RoundTripMicros = 1000; !s.leftBehind(s.Answers["b"]) {
+		t.Error("the primary is blamed for a stall, though it has a good link")
+	}
+}

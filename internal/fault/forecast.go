@@ -70,12 +70,23 @@ func WouldAcknowledge(a *api.Status) bool {
 func (s *Shard) leftBehind(a *api.Status) bool {
 	stuck := func(a *api.Status) bool {
 		old := a.GetPosition().GetTerm() < s.Record.GetTerm() && s.TermAge > s.Timing.Watch()
-		return a != s.primary() && (a.GetFlow() == api.Flow_FLOW_STALLED || a.GetNeedsReseed() || old)
+		stalled := a.GetFlow() == api.Flow_FLOW_STALLED && !s.primarysLinksExplain(a.GetIdentity().GetReplica())
+		return a != s.primary() && (stalled || a.GetNeedsReseed() || old)
 	}
 	moving := s.eligible(func(other *api.Status) bool {
 		return other.GetStreaming() && (!stuck(other) || other.GetPosition().GetTerm() > a.GetPosition().GetTerm())
 	})
 	return stuck(a) && moving >= shard.K(s.Record) || a.GetNeedsReseed() && moving > 0
+}
+
+// primarysLinksExplain reports whether a follower's stall is the primary's doing: every link to that is bad, and the follower has a good
+// one to another member. Where the primary's links lose packets, its followers stall by turns, and the one that moves is only lucky.
+func (s *Shard) primarysLinksExplain(follower string) bool {
+	primary, bad := s.Record.GetPrimary(), s.Timing.Guard(0).Resend()
+	hasGoodLink := func(id string) bool {
+		return shard.Count(s.Record.GetCohort(), func(other string) bool { trip := s.roundTrip(id, other); return trip > 0 && trip < bad }) > 0
+	}
+	return s.roundTrip(primary, follower) >= bad && !hasGoodLink(primary) && hasGoodLink(follower)
 }
 
 // under is the record as it would be with another primary.

@@ -35,7 +35,7 @@ type Port struct {
 	failures int
 	closed   string
 	// failed counts the tries since the last that got in. closed can depose
-	// a primary, so its count starts again whenever a failure may have another cause. failed does not.
+	// a primary, so its count leaves out each failure that may have another cause. failed does not.
 	failed int
 	// asked is when the try that is under way began, or zero.
 	asked time.Time
@@ -143,10 +143,8 @@ func (p *Port) retry(record *api.Record) bool {
 	switch {
 	case p.Detector.Accused():
 		return false
-	case p.PausedSince(began):
-		return true
-	case p.Detector.Suspected() || began.Sub(p.Detector.Settled()) > p.Timing.IdleHeartbeat()+p.Timing.Overrun()+p.Peers.RoundTrip():
-		return false // the primary itself may have gone
+	case p.PausedSince(began), p.mayHaveGone(began):
+		return true // this try does not count, and the round goes on
 	}
 	if p.failures == 0 {
 		p.Detector.tellFollowers(record, func(request *api.ConfirmRequest) { request.PortFailed = true })
@@ -155,4 +153,10 @@ func (p *Port) retry(record *api.Record) bool {
 		p.closed = cmp.Or(p.closed, err.Error())
 	}
 	return p.failures < portTries
+}
+
+// mayHaveGone reports whether the primary itself may have been away for the whole of a try that began at an instant.
+func (p *Port) mayHaveGone(began time.Time) bool {
+	unheard := began.Sub(p.Detector.Settled())
+	return unheard >= 0 && p.Detector.Suspected() || unheard > p.Timing.IdleHeartbeat()+p.Timing.Overrun()+p.Peers.RoundTrip()
 }
