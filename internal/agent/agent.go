@@ -201,16 +201,29 @@ func (a *Agent) followDirectory() {
 				stale[name] = true
 			}
 		}
-		if stale[""] {
+		concernsAll := stale[""]
+		if delete(stale, ""); concernsAll {
 			a.noteGlobalHealth()
 			a.checkListedLevels()
-			for name := range a.shards {
-				stale[name] = true
-			}
-			delete(stale, "")
 		}
 		for _, name := range slices.Sorted(maps.Keys(stale)) {
 			a.refresh(name, peers)
+		}
+		if concernsAll {
+			a.refreshRest(stale, peers)
+		}
+	}
+}
+
+// refreshRest refreshes the watched shards other than some. That takes a tenth of a second in a large cell, so it lets repairs run meanwhile.
+func (a *Agent) refreshRest(done map[string]bool, peers []*api.Agent) {
+	const atOnce = 64
+	for i, name := range slices.Sorted(maps.Keys(a.shards)) {
+		if !done[name] {
+			a.refresh(name, peers)
+		}
+		if (i+1)%atOnce == 0 {
+			a.Sched.Sleep(0)
 		}
 	}
 }
@@ -235,7 +248,7 @@ func (a *Agent) refresh(name string, peers []*api.Agent) {
 		a.shards[name] = s
 		a.Directory.Keep(name, true)
 	}
-	s.before = watchers[:max(rank, 0)]
+	s.before, s.lines = watchers[:max(rank, 0)], nil
 	s.watchOnly(registered)
 	if len(registered) == 0 {
 		delete(a.shards, name)

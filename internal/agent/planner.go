@@ -30,7 +30,7 @@ func (s *shardWatch) noteTerm(record *api.Record) {
 	if s.primary != "" && slices.ContainsFunc(a.faults, func(e fault.Entry) bool { return e.Suspect && e.Name == record.GetCause() }) {
 		s.noteTried(s.primary)
 	}
-	s.term, s.primary, s.learned = record.GetTerm(), record.GetPrimary(), a.Sched.Now()
+	s.term, s.primary, s.learned, s.lines = record.GetTerm(), record.GetPrimary(), a.Sched.Now(), nil
 }
 
 func (s *shardWatch) noteTried(id string) {

@@ -23,6 +23,8 @@ type shardWatch struct {
 	// before lists the agents of this cell that come before this one.
 	before   []*api.Agent
 	replicas []*repairer
+	// lines keeps the results of line, until the shard or the agents change.
+	lines map[bool][]*api.Agent
 
 	// term and primary are the newest record's, and learned is when this agent first saw it.
 	term    uint64
@@ -158,7 +160,7 @@ func (s *shardWatch) work() {
 		}
 	}
 	s.ticket.Leave()
-	s.episode, s.retries, s.ticket = nil, nil, nil
+	s.episode, s.retries, s.ticket, s.lines = nil, nil, nil, nil
 }
 
 // rest is the pause before an inspection that would show nothing new, or nothing that could be acted on.

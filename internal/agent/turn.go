@@ -58,7 +58,16 @@ func (s *shardWatch) ahead() []*api.Agent {
 }
 
 // line is ahead, for a shard that has a record and a primary that is or is not known to be alive.
-func (s *shardWatch) line(alive bool) (line []*api.Agent) {
+func (s *shardWatch) line(alive bool) []*api.Agent {
+	line, known := s.lines[alive]
+	if !known {
+		line = s.drawLine(alive)
+		s.lines = map[bool][]*api.Agent{alive: line}
+	}
+	return line
+}
+
+func (s *shardWatch) drawLine(alive bool) (line []*api.Agent) {
 	a, record := s.agent, s.record()
 	cohort, primaryCell := record.GetCohort(), shard.Primary(record).GetCell()
 	cells := []string{a.self.GetCell()}

@@ -82,11 +82,15 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 	if applier := g.db.Features.LeisurelyApplier; applier != nil && wait == 0 {
 		applier.Hurry()
 	}
+	due, term := g.Sched.Now().Add(wait), g.promise.Kept().GetToken().GetTerm()
 	sched.Until(g.Sched, &g.StatusChanged, wait, func() bool {
 		return g.reporter.version != request.GetVersion() || g.promise.BootID() != request.GetBootId()
 	})
 	// A change passes through states that look like faults, so a watcher is
 	// shown its outcome instead, unless that is slow to come.
+	if byAgent && g.promise.Kept().GetToken().GetTerm() > term {
+		sched.Until(g.Sched, &g.StatusChanged, min(due.Sub(g.Sched.Now()), g.Timing.TermChange()), g.reporter.settled)
+	}
 	sched.Until(g.Sched, &g.StatusChanged, min(wait, g.Timing.Change()), func() bool { return g.follower.Pauses() == 0 })
 	if keeper := g.db.Features.LocalKeeper; keeper != nil && request.GetUnshared() && byAgent {
 		unshared := keeper.Unshared()

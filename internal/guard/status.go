@@ -21,6 +21,18 @@ type reporter struct {
 
 func (r *reporter) started() bool { return r.published != nil }
 
+// settled reports whether the replica has got through the states that a term change takes it through.
+func (r *reporter) settled() bool {
+	s := r.published
+	switch {
+	case r.promise.InOpenTerm() || r.follower.Pauses() > 0:
+		return false
+	case s.GetLeading():
+		return s.GetServing()
+	}
+	return !s.GetStreaming() || s.GetProven() && s.GetContact() != api.Contact_CONTACT_UNKNOWN
+}
+
 // publish raises the version and wakes watchers if the status is different.
 func (r *reporter) publish() {
 	r.own = r.ownTrouble()

@@ -217,6 +217,9 @@ func (t Guard) LinkProbeGap(age time.Duration) time.Duration {
 // Change is the longest that a change under way holds back an answer.
 func (t Guard) Change() time.Duration { return t.usual.RoundTrip / 2 }
 
+// TermChange is the longest that a term change holds back an agent's watch, so that its steps need not each be reported.
+func (t Guard) TermChange() time.Duration { return t.usual.RoundTrip }
+
 // Suspension is how long a suspended primary's clients wait for a term change that does not advance.
 func (t Guard) Suspension() time.Duration { return t.policy.Repair / 3 }
 

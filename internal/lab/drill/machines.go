@@ -156,7 +156,8 @@ func (r *run) drivers() (machines []int, cells []string) {
 // clientCores is how many of this machine's processors the fleet leaves to the clients. The kernel gives the clients'
 // one process no more than it gives one of a thousand replicas, so on a full machine they would send only part of the load.
 func (r *run) clientCores() int {
-	const mostShare = 4
+	// When most shards fail together, each takes the clients a handshake and several probes.
+	const mostShare, shardsPerCore = 4, 800
 	if r.ClientCores != nil {
 		return *r.ClientCores
 	}
@@ -164,7 +165,8 @@ func (r *run) clientCores() int {
 	if engine := r.Topology.Engine; engine != lab.Postgres && engine != lab.MySQL {
 		writesPerCore = 16000
 	}
-	return min(int(r.profile.Rate)/lab.PreparedMachines(r.Prepared)/writesPerCore, runtime.NumCPU()/mostShare)
+	cores := max(int(r.profile.Rate)/writesPerCore, len(r.Topology.Shards())/shardsPerCore)
+	return min(cores/lab.PreparedMachines(r.Prepared), runtime.NumCPU()/mostShare)
 }
 
 // persist repeats a step before the start. A machine that gave up would take its

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/transport"
+)
+
+// requestsDuring counts the requests that are sent while a function runs, by their sender's kind and their method.
+func (s story) requestsDuring(run func()) map[string]int {
+	counts, counting := map[string]int{}, true
+	s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+		if counting && !p.Back {
+			kind := fmt.Sprint(p.Caller.Role, " ", p.Method)
+			if request, is := p.Request.(*api.StatusRequest); is && request.GetBootId() != 0 {
+				kind += " (watch)"
+			}
+			counts[kind]++
+		}
+		return nil, false
+	})
+	run()
+	counting = false
+	return counts
+}
+
+// logEach logs the counts, divided by a number, and returns their sum.
+func logEach(t *testing.T, what string, counts map[string]int, by float64) (sum float64) {
+	var parts []string
+	for _, kind := range slices.Sorted(maps.Keys(counts)) {
+		each := float64(counts[kind]) / by
+		sum, parts = sum+each, append(parts, fmt.Sprintf("%s %.1f", kind, each))
+	}
+	t.Logf("%s: %.1f: %s", what, sum, strings.Join(parts, ", "))
+	return sum
+}
+
+// With thousands of failovers at once, the processors are the limit, and requests are most of their work.
+func TestDeferredFailoversCostFewRequests(t *testing.T) {
+	t.Parallel()
+	const shards = 200
+	shape := spread("abc")
+	shape.OtherShards, shape.Agents, shape.Latency, shape.Processors = shards-1, 2, 15*time.Millisecond, 32
+	passes(t, play(1, shape, true, func(sh *simShard) {
+		s := story{sh, t}
+		s.awaitFleet(time.Minute)
+		s.world.Run(6 * time.Second)
+		wait := func() { s.world.Run(10 * time.Second) }
+		calm := logEach(t, "a calm shard, each second", s.requestsDuring(wait), 10*shards)
+		restore := s.global.disable(down)
+		s.world.Run(2 * time.Second)
+		for _, each := range s.shards {
+			story{each, t}.hit(Kill, each.primary().id(), 0)
+		}
+		s.world.Run(8 * time.Second)
+		waiting := logEach(t, "one that waits for the store", s.requestsDuring(wait), 10*shards)
+		failover := logEach(t, "its failover", s.requestsDuring(func() {
+			restore()
+			t.Logf("all were whole after %v", s.awaitFleet(10*time.Second))
+		}), shards)
+		s.expect(waiting < 1.5*calm, "a shard that waits makes %.1f requests a second, and a calm one %.1f", waiting, calm)
+		s.expect(failover < 35, "a failover takes %.1f requests", failover)
+	}))
+}
