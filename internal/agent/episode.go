@@ -124,6 +124,8 @@ type episode struct {
 	// blocked is set if the last attempt found too few answers, as it may after a reopening.
 	blocked bool
 
+	// answered is the most replicas that have answered one of a shard's inspections.
+	answered int
 	// far holds the silent members of other cells, for a shard that is down.
 	far map[string]*farMember
 	// farStandIns are the replacements in other cells, as their stores listed them at farListed.

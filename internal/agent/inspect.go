@@ -159,6 +159,10 @@ func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Dura
 			round.Await(timeout-took, func() bool { return earlier == nil || heardAgain() })
 			linger = a.answersWithin(seen.asked, a.Timing.Turn)
 		}
+		if s := a.shards[name]; s != nil && s.deferred() {
+			// A member that is left out needs a repair of its own afterwards, and a whole backlog of those would slow the rest.
+			round.Await(a.Timing.Stagger(), func() bool { return len(round.Answers) >= s.episode.answered })
+		}
 		round.Linger(linger)
 	}
 	if took < timeout {

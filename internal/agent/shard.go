@@ -295,6 +295,7 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 	if seen.Serving() || len(seen.findings) == 0 && !seen.Changing() || e.far == nil {
 		e.far = map[string]*farMember{}
 	}
+	e.answered = max(e.answered, len(seen.Answers))
 	s.askFarHosts(seen)
 	if len(seen.Answers) == 0 {
 		s.findFarStandIns(seen)

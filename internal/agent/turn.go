@@ -163,6 +163,12 @@ func (a *Agent) noteGlobalHealth() {
 	a.globalUp = up
 }
 
+// deferred reports whether the shard's fault has been waiting for a global store that has just returned.
+func (s *shardWatch) deferred() bool {
+	a := s.agent
+	return s.episode != nil && s.episode.since.Before(a.globalBack) && a.Sched.Now().Sub(a.globalBack) < a.Timing.SlowTurn()
+}
+
 // backlog counts the shards that may be waiting for a term change.
 func (a *Agent) backlog() (n int) {
 	for _, s := range a.shards {
