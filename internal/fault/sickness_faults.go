@@ -175,7 +175,9 @@ func (s *Shard) couldConfirm(leader, id string) bool {
 	// A link to the primary may be known to be cut before it has been measured.
 	cut := func(from, to string) bool { return to == s.Record.GetPrimary() && accuses(s.Answers[from], s.Record) }
 	return shard.HasQuorum(s.under(leader), func(other string) bool {
-		return s.roundTrip(id, other) < s.Timing.Answer() && !cut(id, other) && !cut(other, id)
+		// A lossy link can look as slow as one that is cut, but connections get through it. After a long stall that has to do.
+		lossy := s.StalledFor > s.Timing.EndlessCommit() && (s.link(id, other).GetPortOpen() || s.link(other, id).GetPortOpen())
+		return (s.roundTrip(id, other) < s.Timing.Answer() || lossy) && !cut(id, other) && !cut(other, id)
 	})
 }
 
@@ -204,6 +206,13 @@ func (s *Shard) parked(a *api.Status) bool {
 	return inTouch(a, s.Record) && a.GetUnconfirmed() != "" && !a.GetConfirmable()
 }
 
+// leftUncopied reports whether a member has long needed a whole copy that its own cell does not begin. A term change gives it one.
+func (s *Shard) leftUncopied(id string) bool {
+	a := s.Answers[id]
+	needsCopy := a.GetDisk() == api.Disk_DISK_DAMAGED || WouldAcknowledge(a) && a.GetNeedsReseed()
+	return needsCopy && !a.GetReseeding() && s.StalledFor > s.Timing.Unrepaired() && !slices.Contains(s.Held, id)
+}
+
 // notStalled lists the members whose disks and links would let them commit. The
 // primary is among them if its own don't explain the stall, since a new term may end that.
 func (s *Shard) notStalled() []string {
@@ -219,7 +228,7 @@ func (s *Shard) notStalled() []string {
 	// Another primary needs no more of a follower than to reach it, and enough others to confirm it.
 	countsUnder := func(leader, id string) bool {
 		a := s.Answers[id]
-		if id == leader || counts(a) {
+		if id == leader || counts(a) || leader != s.Record.GetPrimary() && s.leftUncopied(id) {
 			return true
 		}
 		available := WouldAcknowledge(a) && !copying(a)
@@ -237,7 +246,9 @@ func (s *Shard) notStalled() []string {
 			commit, known := s.forecast(id)
 			quorum := shard.HasQuorum(s.under(id), func(other string) bool { return countsUnder(id, other) })
 			worthIt := full || waited > s.Timing.LongStall() || margin*commit <= s.stall()
-			return known && quorum && worthIt
+			// A member that has lost its data has measured nothing.
+			unmeasurable := shard.Count(shard.Eligible(s.under(id)), s.leftUncopied) > 0 && Acknowledges(s.Answers[id])
+			return (known || unmeasurable) && quorum && worthIt
 		})
 	case (crowded(s.primary()) || s.primaryMachine().GetStarved()) && s.StalledFor < s.Timing.EndlessCommit():
 		// A commit may wait long for a backend that waits for a processor, and the crowd would follow the primary.
