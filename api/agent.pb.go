@@ -799,7 +799,9 @@ type PresenceRequest struct {
 	// Replicas of the other's cell that their primaries have just stopped hearing from.
 	Quiet []*Identity `protobuf:"bytes,2,rep,name=quiet,proto3" json:"quiet,omitempty"`
 	// Asks how far the replicas of this shard in the other's cell were last heard to have got.
-	MarksOf       string `protobuf:"bytes,3,opt,name=marks_of,json=marksOf,proto3" json:"marks_of,omitempty"`
+	MarksOf string `protobuf:"bytes,3,opt,name=marks_of,json=marksOf,proto3" json:"marks_of,omitempty"`
+	// Shards with a replacement that is ready to join, in a cell whose agents can't reach the global store.
+	Joinable      []string `protobuf:"bytes,4,rep,name=joinable,proto3" json:"joinable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +855,13 @@ func (x *PresenceRequest) GetMarksOf() string {
 		return x.MarksOf
 	}
 	return ""
+}
+
+func (x *PresenceRequest) GetJoinable() []string {
+	if x != nil {
+		return x.Joinable
+	}
+	return nil
 }
 
 // Presence is an agent's word on whether it can take its turns.
@@ -996,11 +1005,12 @@ const file_agent_proto_rawDesc = "" +
 	"\x06Routes\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.cellmend.v1.RouteR\x06routes\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"o\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\x8b\x01\n" +
 	"\x0fPresenceRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12+\n" +
 	"\x05quiet\x18\x02 \x03(\v2\x15.cellmend.v1.IdentityR\x05quiet\x12\x19\n" +
-	"\bmarks_of\x18\x03 \x01(\tR\amarksOf\"\xb0\x01\n" +
+	"\bmarks_of\x18\x03 \x01(\tR\amarksOf\x12\x1a\n" +
+	"\bjoinable\x18\x04 \x03(\tR\bjoinable\"\xb0\x01\n" +
 	"\bPresence\x12\"\n" +
 	"\rcell_store_up\x18\x01 \x01(\bR\vcellStoreUp\x12&\n" +
 	"\x0fglobal_store_up\x18\x02 \x01(\bR\rglobalStoreUp\x12\x12\n" +

@@ -241,6 +241,11 @@ func (m *PresenceRequest) CloneVT() *PresenceRequest {
 		}
 		r.Quiet = tmpContainer
 	}
+	if rhs := m.Joinable; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Joinable = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -649,6 +654,15 @@ func (this *PresenceRequest) EqualVT(that *PresenceRequest) bool {
 	}
 	if this.MarksOf != that.MarksOf {
 		return false
+	}
+	if len(this.Joinable) != len(that.Joinable) {
+		return false
+	}
+	for i, vx := range this.Joinable {
+		vy := that.Joinable[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1382,6 +1396,15 @@ func (m *PresenceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Joinable) > 0 {
+		for iNdEx := len(m.Joinable) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Joinable[iNdEx])
+			copy(dAtA[i:], m.Joinable[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Joinable[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if len(m.MarksOf) > 0 {
 		i -= len(m.MarksOf)
 		copy(dAtA[i:], m.MarksOf)
@@ -1770,6 +1793,12 @@ func (m *PresenceRequest) SizeVT() (n int) {
 	l = len(m.MarksOf)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Joinable) > 0 {
+		for _, s := range m.Joinable {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3657,6 +3686,38 @@ func (m *PresenceRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MarksOf = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Joinable", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Joinable = append(m.Joinable, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -175,6 +175,9 @@ func (d *dueChange) heldHungMember() *pause {
 
 func (d *dueChange) globalStore() *pause {
 	if health := d.agent.Global.Health(); !health.GetUp() {
+		if len(d.seen.Joiners()) > 0 {
+			d.s.refer()
+		}
 		return &pause{api.Wait_WAIT_GLOBAL_STORE, "the global store: " + health.GetProblem(), d.agent.Timing.LongestPoll()}
 	}
 	return nil

@@ -22,8 +22,9 @@ type peer struct {
 	heard    time.Time
 	// roundTrip is how long the last answer took.
 	roundTrip time.Duration
-	// quiet waits for the next request.
-	quiet []*api.Identity
+	// quiet and joinable wait for the next request.
+	quiet    []*api.Identity
+	joinable []string
 }
 
 // queued is the age of the oldest repair that the peer has yet to let in. Any younger one may be behind that.
@@ -83,9 +84,9 @@ func (a *Agent) call(p *peer) {
 	}
 	p.asked = a.Sched.Now()
 	a.Sched.Go(func() {
-		for more := true; more; more = len(p.quiet) > 0 {
-			request, answer := &api.PresenceRequest{Fleet: a.Fleet, Quiet: p.quiet}, new(api.Presence)
-			p.asked, p.quiet = a.Sched.Now(), nil
+		for more := true; more; more = len(p.quiet)+len(p.joinable) > 0 {
+			request, answer := &api.PresenceRequest{Fleet: a.Fleet, Quiet: p.quiet, Joinable: p.joinable}, new(api.Presence)
+			p.asked, p.quiet, p.joinable = a.Sched.Now(), nil, nil
 			err := a.Net.Call(transport.Endpoint{Name: p.agent.GetName(), Addr: p.agent.GetAddr()}, request, answer, a.Timing.FirstAnswer())
 			if api.Refused(err, api.Code_CODE_INVALID) { // it is alive, and does not know the question
 				answer, err = &api.Presence{CellStoreUp: true, GlobalStoreUp: true}, nil
@@ -124,6 +125,9 @@ func (a *Agent) servePresence(_ transport.Peer, request *api.PresenceRequest) (*
 	}
 	for _, quiet := range request.GetQuiet() {
 		a.shards[quiet.GetShard()].watch(quiet.GetReplica()).missedByPrimary()
+	}
+	for _, name := range request.GetJoinable() {
+		a.shards[name].takeReferral()
 	}
 	waiting, queued := a.queue()
 	return &api.Presence{

@@ -51,8 +51,9 @@ func (s *shardWatch) findFarStandIns(seen *inspection) {
 		named := func(m *api.Member) bool { return m.GetId() == r.registration.GetReplaces() }
 		return r.answering() && (r.standsIn() || slices.ContainsFunc(joining(seen.Record, seen.Spec), named))
 	}
+	needed := s.wasReferred() || slices.ContainsFunc(s.replicas, waits)
 	alone := slices.Contains(seen.Hung, seen.Record.GetPrimary()) && len(seen.Answers) == 0
-	if a.Sched.Now().Sub(e.farListed) < a.Timing.Watch() || !alone && !slices.ContainsFunc(s.replicas, waits) {
+	if a.Sched.Now().Sub(e.farListed) < a.Timing.Watch() || !alone && !needed {
 		return
 	}
 	e.farListed = a.Sched.Now()

@@ -37,6 +37,8 @@ type shardWatch struct {
 	healing               healing
 	// complained is when a client's complaint was last passed on to the followers.
 	complained time.Time
+	// referred is when another cell last said that it has a replacement which it can't give a place.
+	referred time.Time
 	// stalledSince is zero unless a replica says that the primary takes no writes.
 	stalledSince time.Time
 	// headStart is the lock that was last asked for ahead of an inspection, if any.
@@ -121,6 +123,9 @@ func (s *shardWatch) judge() {
 	}
 	s.addEvidence(local)
 	verdict, stalled := local.Judge(), local.SaysStalled()
+	if s.wasReferred() {
+		verdict.Outcome = max(verdict.Outcome, fault.Outdated)
+	}
 	if s.stalledSince = cmp.Or(s.stalledSince, a.Sched.Now()); !stalled || record.GetTerm() != s.term {
 		s.stalledSince = time.Time{}
 	}
@@ -297,7 +302,7 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 	}
 	e.answered = max(e.answered, len(seen.Answers))
 	s.askFarHosts(seen)
-	if len(seen.Answers) == 0 {
+	if len(seen.Answers) == 0 || s.wasReferred() {
 		s.findFarStandIns(seen)
 	}
 	s.healing.note(seen, s.inspected, now, s.agent.Timing)

@@ -133,6 +133,9 @@ func (t Guard) LatenessLasts() time.Duration { return t.policy.Repair }
 // Gone is how long a primary hears nothing of a replica before it forgets it, or calls it.
 func (t Guard) Gone() time.Duration { return t.policy.Pause * 19 / 10 }
 
+// Receiving is the longest that a primary takes a follower's heartbeats to mean that a batch is still on its way.
+func (t Guard) Receiving() time.Duration { return t.policy.Repair / 3 }
+
 // A call that needs a new connection takes three round trips. Timeouts allow this many.
 const tripsPerCall = 4
 

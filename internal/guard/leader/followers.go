@@ -186,8 +186,9 @@ func (l *Leader) dropOverdue(look *env.Look) {
 	t := l.Timing
 	for _, f := range l.followers {
 		since, timeout := f.answeredAt, t.Missed(f.late, f.roundTrip)
-		if f.backlog {
-			since, timeout = f.heard, t.Gone() // its heartbeats show that it is still receiving
+		// Its heartbeats show that it is still receiving, but one that has stopped fetching sends them too.
+		if f.backlog && l.Awake(f.answeredAt) < t.Receiving() {
+			since, timeout = f.heard, t.Gone()
 		}
 		if f.listed && f.fetching == 0 && look.Expired(since, timeout) {
 			f.listed, f.portClosed = false, false

@@ -1,0 +1,32 @@
+package agent
+
+import "slices"
+
+// Only a replacement's own cell knows of it. If that cell's agents can't reach the global store, they
+// refer the shard to the other cells' agents. Those take nothing on their word, and list the replacements themselves.
+
+// refer does not yield.
+func (s *shardWatch) refer() {
+	a := s.agent
+	for _, m := range s.record().GetCohort() {
+		for _, watcher := range a.watchers(s.name, m.GetCell()) {
+			if p := a.peer(watcher); m.GetCell() != a.self.GetCell() && !slices.Contains(p.joinable, s.name) {
+				p.joinable = append(p.joinable, s.name)
+				a.call(p)
+			}
+		}
+	}
+}
+
+// takeReferral has the shard, which may be nil, inspected for a while. It does not yield.
+func (s *shardWatch) takeReferral() {
+	if s != nil && s.agent.globalUp {
+		s.referred = s.agent.Sched.Now()
+		s.judge()
+	}
+}
+
+// wasReferred outlasts the time between two referrals, and ends with the term.
+func (s *shardWatch) wasReferred() bool {
+	return s.referred.After(s.learned) && len(s.replicas) > 0 && s.agent.Sched.Now().Sub(s.referred) < s.agent.Timing.GiveUp()
+}

@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"cellmend/api"
+)
+
+func TestPrimaryIsMovedToAMemberWhoseQuorumNeedsACopyThatNoCellBegins(t *testing.T) {
+	t.Parallel()
+	endure(t, Shape{Cohort: "abba", K: 2, Agents: 1}, func(s story) {
+		s.hit(KillAgent, "a1", 0)
+		s.run(time.Second)
+		s.hitFor(CorruptDisk, "a2", 0, 5*time.Millisecond)
+		s.run(300 * time.Millisecond)
+		s.hit(FillDisk, "b1", 0)
+		s.writesWithin(25 * time.Second)
+	})
+}
+
+func TestPrimaryIsMovedToAMemberWhoseQuorumNeedsALossyLink(t *testing.T) {
+	t.Parallel()
+	for phase := range 6 {
+		endure(t, Shape{Cohort: "cbcab", K: 2, Agents: 1}, func(s story) {
+			s.hit(CutCell, "b1", 3)
+			s.run(time.Duration(phase) * 170 * time.Millisecond)
+			s.hit(LossyLinks, "c1", 7)
+			s.writesWithin(29 * time.Second)
+		})
+	}
+}
+
+func TestFailoverIsLeftToTheOnlyAgentThatReachesAWorkingQuorum(t *testing.T) {
+	t.Parallel()
+	for phase := range 6 {
+		endure(t, Shape{Cohort: "adbba", K: 2, Durability: api.Durability_DURABILITY_ANY, Agents: 1, Spares: true}, func(s story) {
+			s.run(time.Duration(phase) * 70 * time.Millisecond)
+			s.hit(DropLarge, "d1", 9)
+			s.run(230 * time.Millisecond)
+			s.hit(CutAgents, "b1", 1)
+			s.hit(PowerOff, "a1", 10)
+			s.writesWithin(25 * time.Second)
+		})
+	}
+}
+
+// Its questions to the primary go on, and must not pass for the heartbeats of one that is still receiving a backlog.
+func TestFollowerThatStopsFetchingDuringABacklogIsMissed(t *testing.T) {
+	t.Parallel()
+	endure(t, spread("abc"), func(s story) {
+		s.hit(KillAgents, "c1", 0)
+		s.hitFor(Pause, "c1", 0, 900*time.Millisecond)
+		s.hit(DropLarge, "c1", 9)
+		s.run(time.Second)
+		s.hit(Misconfigure, "c1", fetchOff)
+		s.until(15*time.Second, "the primary misses it", func() bool { return len(s.primary().status().GetFollowers()) == 1 })
+	})
+}
+
+func TestReplacementJoinsThoughItsCellIsCutFromTheGlobalStore(t *testing.T) {
+	t.Parallel()
+	endure(t, Shape{Cohort: "aabc", K: 1, Agents: 1, Spares: true}, func(s story) {
+		s.hit(CutFromGlobal, "a1", 4)
+		s.hit(PowerOff, "a2", 7)
+		s.until(30*time.Second, "the cohort changes", func() bool { return s.term() > 1 })
+	})
+}
