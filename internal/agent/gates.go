@@ -124,7 +124,7 @@ func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again ti
 	d := &dueChange{s: s, agent: a, seen: seen, finding: finding, plan: a.planner(seen).For(finding), now: a.Sched.Now(), again: again}
 	return firstClosed(
 		d.enoughAnswers, d.neighboursDisks, d.patience, d.orders, d.drains, d.heldHungMember, d.globalStore,
-		d.healedCut, d.starvedCut, d.abandonedTerms, d.cooldown, d.openingTerm, d.backoff, d.destination,
+		d.healedCut, d.starvedCut, d.abandonedTerms, d.earlierFailures, d.cooldown, d.openingTerm, d.backoff, d.destination,
 	)
 }
 
@@ -208,6 +208,19 @@ func (d *dueChange) abandonedTerms() *pause {
 		return nil
 	}
 	return &pause{api.Wait_WAIT_BACKOFF, "its next attempt, after many terms that were abandoned", rest}
+}
+
+// earlierFailures lets the agents that have yet to try go first, once a term is abandoned. Two that
+// can't succeed would otherwise take turns for ever, and keep out the only one that reaches the right members.
+func (d *dueChange) earlierFailures() *pause {
+	const mostCounted = 2
+	t, failures := d.agent.Timing, d.s.episode.attempts
+	idle, open := d.seen.OpenIdle()
+	if !open || failures < 2 {
+		return nil
+	}
+	rest := t.Abandoned() + d.seen.DiskAllowance() + time.Duration(min(failures-1, mostCounted))*t.Pause - idle
+	return until(d.now.Add(rest), d.now, api.Wait_WAIT_BACKOFF, "other agents to try, since its own attempts have failed")
 }
 
 func (d *dueChange) cooldown() *pause {

@@ -43,7 +43,10 @@ func followerFaults(p timing.Policy) Faults {
 			Name: "reseeding", Scope: report, Remedy: None, Interim: true,
 			Test: "it is receiving a whole copy", Advice: "Wait: it follows as soon as the copy is whole. `cellmend history` shows why any earlier one failed.",
 			ofReplica: func(r *Replica) string {
-				return when(r.Status.GetReseeding(), copyEvidence(r.Status))
+				if !r.Status.GetReseeding() {
+					return ""
+				}
+				return copyEvidence(r.Status)
 			},
 		},
 		{

@@ -86,7 +86,10 @@ func TestFaultOfAReplicaThatHasBeenHealthyIsNew(t *testing.T) {
 
 func TestReplicaThatWasStuckAndWorksAgainIsRepairedAtOnce(t *testing.T) {
 	tell(t, spread("abc"), func(s story) {
-		s.ail(s.replica("b1"), serverExited, 4*time.Second, func() {})
+		// The back-off between attempts has jitter, so the time until it is stuck varies.
+		for end := s.world.Elapsed() + 10*time.Second; !s.stuck() && s.world.Elapsed() < end; s.world.Run(time.Millisecond) {
+			s.ail(s.replica("b1"), serverExited, 100*time.Millisecond, func() {})
+		}
 		s.ail(s.replica("b1"), nil, 7*time.Second, func() {})
 		s.expect(s.stuck(), "its trial is over: %v", s.faults())
 		s.hit(Kill, "b1", 0)
