@@ -22,8 +22,6 @@ const (
 	countPause = 3 * time.Millisecond
 	// calmAfter is how long a crowd must have gone before backends get their weight back.
 	calmAfter = 10 * time.Second
-	// outrunFor outlasts the guard's memory of slow commits.
-	outrunFor = 3 * time.Second
 	// The scheduler divides a process's weight by stepFactor for each step of niceness.
 	stepFactor = 1.25
 	// Backends are put behind by a multiple of stride steps, so that each is seldom weighed again.
@@ -39,8 +37,6 @@ type Crowd struct {
 
 	server  Server
 	present atomic.Bool
-	// outran is when the backends last wrote faster than the followers took it.
-	outran atomic.Pointer[time.Time]
 	// arrived is when a client last connected, in Unix milliseconds.
 	arrived atomic.Int64
 	// room is how many more backends there can be before they might be a crowd. With any room Run sleeps, until filled wakes it.
@@ -96,17 +92,8 @@ func (c *Crowd) Arrive() {
 	c.arrived.Store(time.Now().UnixMilli())
 }
 
-// NoteOutrun records that the backends write faster than the followers take it.
-func (c *Crowd) NoteOutrun() {
-	now := time.Now()
-	c.outran.Store(&now)
-}
-
-// Present reports whether the backends have lately been a crowd, or have outrun the followers. Either would move with the primary.
-func (c *Crowd) Present() bool {
-	outran := c.outran.Load()
-	return c.present.Load() || outran != nil && time.Since(*outran) < outrunFor
-}
+// Present reports whether the backends have lately been a crowd, which would move with the primary.
+func (c *Crowd) Present() bool { return c.present.Load() }
 
 func (c *Crowd) weigh() {
 	c.mu.Lock()

@@ -16,8 +16,8 @@ const (
 	leadGrowth = 4
 	// Nothing is looked at while the server is under stirringLead ahead.
 	stirringLead = leastLead / 2
-	// The lead is looked at every busyPace while it nears its limit, and at least every idlePace.
-	busyPace, idlePace = 500 * time.Microsecond, 25 * time.Millisecond
+	// The lead is looked at every busyPace while it nears its limit, every pausedPace while nothing writes, and at least every idlePace.
+	busyPace, pausedPace, idlePace = 500 * time.Microsecond, 5 * time.Millisecond, 25 * time.Millisecond
 	// After each longestPause, a writer is eased for each easeCost that the write quorum has taken meanwhile.
 	longestPause, easeCost = 500 * time.Millisecond, 512 << 10
 	// A lead of bulkLead is reported as a bulk load, for bulkLasts, which outlasts the guard's memory of slow commits and probes.
@@ -44,6 +44,7 @@ type progress struct {
 
 // keepPace runs until ctx ends.
 func (g *Gate) keepPace(ctx context.Context, writers *server.Writers) {
+	defer writers.Resume()
 	p := &pacer{Gate: g, writers: writers}
 	for calm := (time.Time{}); ; calm = time.Now() {
 		select {
@@ -57,29 +58,31 @@ func (g *Gate) keepPace(ctx context.Context, writers *server.Writers) {
 		}
 		p.resumed = p.advanced
 		p.followLoad(ctx)
-		p.paused = false
-		writers.Resume()
 	}
 }
 
 // followLoad returns once the server is no longer ahead.
 func (p *pacer) followLoad(ctx context.Context) {
 	rest, before := busyPace, p.Written()
-	for p.backlogged() {
+	// Writers that have just been let go are watched, since the server tells of their WAL only once its buffers are full.
+	for p.paused || p.backlogged() || rest < idlePace && p.BulkLoad() {
 		log, _ := p.now()
-		written, began := max(p.Written(), log.End), time.Now()
-		p.look(ctx, log, written)
-		// The next look comes before half of the room is used up. One at thousands of backends is not to take a whole processor.
-		room := log.Commit + p.allowed - min(written, log.Commit+p.allowed)
-		fills := float64(rest) * float64(room) / float64(max(written-min(before, written), 1)) / 2
-		if written == before {
-			fills = float64(idlePace / 5)
+		written, began, wasPaused := max(p.Written(), log.End), time.Now(), p.paused
+		switch p.look(ctx, log, written); {
+		case p.paused:
+			// A look at thousands of backends is not to take a whole processor.
+			if rest = max(busyPace, time.Since(began)); written == before {
+				rest = max(pausedPace, 2*rest)
+			}
+		case wasPaused:
+			rest = busyPace
+		default:
+			// The next look comes before half of the room is used up.
+			room := log.Commit + p.allowed - min(written, log.Commit+p.allowed)
+			fills := float64(rest) * float64(room) / float64(max(written-min(before, written), 1)) / 2
+			rest = max(time.Duration(min(fills, float64(min(2*rest, idlePace)))), busyPace)
 		}
-		rest, before = max(time.Duration(min(fills, float64(2*rest), float64(idlePace))), busyPace), written
-		if p.paused {
-			rest = max(rest, time.Since(began))
-		}
-		if !sched.Rest(ctx, rest) {
+		if before = written; !sched.Rest(ctx, rest) {
 			return
 		}
 	}
