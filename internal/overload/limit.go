@@ -40,6 +40,9 @@ func (l *Limit) Admits(age time.Duration, more int) bool {
 	return ahead < l.Least || l.late.Admits(ahead, 2*l.Bound(), l.Bound()-age)
 }
 
+// Wait is how long so much weight takes at the present pace, or zero while answers are prompt.
+func (l *Limit) Wait(weight int) time.Duration { return l.late.Wait(weight) }
+
 // Take counts work as running, until Done.
 func (l *Limit) Take(weight int, now time.Time) Ticket {
 	l.running += weight

@@ -184,6 +184,7 @@ func Open(opts Options, gate engine.Gate) (*Engine, error) {
 	e.logins = newLoginSteps(e)
 	e.front = front.New(timedPort{port{e: e}}, portTLS(opts.Creds))
 	e.front.WatchLogins = e.logins.counting(newsroom{e}.watchLogin)
+	e.front.Door = port{e: e}.newDoor()
 	e.front.Usher, e.front.Moves.Log = moves{e}, opts.Log
 	e.life, e.close = context.WithCancel(context.Background())
 	var err error

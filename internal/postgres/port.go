@@ -8,12 +8,14 @@ import (
 	"net"
 	"os"
 	"path"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"cellmend/internal/postgres/commitgate"
+	"cellmend/internal/postgres/door"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/rebuild"
@@ -34,6 +36,13 @@ type port struct {
 }
 
 func (p port) Dial(ctx context.Context) (net.Conn, error) { return p.e.home.Dial(ctx) }
+
+func (p port) newDoor() *door.Door {
+	return door.New(runtime.NumCPU(), func() bool {
+		process := gatedReplica{p.e}.Process()
+		return process != nil && process.Crowd.Present()
+	})
+}
 
 func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error) {
 	if client.Certified != nil {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"cellmend/internal/postgres/door"
 	"cellmend/internal/quiesce"
 	"cellmend/internal/transport/lobby"
 	"cellmend/internal/transport/proxy"
@@ -78,6 +79,8 @@ type Front struct {
 	// Usher may be set before Serve, with the Log of Moves. Without it, a planned move waits for no session.
 	Usher Usher
 	Moves quiesce.Quiescer
+	// Door may be set before Serve. Without it, the server gets every request at once.
+	Door *door.Door
 
 	replica Replica
 	tls     *tls.Config

@@ -30,7 +30,7 @@ func (s *portSession) Request(request []byte) error {
 			s.gate.Term().Want(s.held.ticket, readgate.Read)
 		}
 	}
-	return s.pump.ToServer(request)
+	return s.toServer(request)
 }
 
 // noteMessage takes the phrases of one whole message from the client, before the server has its end.

@@ -51,7 +51,10 @@ func (s *portSession) describe(bytes []byte) Answer {
 		answer.Need = readgate.Commit
 	}
 	s.forecast.answered(answer.Need)
-	s.state.lone.Store(t.turn.lone() && s.requests.answered(s.answers.readies))
+	answered := s.requests.answered(s.answers.readies)
+	if s.state.lone.Store(t.turn.lone() && answered); answered {
+		s.leave(!t.turn.failed)
+	}
 	return answer
 }
 

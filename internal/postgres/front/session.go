@@ -27,6 +27,7 @@ type portSession struct {
 	answers  framer
 	editor   errorEditor
 	held     heldAnswers
+	entering entering
 	// replicates says that the session speaks the protocol of logical replication.
 	replicates bool
 	// dropHeard is set from a DROP_REPLICATION_SLOT until the client's next message.
@@ -45,6 +46,7 @@ type portSession struct {
 func (s *portSession) run(greeted func()) {
 	defer func() {
 		s.pump.Finish()
+		s.leave(false)
 		if s.reader.endReading(); s.loggedOut != nil {
 			s.loggedOut()
 		}
@@ -102,6 +104,7 @@ func (s *portSession) open(packet []byte) (net.Conn, error) {
 	s.requests.asked++ // a login ends with a ReadyForQuery
 	s.answers.backup, s.answers.greeting = client.Parameters["replication"] == "true", true
 	s.replicates = client.Parameters["replication"] == "database"
+	s.entering.visitor.Exempt = neverWaits(client)
 	if s.policy, err = s.awaitMove(client); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,71 @@
+package front
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"cellmend/internal/postgres/door"
+	"cellmend/internal/transport/proxy"
+)
+
+// The refusal ends the session. A client that ignored a failed BEGIN could otherwise go on outside its transaction.
+var errOverloaded = fmt.Errorf("%w are busy: the server is overloaded, and this transaction was not begun", ErrFull)
+
+// entering is a session's place at its port's door.
+type entering struct {
+	visitor door.Visitor
+	// inside says that the door counts a request of the session's, or will once it lets that in.
+	inside bool
+	// waiting has the requests that the door has not let in yet.
+	waiting []byte
+}
+
+// neverWaits reports whether a client is one that an operator needs most during an overload, or that would lose much by a refusal.
+func neverWaits(client Client) bool {
+	isTool := func(prefix string) bool { return strings.HasPrefix(client.Parameters["application_name"], prefix) }
+	return client.Parameters["replication"] != "" || slices.ContainsFunc([]string{"psql", "pg_", "cellmend"}, isTool)
+}
+
+// toServer passes a request on, once the door lets it in. It has been followed already, as if the server had it.
+func (s *portSession) toServer(request []byte) error {
+	e, d := &s.entering, s.front.Door
+	switch {
+	case len(e.waiting) > proxy.MaxHeld:
+		s.refuse(errOverloaded)
+		return errOverloaded
+	case e.waiting != nil:
+		e.waiting = append(e.waiting, request...)
+		return nil
+	case d == nil || e.inside || s.requests.answered(s.answers.readies) || s.answers.readies == 0:
+		return s.pump.ToServer(request)
+	}
+	if e.inside = true; d.Enter(&e.visitor, s.answers.transaction.outside && len(s.held.bytes) == 0) {
+		return s.pump.ToServer(request)
+	}
+	e.waiting = slices.Clone(request)
+	s.pump.Go(func() {
+		admitted := d.Await(s.pump.Context(), &e.visitor)
+		s.pump.Step(func() error { return s.endWait(admitted) })
+	})
+	return nil
+}
+
+func (s *portSession) endWait(admitted bool) error {
+	// The server may be in the middle of a notification, which a refusal must not cut.
+	if !admitted && s.answers.have == 0 && len(s.held.bytes) == 0 {
+		s.refuse(errOverloaded)
+		return errOverloaded
+	}
+	requests := s.entering.waiting
+	s.entering.waiting = nil
+	return s.pump.ToServer(requests)
+}
+
+// leave tells the door that the server has answered all that it was given, or that the session has ended.
+func (s *portSession) leave(answered bool) {
+	if e := &s.entering; e.inside {
+		e.inside = false
+		s.front.Door.Leave(&e.visitor, answered)
+	}
+}

@@ -1,0 +1,68 @@
+package front
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cellmend/internal/postgres/door"
+)
+
+func TestARequestThatTheDoorRefusesNeverReachesTheServer(t *testing.T) {
+	t.Parallel()
+	var crowded atomic.Bool
+	var queries atomic.Int64
+	d := door.New(1, crowded.Load)
+	_, addr := serveAs(t, func(server net.Listener) *Front {
+		f := New(echo{listener: server}, nil)
+		f.Door = d
+		return f
+	}, func(conn net.Conn) {
+		backend := pgproto3.NewBackend(conn, conn)
+		message, err := backend.ReceiveStartupMessage()
+		for backend.Send(new(pgproto3.AuthenticationOk)); err == nil; message, err = backend.Receive() {
+			if _, is := message.(*pgproto3.Query); is {
+				queries.Add(1)
+			}
+			backend.Send(&pgproto3.ReadyForQuery{TxStatus: 'I'})
+			_ = backend.Flush()
+		}
+	})
+	ask := func(application string) error {
+		conn, err := pgconn.Connect(t.Context(), "postgres://user@"+addr+"?sslmode=disable&application_name="+application)
+		if err != nil {
+			return err
+		}
+		defer conn.Close(t.Context())
+		return conn.Exec(t.Context(), "select 1").Close()
+	}
+
+	// At the pace of the few that are answered, the rest of these would take far too long.
+	crowd := make([]door.Visitor, 20000)
+	for i := range crowd {
+		d.Enter(&crowd[i], true)
+	}
+	for i := range 100 {
+		time.Sleep(time.Millisecond)
+		d.Leave(&crowd[i], true)
+	}
+	crowded.Store(true)
+	must(t, ask("psql"))
+	if refused, is := errors.AsType[*pgconn.PgError](ask("shop")); !is || refused.Code != TooManyConnections || queries.Load() != 1 {
+		t.Fatalf("it was told %v, and the server has had %d queries", refused, queries.Load())
+	}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	asking.Go(func() {
+		time.Sleep(door.LongestWait / 20) // the next one most likely waits by then
+		crowded.Store(false)
+		d.Leave(&crowd[len(crowd)-1], true)
+	})
+	must(t, ask("shop"))
+}
