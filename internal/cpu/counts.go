@@ -33,7 +33,7 @@ func Of(pids ...int) (sum Counts) {
 			state := stateIn(thread)
 			ran, queue := schedstat(thread)
 			sum.Ran, sum.Waited = sum.Ran+ran, sum.Waited+queue.Waited
-			sum.Runnable, sum.Blocked, sum.Stopped = sum.Runnable || state == "R", sum.Blocked || state == "D", sum.Stopped || state == "T"
+			sum.Runnable, sum.Blocked, sum.Stopped = sum.Runnable || state == "R", sum.Blocked || Blocked(state), sum.Stopped || state == "T"
 		}
 	}
 	return sum
@@ -41,6 +41,10 @@ func Of(pids ...int) (sum Counts) {
 
 // State returns the kernel's letter for what a process is doing, or nothing if it has ended.
 func State(pid int) string { return stateIn(fmt.Sprint("/proc/", pid)) }
+
+// Blocked reports whether a State is that of a call which can't be interrupted. Some kernels leave a wait behind another process's
+// sync out of the load average, and so give it the letter of an idle thread.
+func Blocked(state string) bool { return state == "D" || state == "I" }
 
 func stateIn(dir string) string {
 	stat := beginning(dir+"/stat", new([headBytes]byte))

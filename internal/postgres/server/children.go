@@ -181,7 +181,7 @@ func (p *Process) working() bool {
 	return counts.Runnable || counts.Blocked
 }
 
-func atWork(stat procfs.ProcStat) bool { return stat.State == "R" || stat.State == "D" }
+func atWork(stat procfs.ProcStat) bool { return stat.State == "R" || cpu.Blocked(stat.State) }
 
 // Recovery is one look at the process that a server waits for before it answers: the
 // startup process, or the postmaster until there is one.
@@ -221,6 +221,6 @@ func (p *Process) Recovery() (r Recovery) {
 	}
 	r.Steps = uint64(stat.UTime+stat.STime) + status.TotalCtxtSwitches()
 	r.Working, r.Asleep = atWork(stat), stat.State == "S"
-	r.Syncing = stat.State == "D" && !p.DiskStalled()
+	r.Syncing = cpu.Blocked(stat.State) && !p.DiskStalled()
 	return r
 }

@@ -8,8 +8,9 @@ import (
 
 // The durations by which a server is judged. It is on this machine, so none depends on the network.
 const (
-	ProbeEvery    = 100 * time.Millisecond
-	startingEvery = ProbeEvery / 5
+	ProbeEvery = 100 * time.Millisecond
+	// Each probe of a server that is not up costs it a fork, so they are frequent only for the time of a usual start.
+	startingEvery, usualStart = ProbeEvery / 5, 2 * ProbeEvery
 	// While WAL passes through the server with no delay, and nothing has happened to it, it gets only a glance every glanceEvery, or every
 	// unusedGlanceEvery if it is a standby with no client. It is probed if that leaves any doubt, and at least every calmProbeEvery.
 	glanceEvery, unusedGlanceEvery, calmProbeEvery = 5 * ProbeEvery, 10 * ProbeEvery, 20 * ProbeEvery

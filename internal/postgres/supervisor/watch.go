@@ -49,7 +49,7 @@ func (w *Watcher) Watch(ctx context.Context) (Fault, error) {
 	listening, stop := context.WithCancel(ctx)
 	defer stop()
 	listener.Go(func() { w.listen(listening, &logged) })
-	for wait := ProbeEvery; ; wait = min(2*wait, ProbeEvery) {
+	for began, wait := time.Now(), ProbeEvery; ; wait = min(2*wait, ProbeEvery) {
 		wasUp := state.status.Up
 		if logged.Swap(false) {
 			wait = soonest
@@ -60,9 +60,9 @@ func (w *Watcher) Watch(ctx context.Context) (Fault, error) {
 				return end.fault, end.why
 			}
 		}
-		if !state.status.Up {
+		if !state.status.Up && time.Since(began) < usualStart {
 			wait = min(wait, startingEvery)
-		} else if !wasUp {
+		} else if state.status.Up && !wasUp {
 			close(w.answered)
 		}
 		if !w.probes.Doze(ctx, wait, state.glanceEvery(), state.calm && wait == ProbeEvery) {
