@@ -264,7 +264,9 @@ type Sighting struct {
 	Unreachable string `protobuf:"bytes,4,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	AgeMs       uint32 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// From a follower: the age of the oldest entry that it is known to have yet to apply.
-	LagMs         uint32 `protobuf:"varint,40,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	LagMs uint32 `protobuf:"varint,40,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// Another agent of its cell watches it too, and comes first.
+	Second        bool `protobuf:"varint,41,opt,name=second,proto3" json:"second,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *Sighting) GetLagMs() uint32 {
 		return x.LagMs
 	}
 	return 0
+}
+
+func (x *Sighting) GetSecond() bool {
+	if x != nil {
+		return x.Second
+	}
+	return false
 }
 
 // StoreHealth is a store as one of its clients finds it.
@@ -963,14 +972,15 @@ const file_agent_proto_rawDesc = "" +
 	" \x01(\bR\x05stuck\x12\x14\n" +
 	"\x05agent\x18\v \x01(\tR\x05agent\x12\x12\n" +
 	"\x04cell\x18\f \x01(\tR\x04cell\x12-\n" +
-	"\x04copy\x18\x1f \x01(\v2\x19.cellmend.v1.CopyProgressR\x04copy\"\xca\x01\n" +
+	"\x04copy\x18\x1f \x01(\v2\x19.cellmend.v1.CopyProgressR\x04copy\"\xe2\x01\n" +
 	"\bSighting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12+\n" +
 	"\x06status\x18\x03 \x01(\v2\x13.cellmend.v1.StatusR\x06status\x12 \n" +
 	"\vunreachable\x18\x04 \x01(\tR\vunreachable\x12\x15\n" +
 	"\x06age_ms\x18\x05 \x01(\rR\x05ageMs\x12\x15\n" +
-	"\x06lag_ms\x18( \x01(\rR\x05lagMs\"u\n" +
+	"\x06lag_ms\x18( \x01(\rR\x05lagMs\x12\x16\n" +
+	"\x06second\x18) \x01(\bR\x06second\"u\n" +
 	"\vStoreHealth\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\"\n" +

@@ -59,6 +59,7 @@ func (m *Sighting) CloneVT() *Sighting {
 	r.Unreachable = m.Unreachable
 	r.AgeMs = m.AgeMs
 	r.LagMs = m.LagMs
+	r.Second = m.Second
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -361,6 +362,9 @@ func (this *Sighting) EqualVT(that *Sighting) bool {
 		return false
 	}
 	if this.LagMs != that.LagMs {
+		return false
+	}
+	if this.Second != that.Second {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -872,6 +876,18 @@ func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Second {
+		i--
+		if m.Second {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.LagMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMs))
@@ -1598,6 +1614,9 @@ func (m *Sighting) SizeVT() (n int) {
 	}
 	if m.LagMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagMs))
+	}
+	if m.Second {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2442,6 +2461,26 @@ func (m *Sighting) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Second", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Second = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
