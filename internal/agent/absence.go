@@ -100,11 +100,11 @@ func (r *replicaWatch) consultHost(unknown error) (pause time.Duration) {
 	var process *api.Process
 	err := cmp.Or(unknown, transport.ErrDown)
 	if host, known := a.Directory.Host(r.member().GetHost()); known {
-		if process, err = a.askProcess(host.Host, r.shard.name, r.member(), a.Timing.Answer()+a.delay.slack()); err == nil {
-			a.delay.note(&a.delay.hosts, a.Sched.Now().Sub(start))
+		if process, err = a.askProcess(host.Host, r.shard.name, r.member(), a.Timing.Answer()+a.delay.Slack()); err == nil {
+			a.delay.NoteHost(a.Sched.Now().Sub(start))
 		}
 		if process.GetProcessorUse().GetRunnable() && errors.Is(unknown, transport.ErrSilent) {
-			a.delay.note(&a.delay.replicas, a.Timing.Answer()) // its answer is later still
+			a.delay.NoteReplica(a.Timing.Answer()) // its answer is later still
 		}
 	} else if api.RefusalOf(err) != nil && !errors.Is(err, transport.ErrSilent) {
 		err = transport.ErrDown
@@ -125,16 +125,16 @@ func (r *replicaWatch) consultHost(unknown error) (pause time.Duration) {
 	r.placed = r.placed || r.stopped() && process.GetPromise().GetBootId() == 0
 	if r.machine.NoteHost(!r.hostSilent()); r.hostSilent() {
 		r.silentSince, r.ailing = time.Time{}, ailing{} // the machine or the network is the cause, not the process
-	} else if now.Sub(start) > a.Timing.Turn+a.delay.hold() {
+	} else if now.Sub(start) > a.Timing.Turn+a.delay.Hold() {
 		r.unheard = false // the whole machine is slow, which earns the process the longer wait
 	}
 	a.Directory.Learn(process.GetPromise().GetRecord())
 	r.consultCohort()
 	r.shard.judge()
 	if pause, r.redial = r.redial, min(r.redial*3/2, a.Timing.Pause); r.stopped() {
-		return a.pollAfter(a.Timing.Pause, r.missedSince) // nothing will answer until it is started, which ends the pause
+		return a.delay.PollAfter(a.Timing.Pause, r.missedSince) // nothing will answer until it is started, which ends the pause
 	}
-	return pause + a.delay.slack()/4
+	return pause + a.delay.Slack()/4
 }
 
 // consultCohort asks the other members about a replica that stays away. They may
@@ -153,9 +153,9 @@ func (r *replicaWatch) consultCohort() {
 		defer func() { r.consulting = false }()
 		window := a.dials
 		if r.hostSilent() {
-			window = a.rollCalls // all of its machine's replicas are missing, and nothing is done about that for seconds
+			window = a.inspector.rollCalls // all of its machine's replicas are missing, and nothing is done about that for seconds
 		}
-		leave := window.enter()
+		leave := window.Enter()
 		round := a.AskWith(glance(), r.shard.name, repair.Without(record.GetCohort(), r.member().GetId()), a.Timing.FirstAnswer())
 		round.Await(a.Timing.FirstAnswer(), func() bool { return round.Answers[record.GetPrimary()].GetLeading() })
 		leave()
@@ -204,7 +204,7 @@ func (r *replicaWatch) noteProcessorUse() {
 // answersAtLast gives a silent replica a last chance to answer, on a new connection: TCP is slow to find that a link has healed.
 func (r *replicaWatch) answersAtLast() bool {
 	a := r.shard.agent
-	status, timeout := new(api.Status), min(a.Timing.Turn/4+a.delay.hold(), a.Timing.Answer())
+	status, timeout := new(api.Status), min(a.Timing.Turn/4+a.delay.Hold(), a.Timing.Answer())
 	if a.Net.Call(repair.Endpoint(r.member()).By(transport.Fresh), &api.StatusRequest{Target: r.identity()}, status, timeout) == nil {
 		r.hear(status)
 	}
@@ -231,8 +231,8 @@ func (r *replicaWatch) hostGone() (since time.Time, gone bool) {
 		quiet = append(quiet, r.machine.ReplicaAnswered())
 	}
 	since = slices.MaxFunc(quiet, time.Time.Compare).Add(a.Timing.HostGone())
-	lately := since.Add(-a.Timing.HostGone() - a.Timing.ShortageLingers())
-	if a.delay.short.After(lately) || a.verdicts.LastStarved(r.member().GetHost()).After(lately) {
+	lately := since.Add(-a.Timing.HostGone() - a.Timing.Machine().ShortageLingers())
+	if a.delay.LastShortage().After(lately) || a.verdicts.LastStarved(r.member().GetHost()).After(lately) {
 		// It fell silent when processors were short, and replacements would make them shorter. So it gets
 		// as long as any failing replica does, and no longer: a replacement needs the rest of the time all the more.
 		since = since.Add(max(a.Timing.GiveUp()-a.Timing.HostGone()-a.Timing.ReplaceAfter(r.dataBytes), 0))

@@ -11,6 +11,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/agent/era"
 	"cellmend/internal/agent/orders"
+	"cellmend/internal/agent/pace"
 	"cellmend/internal/agent/ticket"
 	"cellmend/internal/agent/verdict"
 	"cellmend/internal/engine/kind"
@@ -60,14 +61,12 @@ type Options struct {
 // Agent is one repair agent. Its methods are called with its scheduler's turn.
 type Agent struct {
 	repair.Tools
-	self    *api.Agent
-	kindOf  func(engine string) kind.Kind
-	observe func(*api.Repair)
-	acted   func(*api.Repair)
-	log     *slog.Logger
-	faults  fault.Faults
-	orders  *orders.Keeper
-	eras    *era.Messenger
+	self   *api.Agent
+	kindOf func(engine string) kind.Kind
+	log    *slog.Logger
+	faults fault.Faults
+	orders *orders.Keeper
+	eras   *era.Messenger
 
 	// shards holds those for which this agent is first or second in its cell.
 	shards map[string]*shardWatch
@@ -77,31 +76,23 @@ type Agent struct {
 	refreshed sched.Signal
 
 	// dials admits the questions to replicas that the agent may have no connection to, and those
-	// about shards that have yet to have a primary; inspections those about shards that may be down;
-	// rollCalls those about shards that only lack a member; and checkUps the rest.
-	dials, inspections, rollCalls, checkUps *window
-	delay                                   *delay
+	// about shards that have yet to have a primary.
+	dials *pace.Window
+	delay *pace.Delay
 	// verdicts says which machines are full or sick.
-	verdicts *verdict.Machines
-	// farthest holds, by cell, how long its replicas have lately taken to answer.
-	farthest map[string]time.Duration
-	peers    map[string]*peer
-	machines map[string]*machine
-	oldPeers oldPeers
-	// polling counts the replicas and shards that wait to be asked about again.
-	polling int
+	verdicts  *verdict.Machines
+	inspector *inspector
+	peers     *peers
+	ledger    *ledger
+	machines  map[string]*machine
+	oldPeers  oldPeers
 
 	electiveChanges *sched.Limiter
 	// Each kind of repair is let in apart. Starts, copies and bootstraps wait in
 	// their hosts' queues, so that a mass of them holds up no mend and no failover.
-	mends, firstStarts, failovers *admission
+	mends, firstStarts, failovers *pace.Admission
 	copies, bootstraps            *ticket.Book
-	// running holds the repairs under way.
-	running  []*attempt
-	finished sched.Signal
-	// succeeded is when a repair last did.
-	succeeded time.Time
-	budgets   map[fault.Remedy]*repairBudget
+	budgets                       map[fault.Remedy]*repairBudget
 	// reseeding holds the replicas that receive a whole copy, or are about to.
 	reseeding map[*replicaWatch]bool
 	// queuedCopies holds those that have lately had to wait for the others.
@@ -115,14 +106,12 @@ type Agent struct {
 	// backlogTurn is each agent's time for a shard that waited until then.
 	backlogTurn time.Duration
 	started     time.Time
-	idPrefix    string
-	entries     uint64
 }
 
 // New starts an agent.
 func New(o Options) *Agent {
 	policy := cmp.Or(o.Timing, timing.Default())
-	delay := &delay{sched: o.Sched, timing: policy}
+	delay := pace.NewDelay(o.Sched, policy)
 	tickets := ticket.Options{Sched: o.Sched, Net: o.Net, Fleet: o.Fleet, Timing: policy}
 	a := &Agent{
 		Tools: repair.Tools{
@@ -131,35 +120,30 @@ func New(o Options) *Agent {
 		},
 		self:            o.Self,
 		kindOf:          o.KindOf,
-		observe:         o.Observe,
-		acted:           o.Acted,
 		log:             o.Log,
 		faults:          fault.Timed(policy),
 		shards:          map[string]*shardWatch{},
 		stale:           map[string]bool{"": true},
-		dials:           newWindow(o.Sched, delay, maxDials),
-		inspections:     newWindow(o.Sched, delay, maxInspections),
-		checkUps:        newWindow(o.Sched, delay, maxCheckUps),
-		rollCalls:       newWindow(o.Sched, delay, maxRollCalls),
+		dials:           pace.NewWindow(o.Sched, delay, maxDials),
 		delay:           delay,
 		electiveChanges: sched.NewLimiter(o.Sched, maxElectiveChanges),
-		mends:           newAdmission(o.Sched, delay, policy, admissionSize{first: 16, most: 64, running: 512}),
+		mends:           pace.NewAdmission(o.Sched, delay, policy, pace.Size{First: 16, Most: 64, Running: 512}),
 		copies:          ticket.NewBook(tickets, api.Work_WORK_COPY),
 		bootstraps:      ticket.NewBook(tickets, api.Work_WORK_BOOTSTRAP),
-		firstStarts:     newAdmission(o.Sched, delay, policy, admissionSize{first: 64, most: 256, running: 256}),
+		firstStarts:     pace.NewAdmission(o.Sched, delay, policy, pace.Size{First: 64, Most: 256, Running: 256}),
 		// A failover mostly waits for others, and writes wait for it, so they all start at once until that proves too many.
-		failovers: newAdmission(o.Sched, delay, policy, admissionSize{first: 64, most: 64, running: 128}),
+		failovers: pace.NewAdmission(o.Sched, delay, policy, pace.Size{First: 64, Most: 64, Running: 128}),
 		reseeding: map[*replicaWatch]bool{}, queuedCopies: map[*repairer]queuedCopy{},
-		farthest: map[string]time.Duration{},
 		machines: map[string]*machine{},
-		peers:    map[string]*peer{},
 		oldPeers: oldPeers{},
 		budgets:  map[fault.Remedy]*repairBudget{fault.Restart: {}, fault.Reseed: {}, fault.Replace: {}},
 		started:  o.Sched.Now(),
-		idPrefix: fmt.Sprintf("%s-%06x", o.Self.GetName(), o.Sched.Rand().Uint32N(1<<24)),
 	}
+	a.inspector, a.peers = newInspector(a), &peers{a, map[string]*peer{}}
+	a.ledger = &ledger{agent: a, observe: o.Observe, acted: o.Acted}
+	a.ledger.idPrefix = fmt.Sprintf("%s-%06x", o.Self.GetName(), o.Sched.Rand().Uint32N(1<<24))
 	a.FindHost, a.placer = a.findHost, newPlacer(a)
-	a.Heard, a.Slack = a.noteDistance, func() time.Duration { return max(delay.changeSlack(), a.verdicts.CellSlack()) }
+	a.Heard, a.Slack = a.inspector.noteDistance, func() time.Duration { return max(delay.ChangeSlack(), a.verdicts.CellSlack()) }
 	a.verdicts = verdict.New(verdict.Options{Sched: o.Sched, Net: o.Net, Timing: policy, Cell: o.Self.GetCell(), Parent: machinesParent{a}})
 	for _, host := range o.Hosts {
 		a.machine(host.GetName()).configured = host

@@ -49,7 +49,7 @@ func (a *ailing) loads(now time.Time) {
 func (r *replicaWatch) ailingSince() time.Time {
 	a := r.shard.agent
 	starved := r.process.GetRunning() && a.verdicts.Of(r.member().GetHost()).GetStarved()
-	if !r.answering() && (r.process.GetProcessorUse().GetRunnable() || starved || a.delay.changeSlack() > 0) {
+	if !r.answering() && (r.process.GetProcessorUse().GetRunnable() || starved || a.delay.ChangeSlack() > 0) {
 		return time.Time{}
 	}
 	return r.ailing.since

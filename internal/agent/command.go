@@ -38,7 +38,7 @@ func (a *Agent) command(seen *inspection, plan *repair.Plan, by string) (*api.Re
 	if plan.Waiver != nil {
 		entry.Detail = fmt.Sprintf("waived the answers of %v for term %s", plan.Waiver.Replicas, shard.FormatTerm(plan.Waiver.Term))
 	}
-	return entry, a.record(entry, func() error {
+	return entry, a.ledger.record(entry, func() error {
 		record, err := a.ChangeTerm(entry, plan, a.attempt(seen), seen.Answers)
 		if err == nil && !slices.ContainsFunc(plan.Options, func(o repair.Option) bool { return o.Primary == record.GetPrimary() && !o.Fallback }) {
 			return fmt.Errorf("the target failed after the fence, so %s leads instead", record.GetPrimary())
@@ -58,7 +58,7 @@ func (a *Agent) Switchover(name, to, by string, grace time.Duration) (*api.Repai
 	if err := a.mayChangeTerm(name); err != nil {
 		return nil, err
 	}
-	seen := a.inspectAll(name, a.Timing.Answer())
+	seen := a.inspector.inspectAll(name, a.Timing.Answer())
 	switch primary := seen.Record.GetPrimary(); {
 	case to == primary:
 		return nil, api.Refuse(api.Code_CODE_INVALID, "%s is the primary of %s already", to, name)
@@ -81,11 +81,11 @@ func (a *Agent) Failover(name, by string, waiver *repair.Waiver) (*api.Repair, e
 		return nil, err
 	}
 	if waiver == nil {
-		seen := a.inspectAll(name, a.Timing.Answer())
+		seen := a.inspector.inspectAll(name, a.Timing.Answer())
 		return a.command(seen, a.planner(seen).Failover(), by)
 	}
 	registered, _ := a.Global.Registered(name) // of a cell whose store is down, only those that were shown are known
-	seen := a.inspectAll(name, a.Timing.Answer(), repair.Union(repair.Members(registered), waiver.Shown)...)
+	seen := a.inspector.inspectAll(name, a.Timing.Answer(), repair.Union(repair.Members(registered), waiver.Shown)...)
 	if term := seen.Record.GetTerm(); waiver.Term != term {
 		return nil, api.Refuse(api.Code_CODE_INVALID, "the waiver is for term %s, and %s is at term %s now; look again", shard.FormatTerm(waiver.Term), name, shard.FormatTerm(term))
 	}
@@ -128,7 +128,7 @@ func (a *Agent) Inspect(name string) (*api.Inspection, error) {
 	if err := a.known(name); err != nil {
 		return nil, err
 	}
-	seen := a.inspectAll(name, a.Timing.Announce())
+	seen := a.inspector.inspectAll(name, a.Timing.Announce())
 	report := &api.Inspection{Record: seen.Record, Spec: seen.Spec}
 	for _, m := range seen.asked {
 		sighting := &api.Sighting{Shard: name, Member: m, Status: seen.Answers[m.GetId()]}
@@ -148,7 +148,7 @@ func (a *Agent) Inspect(name string) (*api.Inspection, error) {
 	if len(seen.findings) == 0 && len(seen.Answers) == len(seen.asked) && seen.Serving() {
 		return report, nil
 	}
-	if blocked := a.Blocker(plan, seen.Answers, a.answersWithin(seen.asked, a.Timing.Announce())); blocked != nil {
+	if blocked := a.Blocker(plan, seen.Answers, a.inspector.answersWithin(seen.asked, a.Timing.Announce())); blocked != nil {
 		report.Awaited = blocked.Awaited
 		if report.Fault != nil {
 			report.Fault.Wait, report.Fault.WaitsFor = api.Wait_WAIT_REPLICAS, blocked.Error()

@@ -8,7 +8,7 @@
 //
 //  1. Its replicaWatch (watch.go, absence.go) gathers evidence from the replica, its host and its cohort.
 //  2. Its repairer (repairer.go) classifies that, and takes the fault through the gates of a dueRepair (gates.go).
-//  3. It waits for the cell's first agent, if that is another (takeover.go), and for a permit (permit.go, admission.go).
+//  3. It waits for the cell's first agent, if that is another (takeover.go), and for a permit (package pace).
 //  4. It mends, starts, reseeds (reseed.go), retires or replaces (replace.go, placer.go) the replica, under its cell's lock.
 //
 // A failover, or any other term change, also takes four:

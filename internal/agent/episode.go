@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/agent/pace"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
@@ -97,7 +98,7 @@ func (cs retries) forget(now time.Time, relapse time.Duration) {
 // waiting is the pause for a fault that may yet be a passing state, or has no remedy. The slack is that of the replicas concerned.
 func (c *retryState) waiting(a *Agent, finding *fault.Finding, patience, slack time.Duration) *pause {
 	if patience > 0 {
-		patience += max(a.delay.changeSlack(), slack)
+		patience += max(a.delay.ChangeSlack(), slack)
 	}
 	if p := until(c.present.Add(patience), a.Sched.Now(), api.Wait_WAIT_NONE, "a moment, in case it passes"); p != nil {
 		return p
@@ -147,6 +148,13 @@ func (e *episode) see(finding *fault.Finding, now time.Time) {
 		e.named = now
 	}
 	e.finding = finding
+}
+
+// takeAtOnce takes a permit, and reports whether it did so without waiting. Meanwhile the episode shows why it waits.
+func (e *episode) takeAtOnce(place *pace.Permit, through *pace.Admission) bool {
+	e.pause = pause{wait: api.Wait_WAIT_TURN, reason: "other repairs to finish"}
+	defer func() { e.pause = pause{} }()
+	return place.TakeAtOnce(through)
 }
 
 func (e *episode) stuck() bool { return e != nil && e.attempts >= stuckAfter }

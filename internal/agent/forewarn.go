@@ -20,7 +20,7 @@ func (s *shardWatch) forewarn() {
 	}
 	a.Global.Rouse()
 	for _, other := range s.line(false) {
-		if a.availabilityOf(other, api.Scope_SCOPE_SHARD, true) != absent {
+		if a.peers.availabilityOf(other, api.Scope_SCOPE_SHARD, true) != absent {
 			return
 		}
 	}
@@ -28,7 +28,7 @@ func (s *shardWatch) forewarn() {
 	a.tryHost(s.name, primary)
 	far := slices.DeleteFunc(repair.Without(record.GetCohort(), primary.GetId()), func(m *api.Member) bool { return s.replica(m.GetId()) != nil })
 	a.Sched.Go(func() {
-		defer a.dials.enter()()
+		defer a.dials.Enter()()
 		a.AskWith(glance(), s.name, far, a.Timing.FirstAnswer()).Linger(a.Timing.FirstAnswer())
 	})
 }
@@ -50,7 +50,7 @@ func (a *Agent) tryHost(name string, primary *api.Member) {
 // primary's port closed. It returns nil unless a failover is all but certain to follow. It does not yield.
 func (s *shardWatch) lockAhead() *repair.HeadStart {
 	a, record := s.agent, s.record()
-	if !a.globalUp || a.Sched.Now().Sub(s.episode.since) > a.Timing.Turn || !a.failovers.vacant() || s.verdict.Outcome != fault.Leaderless {
+	if !a.globalUp || a.Sched.Now().Sub(s.episode.since) > a.Timing.Turn || !a.failovers.Vacant() || s.verdict.Outcome != fault.Leaderless {
 		return nil
 	}
 	i := slices.IndexFunc(s.replicas, func(r *repairer) bool {

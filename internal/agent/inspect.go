@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/agent/pace"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 	"cellmend/internal/shard"
@@ -14,6 +15,20 @@ import (
 // stragglers is the least that an inspection which has seen enough waits for the
 // rest, since only a replica that answered can be fenced, or chosen.
 const stragglers = 5 * time.Millisecond
+
+// inspector asks a shard's replicas in all cells how they are, and has their answers classified.
+type inspector struct {
+	agent *Agent
+	// inspections admits the questions about shards that may be down, rollCalls those about shards that only lack a member, and checkUps the rest.
+	inspections, rollCalls, checkUps *pace.Window
+	// farthest holds, by cell, how long its replicas have lately taken to answer.
+	farthest map[string]time.Duration
+}
+
+func newInspector(a *Agent) *inspector {
+	window := func(places int) *pace.Window { return pace.NewWindow(a.Sched, a.delay, places) }
+	return &inspector{a, window(maxInspections), window(maxRollCalls), window(maxCheckUps), map[string]time.Duration{}}
+}
 
 // inspection is step 0 of a term change: a shard as its replicas describe it now.
 type inspection struct {
@@ -30,15 +45,16 @@ type inspection struct {
 func glance() *api.StatusRequest { return &api.StatusRequest{WaitMs: 1} }
 
 // noteDistance keeps the longest that a cell's replicas have lately taken to answer.
-func (a *Agent) noteDistance(from *api.Member, took time.Duration) {
-	usual := a.farthest[from.GetCell()]
-	a.farthest[from.GetCell()] = max(took, usual-usual/8)
+func (in *inspector) noteDistance(from *api.Member, took time.Duration) {
+	usual := in.farthest[from.GetCell()]
+	in.farthest[from.GetCell()] = max(took, usual-usual/8)
 }
 
 // answersWithin is how long to wait for members, so that a far one is not left out.
-func (a *Agent) answersWithin(members []*api.Member, least time.Duration) time.Duration {
+func (in *inspector) answersWithin(members []*api.Member, least time.Duration) time.Duration {
+	a := in.agent
 	for _, m := range members {
-		least = max(least, 2*a.farthest[m.GetCell()])
+		least = max(least, 2*in.farthest[m.GetCell()])
 	}
 	return min(least, a.Timing.FirstAnswer())
 }
@@ -79,7 +95,8 @@ func (a *Agent) unwanted(record *api.Record, spec *api.Spec) bool {
 }
 
 // prepare begins an inspection, with the replicas to ask. It reads nothing from any store.
-func (a *Agent) prepare(name string, others []*api.Member) *inspection {
+func (in *inspector) prepare(name string, others []*api.Member) *inspection {
+	a := in.agent
 	seen := &inspection{name: name}
 	seen.Record, seen.Spec, seen.Registered = a.Directory.Record(name), a.Directory.Spec(name), a.Directory.Replicas(name)
 	if s := a.shards[name]; s != nil && s.episode != nil {
@@ -92,49 +109,52 @@ func (a *Agent) prepare(name string, others []*api.Member) *inspection {
 
 // windowFor keeps the questions about shards that may be down apart from those that can wait.
 // When a cell is lost or the fleet is slow, those are asked of every shard at once, and each waits out a silent member.
-func (a *Agent) windowFor(name string) *window {
+func (in *inspector) windowFor(name string) *pace.Window {
+	a := in.agent
 	switch s := a.shards[name]; {
 	case a.Directory.Record(name) == nil:
 		return a.dials
 	case s == nil || s.verdict.Pressing():
-		return a.inspections
+		return in.inspections
 	case s.verdict.Outcome == fault.Incomplete:
-		return a.rollCalls
+		return in.rollCalls
 	default:
-		return a.checkUps
+		return in.checkUps
 	}
 }
 
 // inspectAll waits for every replica, for an operator. A silent one is waited for no longer than its cell's distance calls for.
-func (a *Agent) inspectAll(name string, least time.Duration, others ...*api.Member) *inspection {
-	defer a.inspections.enter()()
-	seen := a.prepare(name, others)
-	if slices.ContainsFunc(seen.asked, func(m *api.Member) bool { _, known := a.farthest[m.GetCell()]; return !known }) {
+func (in *inspector) inspectAll(name string, least time.Duration, others ...*api.Member) *inspection {
+	a := in.agent
+	defer in.inspections.Enter()()
+	seen := in.prepare(name, others)
+	if slices.ContainsFunc(seen.asked, func(m *api.Member) bool { _, known := in.farthest[m.GetCell()]; return !known }) {
 		least = a.Timing.FirstAnswer()
 	}
 	round := a.Ask(name, seen.asked, a.Timing.FirstAnswer())
-	round.Linger(a.answersWithin(seen.asked, least))
+	round.Linger(in.answersWithin(seen.asked, least))
 	for _, m := range seen.asked {
-		a.farthest[m.GetCell()] += 0 // a cell that is silent has been given its time
+		in.farthest[m.GetCell()] += 0 // a cell that is silent has been given its time
 	}
-	return a.conclude(seen, round)
+	return in.conclude(seen, round)
 }
 
 // inspect asks a shard's few replicas, and returns as soon as their answers allow a failover.
 // After an earlier inspection, it waits long only for the replicas that answered that.
-func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Duration, earlier *inspection) *inspection {
+func (in *inspector) inspect(name string, request *api.StatusRequest, least time.Duration, earlier *inspection) *inspection {
+	a := in.agent
 	leave := func() {}
 	if earlier == nil { // a second look must not queue until its first is old
-		leave = a.windowFor(name).enter()
+		leave = in.windowFor(name).Enter()
 	}
 	start := a.Sched.Now()
-	seen := a.prepare(name, nil)
+	seen := in.prepare(name, nil)
 	term := seen.Record.GetTerm()
-	timeout := max(least, a.answersWithin(seen.asked, 2*a.delay.usual()))
+	timeout := max(least, in.answersWithin(seen.asked, 2*a.delay.Usual()))
 	request.Heard = append(request.Heard, a.shards[name].marks()...)
 	round := a.AskWith(request, name, seen.asked, timeout)
 	enough := func() bool {
-		if a.classify(seen, round); len(seen.findings) == 0 || !seen.findings[0].Down || seen.findings[0].Remedy == fault.Revive {
+		if in.classify(seen, round); len(seen.findings) == 0 || !seen.findings[0].Down || seen.findings[0].Remedy == fault.Revive {
 			return false
 		}
 		// A remedy that would keep the primary needs its answer.
@@ -150,7 +170,7 @@ func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Dura
 	pointless := func() bool { return seen.lacksOnlySilentPrimary() && (early || earlier == nil && seen.Changing()) }
 	decided := round.Await(timeout, func() bool { return enough() || pointless() || heardAgain() }) && enough()
 	if !decided && earlier != nil {
-		round.Linger(a.answersWithin(seen.asked, a.Timing.Turn) - a.Sched.Now().Sub(start)) // the others may be back, and far
+		round.Linger(in.answersWithin(seen.asked, a.Timing.Turn) - a.Sched.Now().Sub(start)) // the others may be back, and far
 	}
 	took := a.Sched.Now().Sub(start)
 	// A primary that some member still reaches may be about to answer.
@@ -159,7 +179,7 @@ func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Dura
 		if repair.Abandoned(seen.Record, round.Answers.Promised()) > 0 {
 			// The quickest answers were not enough last time, and a replica that rechecks its primary is slow to give one.
 			round.Await(timeout-took, func() bool { return earlier == nil || heardAgain() })
-			linger = a.answersWithin(seen.asked, a.Timing.Turn)
+			linger = in.answersWithin(seen.asked, a.Timing.Turn)
 		}
 		if s := a.shards[name]; s != nil && s.deferred() {
 			// A member that is left out needs a repair of its own afterwards, and a whole backlog of those would slow the rest.
@@ -172,16 +192,17 @@ func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Dura
 	}
 	timedOut := earlier != nil && a.Sched.Now().Sub(start) >= timeout
 	if earlier != nil && !decided && !timedOut && took > a.Timing.FirstAnswer() {
-		round = a.withFreshPrimary(seen, round)
+		round = in.withFreshPrimary(seen, round)
 	}
-	a.conclude(seen, round)
+	in.conclude(seen, round)
 	seen.outdated = timedOut || seen.Record.GetTerm() != term
 	return seen
 }
 
 // withFreshPrimary asks the primary again, if it has answered. A follower that can't reach it keeps a recheck
 // waiting for seconds, in which the primary's trouble may pass. If it does not answer now, its first answer stands.
-func (a *Agent) withFreshPrimary(seen *inspection, round *repair.Round) *repair.Round {
+func (in *inspector) withFreshPrimary(seen *inspection, round *repair.Round) *repair.Round {
+	a := in.agent
 	primary := shard.Primary(seen.Record)
 	if round.Answers[primary.GetId()] == nil {
 		return round
@@ -194,7 +215,8 @@ func (a *Agent) withFreshPrimary(seen *inspection, round *repair.Round) *repair.
 }
 
 // classify judges the answers so far, along with what the agent's own watch of the shard shows.
-func (a *Agent) classify(seen *inspection, round *repair.Round) {
+func (in *inspector) classify(seen *inspection, round *repair.Round) {
+	a := in.agent
 	seen.Answers, seen.errors = round.Answers, round.Errors
 	seen.Record = round.Answers.Newest(seen.Record)
 	seen.Held, seen.Leaving = nil, nil
@@ -250,9 +272,10 @@ func noteHung(seen *fault.Shard, target repair.Target) {
 	seen.Hung, seen.HungTerm = append(seen.Hung, target.Registration.GetMember().GetId()), max(seen.HungTerm, target.Promised.GetTerm())
 }
 
-func (a *Agent) conclude(seen *inspection, round *repair.Round) *inspection {
+func (in *inspector) conclude(seen *inspection, round *repair.Round) *inspection {
+	a := in.agent
 	// The round goes on collecting, and what is acted on must be what was judged.
-	a.classify(seen, round.Snapshot())
+	in.classify(seen, round.Snapshot())
 	if seen.Record != nil {
 		a.Directory.Learn(seen.Record)
 		if known := a.Directory.Record(seen.name); known.GetTerm() == seen.Record.GetTerm() {

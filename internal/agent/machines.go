@@ -61,10 +61,10 @@ func (a machinesParent) Drained(d verdict.Drain) {
 		Fault: fault.MachineDrained, Scope: api.Scope_SCOPE_REPORT, Replica: d.Host,
 		Detail: fmt.Sprintf("%d of %d primaries left it, since it was sick: %s", d.Before-d.Left, d.Before, d.Evidence),
 	}
-	a.stamp(entry)
+	a.ledger.stamp(entry)
 	took := a.Sched.Now().Sub(d.Began)
 	entry.StartedUnixNs, entry.Micros = entry.GetStartedUnixNs()-took.Nanoseconds(), took.Microseconds()
-	a.publish(entry)
+	a.ledger.publish(entry)
 }
 
 func (a machinesParent) TimeSyncs(host, exceptShard string) (syncs []time.Duration) {

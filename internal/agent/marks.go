@@ -34,7 +34,7 @@ func (a *Agent) gatherMarks(seen *inspection) func() []*api.Mark {
 			cells = append(cells, m.GetCell())
 		}
 	}
-	marks, start, patience := a.shards[seen.name].marks(), a.Sched.Now(), a.answersWithin(seen.asked, a.Timing.Turn)
+	marks, start, patience := a.shards[seen.name].marks(), a.Sched.Now(), a.inspector.answersWithin(seen.asked, a.Timing.Turn)
 	// open counts, by cell, the agents that have yet to answer. One that has marks speaks for its cell.
 	open := map[string]int{}
 	for _, cell := range cells {

@@ -4,12 +4,19 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/agent/pace"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
 )
 
 // maxQuiet bounds the replicas that one request tells of. The rest are found by their own watchers.
 const maxQuiet = 4096
+
+// peers is an agent's dealings with the other agents.
+type peers struct {
+	agent  *Agent
+	byName map[string]*peer
+}
 
 // peer is what this agent has heard from another. It is asked only while it is
 // waited for, or there is something to tell it, so a calm fleet sends nothing.
@@ -42,27 +49,28 @@ const (
 	busy
 )
 
-func (a *Agent) peer(of *api.Agent) *peer {
-	p := a.peers[of.GetName()]
+func (ps *peers) peer(of *api.Agent) *peer {
+	p := ps.byName[of.GetName()]
 	if p == nil {
 		p = new(peer)
-		a.peers[of.GetName()] = p
+		ps.byName[of.GetName()] = p
 	}
 	p.agent = of
 	return p
 }
 
 // availabilityOf judges an agent for a tier's repairs by what is known now. With ask, it also finds out more.
-func (a *Agent) availabilityOf(other *api.Agent, scope api.Scope, ask bool) availability {
-	p, now := a.peer(other), a.Sched.Now()
+func (ps *peers) availabilityOf(other *api.Agent, scope api.Scope, ask bool) availability {
+	a := ps.agent
+	p, now := ps.peer(other), a.Sched.Now()
 	known := !p.heard.IsZero() && now.Sub(p.heard) < a.Timing.Watch()
-	if scope == api.Scope_SCOPE_SHARD && p.presence != nil && p.heard.Before(a.globalBack.Add(a.Timing.StoreRedial())) {
+	if scope == api.Scope_SCOPE_SHARD && p.presence != nil && p.heard.Before(a.globalBack.Add(a.Timing.Store().Redial())) {
 		known = false // it has had no time to see the global store return
 	}
 	_, silence := a.Timing.AskPeer(scope == api.Scope_SCOPE_SHARD)
-	overdue := !p.asked.IsZero() && now.Sub(p.asked) > max(silence, 3*p.roundTrip, a.delay.hold())
+	overdue := !p.asked.IsZero() && now.Sub(p.asked) > max(silence, 3*p.roundTrip, a.delay.Hold())
 	if now.Sub(p.heard) > a.Timing.Turn/2+min(p.queued()/4, a.Timing.RoundTrip) && (ask || known && p.presence == nil) {
-		a.call(p)
+		ps.call(p)
 	}
 	switch {
 	case overdue:
@@ -78,7 +86,8 @@ func (a *Agent) availabilityOf(other *api.Agent, scope api.Scope, ask bool) avai
 }
 
 // call sends a peer one request at a time, until there is nothing left to tell it.
-func (a *Agent) call(p *peer) {
+func (ps *peers) call(p *peer) {
+	a := ps.agent
 	if !p.asked.IsZero() {
 		return
 	}
@@ -103,18 +112,18 @@ func (a *Agent) call(p *peer) {
 const busyFrom = 8
 
 // advancing reports whether a repair has just succeeded, or those under way are all too young to have.
-func (a *Agent) advancing() bool {
+func (l *ledger) advancing() bool {
+	a := l.agent
 	now := a.Sched.Now()
-	young := len(a.running) > 0 && now.Sub(a.running[0].start) < a.Timing.RoundTrip
-	return young || now.Sub(a.succeeded) < a.Timing.Turn+a.delay.hold()+a.delay.changeSlack()
+	young := len(l.running) > 0 && now.Sub(l.running[0].start) < a.Timing.RoundTrip
+	return young || now.Sub(l.succeeded) < a.Timing.Turn+a.delay.Hold()+a.delay.ChangeSlack()
 }
 
 // queue counts the repairs and inspections that wait to be let in, and says how long the first has.
 func (a *Agent) queue() (waiting int, longest time.Duration) {
-	for _, w := range []*window{a.inspections, a.mends.window, a.firstStarts.window, a.failovers.window} {
-		if waiting += len(w.waiting); len(w.waiting) > 0 {
-			longest = max(longest, a.Sched.Now().Sub(w.waiting[0]))
-		}
+	for _, w := range []*pace.Window{a.inspector.inspections, a.mends.Window, a.firstStarts.Window, a.failovers.Window} {
+		n, first := w.Queue()
+		waiting, longest = waiting+n, max(longest, first)
 	}
 	return waiting, longest
 }
@@ -133,20 +142,21 @@ func (a *Agent) servePresence(_ transport.Peer, request *api.PresenceRequest) (*
 	return &api.Presence{
 		QueuedMs: uint32(queued.Milliseconds()), Marks: a.shards[request.GetMarksOf()].marks(),
 		CellStoreUp: a.Ready() && a.Cell.Health().GetUp(), GlobalStoreUp: a.Ready() && a.Global.Health().GetUp(),
-		Busy: len(a.running)+waiting >= busyFrom && a.advancing(),
+		Busy: len(a.ledger.running)+waiting >= busyFrom && a.ledger.advancing(),
 	}, nil
 }
 
 // tellQuiet tells a replica's watchers that its primary has stopped hearing from it,
 // which the primary's heartbeats show sooner than theirs do.
-func (a *Agent) tellQuiet(name string, m *api.Member) {
+func (ps *peers) tellQuiet(name string, m *api.Member) {
+	a := ps.agent
 	if m.GetCell() == a.self.GetCell() {
 		a.shards[name].watch(m.GetId()).missedByPrimary()
 	}
 	for _, watcher := range a.watchers(name, m.GetCell()) {
-		if p := a.peer(watcher); watcher.GetName() != a.self.GetName() && len(p.quiet) < maxQuiet {
+		if p := ps.peer(watcher); watcher.GetName() != a.self.GetName() && len(p.quiet) < maxQuiet {
 			p.quiet = append(p.quiet, shard.Identity(a.Fleet, name, m))
-			a.call(p)
+			ps.call(p)
 		}
 	}
 }

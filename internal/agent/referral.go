@@ -10,9 +10,9 @@ func (s *shardWatch) refer() {
 	a := s.agent
 	for _, m := range s.record().GetCohort() {
 		for _, watcher := range a.watchers(s.name, m.GetCell()) {
-			if p := a.peer(watcher); m.GetCell() != a.self.GetCell() && !slices.Contains(p.joinable, s.name) {
+			if p := a.peers.peer(watcher); m.GetCell() != a.self.GetCell() && !slices.Contains(p.joinable, s.name) {
 				p.joinable = append(p.joinable, s.name)
-				a.call(p)
+				a.peers.call(p)
 			}
 		}
 	}

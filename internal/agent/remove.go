@@ -11,7 +11,7 @@ func (a *Agent) Remove(name, by string, lost bool) (*api.Repair, error) {
 	if err := a.known(name); err != nil {
 		return nil, err
 	}
-	seen := a.inspectAll(name, a.Timing.Answer())
+	seen := a.inspector.inspectAll(name, a.Timing.Answer())
 	if shard.Removed(seen.Record) {
 		return nil, api.Refuse(api.Code_CODE_NOT_FOUND, "%s has been removed already", name)
 	}
@@ -19,5 +19,5 @@ func (a *Agent) Remove(name, by string, lost bool) (*api.Repair, error) {
 	if lost {
 		entry.Detail = "members that do not answer are taken to be lost"
 	}
-	return entry, a.record(entry, func() error { return a.EndShard(entry, seen.Record, seen.asked, seen.Answers, lost) })
+	return entry, a.ledger.record(entry, func() error { return a.EndShard(entry, seen.Record, seen.asked, seen.Answers, lost) })
 }

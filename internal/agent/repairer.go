@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/agent/pace"
 	"cellmend/internal/agent/ticket"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
@@ -111,8 +112,8 @@ func (r *repairer) cured() {
 // work repairs the replica until it has no fault.
 func (r *repairer) work() {
 	a, e := r.shard.agent, r.episode
-	var place permit
-	defer place.leave()
+	var place pace.Permit
+	defer place.Leave()
 	for {
 		observed, finding := r.classify()
 		r.followCopy(observed, finding)
@@ -130,7 +131,7 @@ func (r *repairer) work() {
 		if wait != nil {
 			r.ready = time.Time{}
 		} else if wait = r.awaitTurn(remedy); wait == nil {
-			if through := a.admissionOfRemedy(remedy, observed); through != nil && !place.takeAtOnce(e, through) {
+			if through := a.admissionOfRemedy(remedy, observed); through != nil && !e.takeAtOnce(&place, through) {
 				if len(r.shard.before) > 0 {
 					r.lookAgain() // the first agent may have got to it meanwhile
 				}
@@ -138,7 +139,7 @@ func (r *repairer) work() {
 			}
 			wait = r.repair(observed, finding, remedy)
 		}
-		place.leave()
+		place.Leave()
 		if queued := remedy == fault.Reseed && r.ticket.Waiting(); !queued && r.copying == nil {
 			r.ticket.Leave()
 		}
@@ -224,7 +225,7 @@ func (r *repairer) repair(observed *fault.Replica, finding *fault.Finding, remed
 	target.Seize, target.Stand = r.maySeize(remedy), r.stands(remedy)
 	ordered := r.ordered(observed, finding, remedy)
 	target.Overtaken = func() bool { return r.token != token || r.shard.mayRepair(finding, ordered, r.member()) != nil }
-	try := a.begin(entry, r.member())
+	try := a.ledger.begin(entry, r.member())
 	wait, err := r.apply(remedy, try, target)
 	if r.copying != nil && r.copying.attempt == try {
 		try.letGo()
@@ -302,4 +303,16 @@ func (r *repairer) start(entry *api.Repair, target repair.Target, kill bool) err
 	r.expectStart()
 	r.redial = min(max(r.redial, a.Sched.Now().Sub(began)/2), a.Timing.Stagger()) // its boot is as slow as its start was
 	return err
+}
+
+// admissionOfRemedy returns what lets a replica's remedy in. It is nil for a start, which waits at its host, unless
+// the shard is new: those can be a hundred thousand at once, and each that waits at a host costs requests.
+func (a *Agent) admissionOfRemedy(remedy fault.Remedy, observed *fault.Replica) *pace.Admission {
+	switch {
+	case remedy != fault.Start:
+		return a.mends
+	case observed.Record == nil:
+		return a.firstStarts
+	}
+	return nil
 }

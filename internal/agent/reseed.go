@@ -77,7 +77,7 @@ func (r *repairer) awaitOtherReseeds(target repair.Target) *pause {
 	}
 	// Large copies can keep their places for hours, and each repair must start in time.
 	waited := now.Sub(r.ready)
-	if crowded := r.ticket.Waiting() || places <= 0; !crowded || waited >= a.Timing.ReseedQueue()+a.delay.changeSlack() {
+	if crowded := r.ticket.Waiting() || places <= 0; !crowded || waited >= a.Timing.ReseedQueue()+a.delay.ChangeSlack() {
 		delete(a.queuedCopies, r)
 		return nil
 	}

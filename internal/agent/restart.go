@@ -26,7 +26,7 @@ func (a *Agent) registered(name, id string) (*api.Registration, error) {
 // taken: one that needs replacing is usually in the middle of a repair that keeps failing.
 func (a *Agent) order(entry *api.Repair, change func(*api.Registration) error) (*api.Repair, error) {
 	entry.Scope = api.Scope_SCOPE_REPLICA
-	return entry, a.record(entry, func() error {
+	return entry, a.ledger.record(entry, func() error {
 		for start := a.Sched.Now(); ; a.Sched.Sleep(a.Timing.Turn) {
 			registration, err := a.registered(entry.GetShard(), entry.GetReplica())
 			if err == nil {
@@ -68,7 +68,7 @@ func (a *Agent) Move(name, id, to, by string) (*api.Repair, error) {
 		return nil, err
 	}
 	var dataBytes uint64
-	for _, answer := range a.inspectAll(name, a.Timing.Answer()).Answers {
+	for _, answer := range a.inspector.inspectAll(name, a.Timing.Answer()).Answers {
 		dataBytes = max(dataBytes, answer.GetDataBytes())
 	}
 	entry := &api.Repair{Fault: "replace", Shard: name, Replica: id, By: by}

@@ -11,9 +11,9 @@ func (a *Agent) RestoreShard(request *api.RestoreRequest, by string) (*api.Repai
 	if err := a.mayChangeTerm(name); err != nil {
 		return nil, err
 	}
-	seen := a.inspectAll(name, a.Timing.Answer())
+	seen := a.inspector.inspectAll(name, a.Timing.Answer())
 	entry := &api.Repair{Fault: shard.RestoreCause, Scope: api.Scope_SCOPE_SHARD, Shard: name, By: by, Detail: "to " + point.Words()}
-	return entry, a.record(entry, func() error {
+	return entry, a.ledger.record(entry, func() error {
 		return a.Restore(entry, a.planner(seen), a.attempt(seen), point, request.GetLastRestore())
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/agent/pace"
 	"cellmend/internal/agent/ticket"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
@@ -150,18 +151,18 @@ func (s *shardWatch) judge() {
 
 // work inspects the shard, and changes its term if need be, until nothing is suspected.
 func (s *shardWatch) work() {
-	var place permit
-	defer place.leave()
+	var place pace.Permit
+	defer place.Leave()
 	for s.verdict.Outcome != fault.Whole {
 		wait := s.step(&place)
 		if wait == nil {
 			continue
 		}
-		if place.leave(); s.queued() == nil {
+		if place.Leave(); s.queued() == nil {
 			s.ticket.Leave()
 		}
 		if s.episode.pause = *wait; wait.length > 0 && s.verdict.Outcome != fault.Whole {
-			s.agent.rest(&s.changed, wait.length)
+			s.agent.delay.Rest(&s.changed, wait.length)
 		}
 	}
 	s.ticket.Leave()
@@ -189,16 +190,16 @@ func (s *shardWatch) rest() *pause {
 
 // step judges the shard once, and acts if it may. It returns nil if it had to
 // queue for its permit, which it then holds.
-func (s *shardWatch) step(place *permit) *pause {
+func (s *shardWatch) step(place *pace.Permit) *pause {
 	a, e := s.agent, s.episode
 	if p := firstClosed(s.queued, s.awaitTurn); p != nil {
 		return p
 	}
-	if p := s.rest(); p != nil && !place.held {
+	if p := s.rest(); p != nil && !place.Held() {
 		return p
 	}
 	// Of a backlog, only those that can be acted on are inspected, since a look from before a queue is of no use after it.
-	if e.pause.wait == api.Wait_WAIT_GLOBAL_STORE && a.globalUp && s.verdict.Outcome == fault.Leaderless && !place.takeAtOnce(e, a.failovers) {
+	if e.pause.wait == api.Wait_WAIT_GLOBAL_STORE && a.globalUp && s.verdict.Outcome == fault.Leaderless && !e.takeAtOnce(place, a.failovers) {
 		return nil
 	}
 	if s.inspected.Before(e.since) {
@@ -213,7 +214,7 @@ func (s *shardWatch) step(place *permit) *pause {
 	// A look that fails just after the global store's return must be repeated as soon as one just after the fault.
 	waited := min(age, now.Sub(back))
 	timeout, again := max(age, a.Timing.Turn/2), min(max(waited/10, firstInspection), a.Timing.RoundTrip)
-	again = a.pollAfter(again, now.Add(-waited))
+	again = a.delay.PollAfter(again, now.Add(-waited))
 	if !s.verdict.Pressing() {
 		timeout = max(timeout, a.Timing.Answer()) // its links may be what is slow
 	}
@@ -222,7 +223,7 @@ func (s *shardWatch) step(place *permit) *pause {
 		request.VerdictWaitMs = uint32(a.Timing.Verdict().Milliseconds())
 		timeout += a.Timing.Verdict()
 	}
-	seen := a.inspect(s.name, request, min(timeout, a.Timing.Answer())+s.slack(), nil)
+	seen := a.inspector.inspect(s.name, request, min(timeout, a.Timing.Answer())+s.slack(), nil)
 	finding, wait := s.choose(seen, again)
 	if wait == nil && seen.outdated {
 		return &pause{}
@@ -250,8 +251,8 @@ func (s *shardWatch) step(place *permit) *pause {
 		s.ticket = a.bootstraps.Take(a.hostsOf(plan.Involved()...), &s.changed)
 		return s.queued()
 	case seen.Record == nil || plan.Elective:
-		place.leave()
-	case !place.takeAtOnce(e, a.failovers):
+		place.Leave()
+	case !e.takeAtOnce(place, a.failovers):
 		return nil
 	}
 	e.pause = pause{}
@@ -274,9 +275,9 @@ func (s *shardWatch) recheck(earlier *inspection) *inspection {
 	leads := (*inspection).primaryHeard
 	request := &api.StatusRequest{Recheck: true, PrimaryAnswers: leads(earlier)}
 	if leads(earlier) {
-		request.RoundTripMicros = uint32(s.agent.answersWithin(earlier.asked, 0).Microseconds() / 2)
+		request.RoundTripMicros = uint32(s.agent.inspector.answersWithin(earlier.asked, 0).Microseconds() / 2)
 	}
-	seen := s.agent.inspect(s.name, request, s.agent.Timing.Change()+s.agent.Timing.Answer()+earlier.Slack(), earlier)
+	seen := s.agent.inspector.inspect(s.name, request, s.agent.Timing.Change()+s.agent.Timing.Answer()+earlier.Slack(), earlier)
 	if leads(seen) && !leads(earlier) {
 		return s.recheck(seen) // a cut may have just healed, after the followers' last tries
 	}

@@ -67,7 +67,7 @@ func (v *siteSurvey) isLost(m *api.Member) bool { return shard.In(v.lost, m) }
 func (v *siteSurvey) inspect(name string) *inspection {
 	a := v.agent
 	registered, _ := a.Global.RegisteredOutside(name, v.lost.GetCells()) // a store that is down lists none
-	seen := a.prepare(name, repair.Members(registered))
+	seen := a.inspector.prepare(name, repair.Members(registered))
 	asked := slices.DeleteFunc(slices.Clone(seen.asked), func(m *api.Member) bool {
 		answers, tried := v.answers[m.GetHost()]
 		return v.isLost(m) && tried && !answers
@@ -82,7 +82,7 @@ func (v *siteSurvey) inspect(name string) *inspection {
 	for _, m := range asked {
 		v.answers[m.GetHost()] = v.answers[m.GetHost()] || round.Answers[m.GetId()] != nil
 	}
-	return a.conclude(seen, round)
+	return a.inspector.conclude(seen, round)
 }
 
 func (v *siteSurvey) judge(line *api.SiteShard) {
@@ -139,9 +139,9 @@ func (s Sites) Promote(request *api.PromoteRequest, by string) (*api.Repair, err
 	if err := a.mayChangeTerm(name); err != nil {
 		return nil, err
 	}
-	seen, round := a.prepare(name, shown.GetShown()), a.Ask(name, shown.GetShown(), a.Timing.FirstAnswer())
+	seen, round := a.inspector.prepare(name, shown.GetShown()), a.Ask(name, shown.GetShown(), a.Timing.FirstAnswer())
 	round.Linger(a.Timing.FirstAnswer())
-	if term := a.conclude(seen, round).Record.GetTerm(); term != shown.GetTerm() {
+	if term := a.inspector.conclude(seen, round).Record.GetTerm(); term != shown.GetTerm() {
 		return nil, api.Refuse(api.Code_CODE_INVALID, "it was at term %s, and is at term %s now", shard.FormatTerm(shown.GetTerm()), shard.FormatTerm(term))
 	}
 	plan, err := planPromotion(a.planner(seen), request.GetSite(), shown, seen)
@@ -150,7 +150,7 @@ func (s Sites) Promote(request *api.PromoteRequest, by string) (*api.Repair, err
 	}
 	entry := &api.Repair{Fault: plan.Cause, Scope: api.Scope_SCOPE_SHARD, Shard: name, By: by}
 	entry.Detail = fmt.Sprintf("attested that %.63s is stopped or closed to clients, and gave up what follows %s", request.GetLost().GetName(), plan.Waiver.Keep)
-	return entry, a.record(entry, func() error {
+	return entry, a.ledger.record(entry, func() error {
 		// The lost region's agents are not asked for their marks, and any lock may be one of theirs, or of a command that was killed.
 		_, err := a.ChangeTerm(entry, plan, repair.Attempt{Seize: true, Allowance: seen.DiskAllowance()}, seen.Answers)
 		return err
@@ -183,7 +183,7 @@ func (s Sites) planMoveBack(name string) (*inspection, *repair.Plan, error) {
 		return nil, nil, err
 	}
 	registered, _ := a.Global.Registered(name) // of a cell whose store is down, only the old members are known
-	seen := a.inspectAll(name, a.Timing.Answer(), repair.Union(repair.Members(registered), a.Directory.Record(name).GetSite().GetHome())...)
+	seen := a.inspector.inspectAll(name, a.Timing.Answer(), repair.Union(repair.Members(registered), a.Directory.Record(name).GetSite().GetHome())...)
 	seen.Registered = registered
 	switch {
 	case seen.Record.GetSite() == nil:

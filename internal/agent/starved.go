@@ -95,7 +95,7 @@ func (s *shardWatch) awaitStarvedPrimary(seen *inspection) *pause {
 	if tried := a.machine(primary.GetHost()).tried; !tried.IsZero() && tried.Before(asked) {
 		asked = tried
 	}
-	due := asked.Add(a.answersWithin([]*api.Member{primary}, a.Timing.Turn/4) + max(a.delay.slack(), seen.Slack()))
+	due := asked.Add(a.inspector.answersWithin([]*api.Member{primary}, a.Timing.Turn/4) + max(a.delay.Slack(), seen.Slack()))
 	sched.Until(a.Sched, &s.changed, due.Sub(a.Sched.Now()), func() bool { return !p.asking })
 	// A process that had questions to answer would not sleep. One that is awake is given the time to get through them.
 	awake := p.first.GetRunnable() || p.latest.GetRunnable()

@@ -49,7 +49,7 @@ func (r *repairer) awaitTurn(remedy fault.Remedy) *pause {
 		return nil
 	}
 	if e.turnCame.IsZero() {
-		if p := a.awaitTurn(r.shard.before, api.Scope_SCOPE_REPLICA, r.ready, r.patience(remedy)); p != nil {
+		if p := a.peers.awaitTurn(r.shard.before, api.Scope_SCOPE_REPLICA, r.ready, r.patience(remedy)); p != nil {
 			return p
 		}
 	}
@@ -95,11 +95,11 @@ func (r *repairer) stands(remedy fault.Remedy) bool {
 func (r *repairer) maySeize(remedy fault.Remedy) bool {
 	a := r.shard.agent
 	for _, first := range r.shard.before {
-		if r.rivals == 0 && a.availabilityOf(first, api.Scope_SCOPE_REPLICA, false) == absent {
+		if r.rivals == 0 && a.peers.availabilityOf(first, api.Scope_SCOPE_REPLICA, false) == absent {
 			return true
 		}
 	}
-	return r.episode.maySeize(a.Sched.Now(), r.patience(remedy)+a.delay.changeSlack())
+	return r.episode.maySeize(a.Sched.Now(), r.patience(remedy)+a.delay.ChangeSlack())
 }
 
 // lookAgain asks the replica or its host once more, unless that has just been done, and reports whether it did.

@@ -14,8 +14,8 @@ import (
 // abandoned term doubles that, for every agent alike, so two can't duel.
 func (s *shardWatch) maySeize(seen *inspection) bool {
 	a := s.agent
-	patience := a.Timing.Seize(repair.Abandoned(seen.Record, s.promised)+1) + 2*a.answersWithin(seen.asked, 0)
-	patience += seen.DiskAllowance() + max(a.delay.changeSlack(), seen.Slack())
+	patience := a.Timing.Seize(repair.Abandoned(seen.Record, s.promised)+1) + 2*a.inspector.answersWithin(seen.asked, 0)
+	patience += seen.DiskAllowance() + max(a.delay.ChangeSlack(), seen.Slack())
 	if seen.Record == nil {
 		patience += a.Timing.BootstrapStalled() // its cells take no turns, and no client waits
 	}
@@ -25,10 +25,10 @@ func (s *shardWatch) maySeize(seen *inspection) bool {
 // changeTerm makes one attempt.
 func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, plan *repair.Plan) *pause {
 	a, c := s.agent, s.retries[finding.Name]
-	backoff, elective := a.Timing.Pause, permit{limiter: a.electiveChanges}
+	backoff := a.Timing.Pause
 	if plan.Elective {
 		// It does not queue, since this worker must stay free for a failover.
-		if backoff, elective.held = a.Timing.LongestBackoff(), a.electiveChanges.Acquire(0); !elective.held {
+		if backoff = a.Timing.LongestBackoff(); !a.electiveChanges.Acquire(0) {
 			retry := min(a.Sched.Now().Sub(s.episode.since)/4+a.Timing.Turn/10, a.Timing.Pause)
 			return &pause{api.Wait_WAIT_TURN, "other term changes to finish", sched.Jitter(a.Sched, retry)}
 		}
@@ -57,13 +57,15 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, plan *
 	}
 	done, wait := false, &pause{length: a.Timing.Turn}
 	// A hold that arrives before the coroutine starts must wait for it too.
-	try := a.begin(entry, subjects...)
+	try := a.ledger.begin(entry, subjects...)
 	refund := func() {}
 	if host := seen.electiveDestination(finding, plan); host != "" {
 		refund = a.verdicts.Spend(host)
 	}
 	a.Sched.Go(func() {
-		defer elective.leave()
+		if plan.Elective {
+			defer a.electiveChanges.Release()
+		}
 		err := run()
 		if err != nil {
 			refund()

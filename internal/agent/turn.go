@@ -94,17 +94,18 @@ func (s *shardWatch) drawLine(alive bool) (line []*api.Agent) {
 
 // awaitTurn leaves each agent ahead of this one a step to act in, counted from
 // since, unless it is absent. One that is getting through a queue is left longer.
-func (a *Agent) awaitTurn(ahead []*api.Agent, scope api.Scope, since time.Time, step time.Duration) *pause {
+func (ps *peers) awaitTurn(ahead []*api.Agent, scope api.Scope, since time.Time, step time.Duration) *pause {
+	a := ps.agent
 	quick, silence := a.Timing.AskPeer(scope == api.Scope_SCOPE_SHARD)
 	waited := a.Sched.Now().Sub(since)
 	var turn time.Duration
 	for _, other := range ahead {
 		// Most repairs are over before anyone need be asked.
-		switch a.availabilityOf(other, scope, waited >= quick) {
+		switch ps.availabilityOf(other, scope, waited >= quick) {
 		case present:
-			turn += step + a.delay.slack()
+			turn += step + a.delay.Slack()
 		case busy:
-			turn += max(step, a.Timing.Watch()) + a.delay.changeSlack() + a.peer(other).queued()
+			turn += max(step, a.Timing.Watch()) + a.delay.ChangeSlack() + ps.peer(other).queued()
 		case absent:
 		}
 	}
@@ -141,7 +142,7 @@ func (s *shardWatch) awaitTurn() *pause {
 	if s.episode.turnCame.After(since) {
 		return nil
 	}
-	p := a.awaitTurn(s.ahead(), api.Scope_SCOPE_SHARD, since, step)
+	p := a.peers.awaitTurn(s.ahead(), api.Scope_SCOPE_SHARD, since, step)
 	if p == nil {
 		s.episode.turnCame = a.Sched.Now()
 	}

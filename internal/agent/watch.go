@@ -80,7 +80,7 @@ func (r *replicaWatch) watch() {
 	for current() {
 		switch {
 		case connected:
-			connected, pause = r.ask(a.delay.routine(a.Timing.Watch()), 0)
+			connected, pause = r.ask(a.delay.Routine(a.Timing.Watch()), 0)
 		case r.hostSilent():
 			r.machine.Search(pause, r.consultCohort, func() bool {
 				// A question to a machine that had no power is lost without a word, and must not keep this one replica waiting.
@@ -89,7 +89,7 @@ func (r *replicaWatch) watch() {
 			})
 		default:
 			if pause > 0 {
-				a.rest(&r.retry, pause)
+				a.delay.Rest(&r.retry, pause)
 			}
 			search()
 		}
@@ -111,7 +111,7 @@ func (r *replicaWatch) search() (connected bool, pause time.Duration) {
 	case a.Sched.Now().Sub(r.started) < a.Timing.Answer():
 		// Its host has paced it already.
 	default:
-		defer a.dials.enter()()
+		defer a.dials.Enter()()
 	}
 	if r.dropped {
 		return false, 0
@@ -124,7 +124,7 @@ func (r *replicaWatch) search() (connected bool, pause time.Duration) {
 func (r *replicaWatch) ask(wait, quiet time.Duration) (connected bool, pause time.Duration) {
 	a := r.shard.agent
 	request := &api.StatusRequest{Target: r.identity(), FailoverAfterMs: uint32(fault.FailoverAfter(a.Timing, r.shard.spec()).Milliseconds())}
-	request.MayBench = r.shard.mayRenew() && a.delay.changeSlack() == 0 && !r.shard.strained() // a follower that is starved is not away
+	request.MayBench = r.shard.mayRenew() && a.delay.ChangeSlack() == 0 && !r.shard.strained() // a follower that is starved is not away
 	request.CellStore = a.Cell.Identity()
 	if wait > 0 {
 		request.BootId, request.Version, request.WaitMs = r.status.GetBootId(), r.status.GetVersion(), uint32(wait.Milliseconds())
@@ -139,7 +139,7 @@ func (r *replicaWatch) ask(wait, quiet time.Duration) (connected bool, pause tim
 	err := a.Net.Call(repair.Endpoint(r.member()), request, status, wait+timeout-quiet)
 	overdue, silent := a.Sched.Now().Sub(start)-wait, errors.Is(err, transport.ErrSilent)
 	if err == nil && overdue >= 0 {
-		a.delay.note(&a.delay.replicas, overdue)
+		a.delay.NoteReplica(overdue)
 	}
 	switch {
 	case r.dropped:
@@ -206,7 +206,7 @@ func (r *replicaWatch) hear(status *api.Status) {
 	}
 	for _, f := range was.GetFollowers() {
 		if id := f.GetMember().GetId(); status.GetLeading() && fault.Hears(was, id) && !fault.Hears(status, id) {
-			a.tellQuiet(r.shard.name, f.GetMember())
+			a.peers.tellQuiet(r.shard.name, f.GetMember())
 		}
 	}
 	if status.GetPrimaryDoubted() && !was.GetPrimaryDoubted() {

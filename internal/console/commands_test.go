@@ -113,7 +113,7 @@ func TestAHoldWaitsOutTheLeaseOfAnAgentThatItMissed(t *testing.T) {
 		t.Errorf("with every agent in reach, it took %v", took)
 	}
 	f.agents["d-agent1"].process.Stop() // a firewall that rejects would look the same
-	if took := took(&api.HoldRequest{Scope: "fleet", Reason: "testing"}); took <= timing.Default().AgentLease() || took > 5*time.Second {
+	if took := took(&api.HoldRequest{Scope: "fleet", Reason: "testing"}); took <= timing.Default().Store().AgentLease() || took > 5*time.Second {
 		t.Errorf("with an agent out of reach, it took %v", took)
 	}
 	if took := took(&api.HoldRequest{Scope: "fleet", Release: true}); took > 100*time.Millisecond {

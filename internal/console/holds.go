@@ -131,7 +131,7 @@ func (c *Console) impose(hold *api.Hold) (*api.HoldOutcome, error) {
 // spread waits until every live agent obeys a hold, which all but the missed stores have just taken. An
 // agent that does not confirm it may go on repairing under its lease, so a cell counts as reached only after that.
 func (c *Console) spread(hold *api.Hold, missed []string) *api.HoldOutcome {
-	outcome, binds := &api.HoldOutcome{Hold: hold, UnreachedStores: missed}, c.Sched.Now().Add(timing.Default().HoldBinds())
+	outcome, binds := &api.HoldOutcome{Hold: hold, UnreachedStores: missed}, c.Sched.Now().Add(timing.Default().Store().HoldBinds())
 	forbids := hold.GetKind() == api.HoldKind_HOLD_KIND_REPAIRS && !hold.GetReleased()
 	if !slices.Contains(missed, GlobalStore) {
 		outcome.Stored = append(outcome.Stored, GlobalStore)

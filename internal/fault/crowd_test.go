@@ -19,34 +19,34 @@ func TestSlowPrimaryIsNotMovedForItsOwnClients(t *testing.T) {
 	}
 	primary := s.Answers["a"]
 	primary.Flow, primary.Vitals.SyncMicros, primary.Vitals.CommitMicros = api.Flow_FLOW_SLOW, 180_000, 180_000
-	if len(s.notSlow()) == 0 {
+	if len(relief{s}.notSlow()) == 0 {
 		t.Fatal("no member would do better than a primary with a slow disk")
 	}
-	if primary.Vitals.Crowded = true; len(s.notSlow()) > 0 {
-		t.Errorf("%v would do better than a primary that its clients starve", s.notSlow())
+	if primary.Vitals.Crowded = true; len(relief{s}.notSlow()) > 0 {
+		t.Errorf("%v would do better than a primary that its clients starve", relief{s}.notSlow())
 	}
 	// A bulk load inflates the primary's round trips, and says nothing of its disk.
-	if primary.Vitals.Crowded, primary.Vitals.BulkLoad = false, true; len(s.notSlow()) == 0 {
+	if primary.Vitals.Crowded, primary.Vitals.BulkLoad = false, true; len(relief{s}.notSlow()) == 0 {
 		t.Error("a bulk load hides a slow disk")
 	}
 	primary.Vitals.SyncMicros, primary.Vitals.CommitMicros = 100, 190_000
 	for _, link := range primary.Vitals.Links {
 		link.RoundTripMicros = 30_000
 	}
-	if len(s.notSlow()) > 0 {
-		t.Errorf("%v would do better than a primary whose links a bulk load has filled", s.notSlow())
+	if len(relief{s}.notSlow()) > 0 {
+		t.Errorf("%v would do better than a primary whose links a bulk load has filled", relief{s}.notSlow())
 	}
 	for _, link := range primary.Vitals.Links {
 		link.RoundTripMicros = 300_000
 	}
-	if primary.Vitals.CommitMicros = 3_000_000; len(s.notSlow()) > 0 {
-		t.Errorf("%v would do better than a primary whose links have not been timed without the load", s.notSlow())
+	if primary.Vitals.CommitMicros = 3_000_000; len(relief{s}.notSlow()) > 0 {
+		t.Errorf("%v would do better than a primary whose links have not been timed without the load", relief{s}.notSlow())
 	}
-	if primary.Vitals.QuietRoundTripMicros = 290_000; len(s.notSlow()) == 0 {
+	if primary.Vitals.QuietRoundTripMicros = 290_000; len(relief{s}.notSlow()) == 0 {
 		t.Error("a bulk load hides links that are as slow without it")
 	}
 	primary.Vitals.CommitMicros, primary.Vitals.QuietRoundTripMicros = 400_000, 0
-	if primary.Vitals.BulkLoad = false; len(s.notSlow()) == 0 {
+	if primary.Vitals.BulkLoad = false; len(relief{s}.notSlow()) == 0 {
 		t.Error("no member would do better than a primary with slow links")
 	}
 }
@@ -64,7 +64,7 @@ func TestFollowerThatStallsOnThePrimarysLossyLinksCanStillRelieveIt(t *testing.T
 	primary.Flow, primary.Vitals.CommitMicros = api.Flow_FLOW_SLOW, 1_500_000
 	primary.Vitals.Links = []*api.Link{{Peer: "b", RoundTripMicros: 900_000}, toC}
 	s.Answers["b"].Flow, s.Answers["b"].Vitals.Links = api.Flow_FLOW_STALLED, []*api.Link{{Peer: "c", RoundTripMicros: 1000}}
-	if better := s.notSlow(); len(better) != 2 {
+	if better := (relief{s}).notSlow(); len(better) != 2 {
 		t.Errorf("only %v would do better", better)
 	}
 	if toC.RoundTripMicros = 1000; !s.leftBehind(s.Answers["b"]) {

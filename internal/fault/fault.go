@@ -75,7 +75,7 @@ type Entry struct {
 	ofReplica func(*Replica) string
 	ofShard   func(*Shard) string
 	// leaders lists the members that a Move may choose from.
-	leaders func(*Shard) []string
+	leaders func(relief) []string
 }
 
 // Streaks reports whether the fault's term changes form a streak, which is cooled down. They are
@@ -175,7 +175,7 @@ func (t Faults) OfShard(s *Shard) (findings []*Finding) {
 			if evidence := e.ofShard(s); evidence != "" {
 				finding := &Finding{Entry: e, Evidence: evidence}
 				if e.leaders != nil {
-					finding.Leaders = e.leaders(s)
+					finding.Leaders = e.leaders(relief{s})
 				}
 				findings = append(findings, finding)
 			}
@@ -196,11 +196,11 @@ func when(present bool, evidence string) string {
 func (s *Shard) Patience(f *Finding) time.Duration {
 	switch {
 	case f.Name == primarySlow && s.sharesSlowDisk():
-		return f.Patience + s.Timing.SickAfter() + s.Timing.Watch() // if it lasts, the machine's drain comes first
+		return f.Patience + s.Timing.Machine().SickAfter() + s.Timing.Watch() // if it lasts, the machine's drain comes first
 	case f.Name == primarySlow && s.Starved():
 		return f.Patience + s.Timing.Watch()
 	case f.Name == primarySlow && Short(s.primaryMachine()):
-		return f.Patience + s.Timing.MachineLook() // the next verdict may be that it is full
+		return f.Patience + s.Timing.Machine().Look() // the next verdict may be that it is full
 	case f.Name == primaryStalled && s.eligible(s.parked) > 0:
 		return f.Patience + s.Timing.Watch() // the member that it could not ask may have come back since
 	}

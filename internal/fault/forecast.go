@@ -20,39 +20,6 @@ func (s *Shard) syncTime(id string) time.Duration {
 	return micros(s.Answers[id].GetVitals().GetSyncMicros())
 }
 
-func (s *Shard) link(from, to string) *api.Link {
-	links := s.Answers[from].GetVitals().GetLinks()
-	if i := slices.IndexFunc(links, func(l *api.Link) bool { return l.GetPeer() == to }); i >= 0 {
-		return links[i]
-	}
-	return nil
-}
-
-// roundTrip is the worse of what two members have measured of each other, or 0 if neither has.
-func (s *Shard) roundTrip(a, b string) time.Duration {
-	return micros(max(s.link(a, b).GetRoundTripMicros(), s.link(b, a).GetRoundTripMicros()))
-}
-
-// reaches reports whether two members have measured a link that works.
-func (s *Shard) reaches(a, b string) bool {
-	trip := s.roundTrip(a, b)
-	return trip > 0 && trip < s.Timing.RoundTrip
-}
-
-// tripTo is the round trip from a leader to a follower. If all of the follower's links are slow, the
-// cause is its own, and any leader would meet it. They then differ only by luck, so each counts as the worst.
-func (s *Shard) tripTo(leader, follower string) time.Duration {
-	own, worst := s.roundTrip(leader, follower), time.Duration(0)
-	for _, m := range s.Record.GetCohort() {
-		trip := s.roundTrip(m.GetId(), follower)
-		if own == 0 || trip > 0 && trip < s.Timing.Guard(0).Resend() {
-			return own
-		}
-		worst = max(worst, trip)
-	}
-	return worst
-}
-
 // Acknowledges reports whether a member could be in a write quorum now.
 func Acknowledges(a *api.Status) bool {
 	settings := a.GetSettings()
@@ -70,23 +37,13 @@ func WouldAcknowledge(a *api.Status) bool {
 func (s *Shard) leftBehind(a *api.Status) bool {
 	stuck := func(a *api.Status) bool {
 		old := a.GetPosition().GetTerm() < s.Record.GetTerm() && s.TermAge > s.Timing.Watch()
-		stalled := a.GetFlow() == api.Flow_FLOW_STALLED && !s.primarysLinksExplain(a.GetIdentity().GetReplica())
+		stalled := a.GetFlow() == api.Flow_FLOW_STALLED && !s.network().primarysLinksExplain(a.GetIdentity().GetReplica())
 		return a != s.primary() && (stalled || a.GetNeedsReseed() || old)
 	}
 	moving := s.eligible(func(other *api.Status) bool {
 		return other.GetStreaming() && (!stuck(other) || other.GetPosition().GetTerm() > a.GetPosition().GetTerm())
 	})
 	return stuck(a) && moving >= shard.K(s.Record) || a.GetNeedsReseed() && moving > 0
-}
-
-// primarysLinksExplain reports whether a follower's stall is the primary's doing: every link to that is bad, and the follower has a good
-// one to another member. Where the primary's links lose packets, its followers stall by turns, and the one that moves is only lucky.
-func (s *Shard) primarysLinksExplain(follower string) bool {
-	primary, bad := s.Record.GetPrimary(), s.Timing.Guard(0).Resend()
-	hasGoodLink := func(id string) bool {
-		return shard.Count(s.Record.GetCohort(), func(other string) bool { trip := s.roundTrip(id, other); return trip > 0 && trip < bad }) > 0
-	}
-	return s.roundTrip(primary, follower) >= bad && !hasGoodLink(primary) && hasGoodLink(follower)
 }
 
 // under is the record as it would be with another primary.
@@ -100,7 +57,7 @@ func (s *Shard) under(leader string) *api.Record {
 func (s *Shard) forecast(leader string) (time.Duration, bool) {
 	var followers []time.Duration
 	for _, m := range shard.Eligible(s.under(leader)) {
-		if trip := s.tripTo(leader, m.GetId()); trip > 0 && WouldAcknowledge(s.Answers[m.GetId()]) && !s.leftBehind(s.Answers[m.GetId()]) {
+		if a, trip := s.Answers[m.GetId()], s.network().tripTo(leader, m.GetId()); trip > 0 && WouldAcknowledge(a) && !s.leftBehind(a) {
 			followers = append(followers, trip+s.syncTime(m.GetId()))
 		}
 	}
@@ -120,7 +77,8 @@ func (s *Shard) leastCommit() time.Duration {
 	}
 	var trips []time.Duration
 	for _, m := range shard.Eligible(s.Record) {
-		if a, trip := s.Answers[m.GetId()], s.roundTrip(primary, m.GetId()); trip > 0 && (a == nil || WouldAcknowledge(a) && !s.leftBehind(a)) {
+		a, trip := s.Answers[m.GetId()], s.network().roundTrip(primary, m.GetId())
+		if trip > 0 && (a == nil || WouldAcknowledge(a) && !s.leftBehind(a)) {
 			trips = append(trips, trip)
 		}
 	}
@@ -131,16 +89,6 @@ func (s *Shard) leastCommit() time.Duration {
 	return max(s.syncTime(primary), trips[k-1])
 }
 
-// members lists those of the cohort that answered and pass a test.
-func (s *Shard) members(test func(id string, a *api.Status) bool) (ids []string) {
-	for _, m := range s.Record.GetCohort() {
-		if a := s.Answers[m.GetId()]; a != nil && test(m.GetId(), a) {
-			ids = append(ids, m.GetId())
-		}
-	}
-	return ids
-}
-
 // canLead reports whether a member could serve as soon as it was promoted.
 func canLead(a *api.Status) bool {
 	// While nothing is committed, no member has been told what it may apply.
@@ -148,14 +96,6 @@ func canLead(a *api.Status) bool {
 	started := !a.GetStarting() || !a.GetProven() || nothingCommits
 	works := started && a.GetUnusable() == "" && databaseDown(a) == ""
 	return works && WouldAcknowledge(a) && !a.GetNeedsReseed() && a.GetMisordered() == ""
-}
-
-// quickerThan lists the members that would commit in a small part of a time.
-func (s *Shard) quickerThan(slow time.Duration) []string {
-	return s.members(func(id string, a *api.Status) bool {
-		commit, known := s.forecast(id)
-		return known && canLead(a) && !s.leftBehind(a) && margin*commit <= slow
-	})
 }
 
 // FailoverAfter is how long a shard's primary may stand still.
@@ -201,7 +141,7 @@ func (s *Shard) onlyTheCutOffCouldRelieve() bool {
 			if id == s.Record.GetPrimary() || s.Answers[id] == nil {
 				return false
 			}
-			return id == leader || !cut(id) && !cut(leader) || s.reaches(leader, id)
+			return id == leader || !cut(id) && !cut(leader) || s.network().reaches(leader, id)
 		})
 	})) == 0
 }
@@ -212,7 +152,7 @@ func (s *Shard) speeds() string {
 	parts := []string{fmt.Sprintf("commits take %v", micros(s.primary().GetVitals().GetCommitMicros()).Round(time.Millisecond))}
 	for _, id := range s.members(func(string, *api.Status) bool { return true }) {
 		part := fmt.Sprintf("%s syncs in %v", id, s.syncTime(id).Round(100*time.Microsecond))
-		if trip := s.roundTrip(primary, id); trip > 0 {
+		if trip := s.network().roundTrip(primary, id); trip > 0 {
 			part += fmt.Sprintf(" and is %v from the primary", trip.Round(100*time.Microsecond))
 		}
 		parts = append(parts, part)

@@ -90,24 +90,5 @@ func (s *Shard) BlamesDisk(f *Finding) bool {
 
 // evacuated reports whether the primary is to leave a sick machine. One that has lately left another may bring the trouble with it.
 func (s *Shard) evacuated() bool {
-	return s.primaryMachine().GetDraining() && (s.Record.GetCause() != MachineSick || s.TermAge >= s.Timing.SickRelapse())
-}
-
-// refuges lists the members that could lead at once, from a machine with room, and commit without a sick one.
-func (s *Shard) refuges() []string {
-	if !s.evacuated() || !s.Serving() {
-		return nil
-	}
-	if m := s.primaryMachine(); MostDisksSlow(m) && !Stolen(m) && !SlowDisk(s.Timing, s.primary()) {
-		return nil // the disk has recovered since the verdict, or this replica has another
-	}
-	sound := func(id string) bool {
-		a := s.Answers[id]
-		follows := Acknowledges(a) && a.GetStreaming() && inTouch(a, s.Record)
-		return follows && !SlowDisk(s.Timing, a) && s.machineOf(id).GetState() != api.MachineState_MACHINE_SICK
-	}
-	return s.members(func(id string, a *api.Status) bool {
-		welcome := hasRoom(s.machineOf(id)) && !slices.Contains(s.Leaving, id) && !s.mayKeepClientsOut(id)
-		return welcome && sound(id) && canLead(a) && shard.HasQuorum(s.under(id), sound)
-	})
+	return s.primaryMachine().GetDraining() && (s.Record.GetCause() != MachineSick || s.TermAge >= s.Timing.Machine().SickRelapse())
 }

@@ -57,11 +57,11 @@ func plannedFaults(p timing.Policy) Faults {
 			},
 		},
 		{
-			Name: MachineSick, Scope: wide, Remedy: Depose, leaders: (*Shard).refuges,
+			Name: MachineSick, Scope: wide, Remedy: Depose, leaders: relief.refuges,
 			Test:   "the primary's machine is sick and is being drained, and another member's machine is well and has room",
 			Advice: "The evidence has what was measured. Nothing moves back by itself: once the machine is well, `cellmend rebalance`.",
 			ofShard: func(s *Shard) string {
-				return when(len(s.refuges()) > 0, s.primaryMachine().GetHost()+" is sick: "+s.primaryMachine().GetEvidence())
+				return when(len(relief{s}.refuges()) > 0, s.primaryMachine().GetHost()+" is sick: "+s.primaryMachine().GetEvidence())
 			},
 		},
 		{

@@ -177,3 +177,17 @@ func misconfigured(primary *api.Status) string {
 	}
 	return when(primary != nil && len(wrong) > 0, "wrong on the primary: "+strings.Join(wrong, ", "))
 }
+
+// members lists those of the cohort that answered and pass a test.
+func (s *Shard) members(test func(id string, a *api.Status) bool) []string {
+	return membersThat(s.Record, s.Answers, test)
+}
+
+func membersThat(record *api.Record, answers map[string]*api.Status, test func(id string, a *api.Status) bool) (ids []string) {
+	for _, m := range record.GetCohort() {
+		if a := answers[m.GetId()]; a != nil && test(m.GetId(), a) {
+			ids = append(ids, m.GetId())
+		}
+	}
+	return ids
+}

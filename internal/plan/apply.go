@@ -148,7 +148,7 @@ func (a *applier) spreadModes(plan *Plan) {
 		plan.Undone = append(plan.Undone, fmt.Sprintf("the store of cell %s did not answer, so an agent there that can't reach the global store keeps to the earlier mode until it can", cell))
 	}
 	if slices.ContainsFunc(specs, func(s *api.Spec) bool { return s.GetMode() != api.Mode_MODE_EVERYTHING }) {
-		a.sched.Sleep(timing.Default().HoldBinds())
+		a.sched.Sleep(timing.Default().Store().HoldBinds())
 	}
 }
 

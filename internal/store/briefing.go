@@ -32,8 +32,8 @@ func (d *directory) brief(admin *Admin) {
 	local, remote := d.sides[cellSide], d.sides[globalSide]
 	global := remote.link
 	sched.Until(d.s, &local.link.changed, sched.Forever, func() bool { return d.listed })
-	sched.Until(d.s, &global.changed, global.pace.StoreResend(), func() bool { return global.probed })
-	sched.Until(d.s, &global.changed, global.pace.Briefing(), func() bool { return remote.current() || !global.answers })
+	sched.Until(d.s, &global.changed, global.pace.Store().Resend(), func() bool { return global.probed })
+	sched.Until(d.s, &global.changed, global.pace.Store().Briefing(), func() bool { return remote.current() || !global.answers })
 	// The global store may have lost an order too, if this cell's has.
 	if !remote.current() || !local.hasHolds() {
 		d.askOtherCells(admin)
@@ -46,7 +46,7 @@ func (d *directory) brief(admin *Admin) {
 // cell's memory must first vouch for the global store, which might be one that the fleet has left.
 func (d *directory) briefWithoutCell(admin *Admin) {
 	local, remote := d.sides[cellSide].link, d.sides[globalSide]
-	for ; ; d.s.Sleep(local.pace.StoreResend()) {
+	for ; ; d.s.Sleep(local.pace.Store().Resend()) {
 		if d.listed {
 			return
 		}
@@ -80,11 +80,11 @@ func (d *directory) askOtherCells(admin *Admin) {
 			waiting--
 			progress.Broadcast()
 			for ; err != nil && !d.sides[globalSide].current(); err = d.learnFromCell(admin, cell) {
-				d.s.Sleep(sched.Jitter(d.s, pace.StoreResend()))
+				d.s.Sleep(sched.Jitter(d.s, pace.Store().Resend()))
 			}
 		})
 	}
-	sched.Until(d.s, &progress, pace.StoreRequest(), func() bool { return waiting == 0 })
+	sched.Until(d.s, &progress, pace.Store().Request(), func() bool { return waiting == 0 })
 }
 
 func (d *directory) learnFromCell(admin *Admin, cell string) error {

@@ -75,7 +75,7 @@ func (g *global) AwaitEra(era uint64) bool {
 	if !reached() {
 		l.hurry.Broadcast()
 	}
-	return sched.Until(l.s, &l.changed, l.pace.StoreResend(), reached)
+	return sched.Until(l.s, &l.changed, l.pace.Store().Resend(), reached)
 }
 
 // BeginEra implements Global.

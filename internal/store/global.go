@@ -68,7 +68,7 @@ func (g *global) Reserve(claim Claim) (Reservation, error) {
 			return nil, err
 		}
 		// After a blip the answer can come before the probe's, and what it read is worth keeping.
-		sched.Until(g.link.s, &g.link.changed, g.link.pace.StoreRequest(), g.link.up)
+		sched.Until(g.link.s, &g.link.changed, g.link.pace.Store().Request(), g.link.up)
 	}
 	return nil, fmt.Errorf("%s: %w", claim.Shard, ErrLocked)
 }
@@ -273,7 +273,7 @@ func (r *reservation) Commit(record *api.Record) error {
 		return fmt.Errorf("%w: the record is not for term %s of %s", ErrLost, shard.FormatTerm(r.term), r.name)
 	}
 	l := r.global.link
-	deadline := l.s.Now().Add(l.pace.StoreResend())
+	deadline := l.s.Now().Add(l.pace.Store().Resend())
 	var doubt error
 	for {
 		sched.Until(l.s, &l.changed, deadline.Sub(l.s.Now()), func() bool { return l.up() || l.mark != r.mark })

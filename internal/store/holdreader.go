@@ -53,5 +53,5 @@ func (h *holdReader) informed() time.Time {
 // can't tell this agent, waits for a little longer than this: see timing.Policy.HoldBinds.
 func (h *holdReader) fresh() bool {
 	l := h.side.link
-	return h.mark != nil && l.s.Now().Sub(h.informed()) < l.pace.AgentLease()
+	return h.mark != nil && l.s.Now().Sub(h.informed()) < l.pace.Store().AgentLease()
 }

@@ -47,7 +47,7 @@ func TestNoLockOutlastsAHoldThatItsAgentMissed(t *testing.T) {
 		_, err := r.admin.PutHold(&api.Hold{Scope: "r"})
 		return err
 	})
-	r.world.Run(timing.Default().HoldBinds())
+	r.world.Run(timing.Default().Store().HoldBinds())
 	if a.Directory().Hold(api.HoldKind_HOLD_KIND_REPAIRS, "r") == nil || !lock.Held() {
 		t.Errorf("it knows the holds %v, and its lock is held: %t", a.Directory().Holds(), lock.Held())
 	}
@@ -62,7 +62,7 @@ func TestNoLockOutlastsAModeThatItsAgentMissed(t *testing.T) {
 		r.admin.MirrorSpecs([]*api.Spec{{Shard: "s", Revision: 2, Mode: api.Mode_MODE_OBSERVE_ONLY}})
 		return nil
 	})
-	if r.world.RunUntil(timing.Default().HoldBinds(), func() bool { return !kept.Held() }) || missed.Held() {
+	if r.world.RunUntil(timing.Default().Store().HoldBinds(), func() bool { return !kept.Held() }) || missed.Held() {
 		t.Errorf("the lock is held: %t by the agent that missed the mode, and %t by the other", missed.Held(), kept.Held())
 	}
 }

@@ -74,6 +74,6 @@ func (a *Admin) move(told memory, highest uint64) (uint64, error) {
 	if failure != nil {
 		return 0, fmt.Errorf("every cell must be told of the move, so run it again, or with the old configuration to go back: %w", failure)
 	}
-	a.s.Sleep(a.timing.AgentLease()) // the old store's locks
+	a.s.Sleep(a.timing.Store().AgentLease()) // the old store's locks
 	return next.epoch, nil
 }

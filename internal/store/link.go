@@ -33,11 +33,12 @@ type pace struct {
 }
 
 func agentPace(t timing.Policy) pace {
-	return pace{Policy: t, lease: t.AgentLease(), probe: t.StoreProbe(), retry: t.StoreRedial() * 14 / 15, write: 5 * t.StoreProbe() / 2}
+	s := t.Store()
+	return pace{Policy: t, lease: s.AgentLease(), probe: s.Probe(), retry: s.Redial() * 14 / 15, write: 5 * s.Probe() / 2}
 }
 
 func hostPace(t timing.Policy) pace {
-	return pace{Policy: t, lease: t.HostLease(), probe: 2 * t.StoreProbe(), retry: t.StoreProbe() / 2}
+	return pace{Policy: t, lease: t.Store().HostLease(), probe: 2 * t.Store().Probe(), retry: t.Store().Probe() / 2}
 }
 
 // lease is one grant.

@@ -32,9 +32,9 @@ type parcel struct {
 
 func (s *side) delay() time.Duration {
 	if s.index == globalSide {
-		return s.link.pace.WriteBack()
+		return s.link.pace.Store().WriteBack()
 	}
-	return s.link.pace.Mirror()
+	return s.link.pace.Store().Mirror()
 }
 
 func (s *side) lacks(f *fact) bool { return f.stored[s.index] < f.rank }
@@ -51,7 +51,7 @@ func (s *side) offer(f *fact) {
 			s.added.Broadcast()
 		}
 	} else {
-		s.others = append(s.others, parcel{f, due.Add(s.link.pace.PeerMirror())})
+		s.others = append(s.others, parcel{f, due.Add(s.link.pace.Store().PeerMirror())})
 	}
 	s.startSending()
 }
@@ -113,7 +113,7 @@ func (s *side) takeDue() (batch []*fact, wait time.Duration) {
 	if now.Before(s.notBefore) {
 		return nil, s.notBefore.Sub(now)
 	}
-	wait = s.link.pace.PeerMirror()
+	wait = s.link.pace.Store().PeerMirror()
 	for _, queue := range []*[]parcel{&s.own, &s.others} {
 		for len(*queue) > 0 && len(batch) < mirrorPack {
 			if due := (*queue)[0].due; due.After(now) {

@@ -78,7 +78,7 @@ func Join(o Options) *Session {
 
 	s.Go(local.run)
 	s.Go(func() {
-		sched.Until(s, &local.changed, policy.CellHeadStart(), func() bool { return d.listed || local.probed && !local.answers })
+		sched.Until(s, &local.changed, policy.Store().CellHeadStart(), func() bool { return d.listed || local.probed && !local.answers })
 		remote.run()
 	})
 	for _, side := range d.sides {
@@ -109,7 +109,7 @@ func (s *Session) Admin() *Admin { return s.global.admin }
 func (s *Session) Leave() {
 	local := s.cell.link
 	s.cell.batcher.flush()
-	sched.Until(local.s, &s.cell.history.written, local.pace.StoreRequest(), func() bool { return s.cell.history.waiting == 0 || !local.up() })
+	sched.Until(local.s, &s.cell.history.written, local.pace.Store().Request(), func() bool { return s.cell.history.waiting == 0 || !local.up() })
 	sched.Each(local.s, []*link{local, s.global.link}, func(l *link) {
 		l.leave()
 		l.onChange()

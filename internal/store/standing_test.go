@@ -86,7 +86,7 @@ func TestAnAgentThatInheritsAShareOutranksItsOldHolder(t *testing.T) {
 	r.world.Run(time.Second)
 	late, _ := old.stand(0)
 	old.process.Pause()
-	r.world.Run(2 * timing.Default().AgentLease())
+	r.world.Run(2 * timing.Default().Store().AgentLease())
 	if lock, atOnce := heir.stand(0); !atOnce || lock.Seq() <= late.Seq() {
 		t.Errorf("seq %d followed %d; at once: %t", lock.Seq(), late.Seq(), atOnce)
 	}
@@ -101,7 +101,7 @@ func TestAStandingLockOutlastsAnElectionButNotItsLease(t *testing.T) {
 	if !atOnce || !lock.Held() {
 		t.Fatal("it waited for the store")
 	}
-	if r.world.Run(timing.Default().AgentLease() - 2*time.Second); lock.Held() {
+	if r.world.Run(timing.Default().Store().AgentLease() - 2*time.Second); lock.Held() {
 		t.Error("it is held past its lease")
 	}
 	if a.release(lock); a.stands(0) {

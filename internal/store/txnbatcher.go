@@ -86,7 +86,7 @@ func (p *txnBatcher) ride(j *job) {
 	if !p.timing {
 		p.timing = true
 		p.link.s.Go(func() {
-			p.link.s.Sleep(p.link.pace.StoreRide())
+			p.link.s.Sleep(p.link.pace.Store().Ride())
 			p.timing = false
 			p.flush()
 		})
@@ -180,7 +180,7 @@ func (p *txnBatcher) take() []*job {
 // would take three round trips more, which a slow store may not have between two blips.
 func (p *txnBatcher) send(batch []*job) {
 	l, m := p.link, p.link.mark
-	for end := l.s.Now().Add(l.pace.StoreResend()); len(batch) > 0; {
+	for end := l.s.Now().Add(l.pace.Store().Resend()); len(batch) > 0; {
 		ops := make([]Op, len(batch))
 		for i, j := range batch {
 			ops[i] = Nest(j.txn)

@@ -33,9 +33,6 @@ func (p Policy) PrimaryStarved() time.Duration { return 5 * p.Pause }
 // PollGap is the time between an agent's questions about replicas and shards that have long been as they are.
 func (p Policy) PollGap() time.Duration { return p.Turn / 10 }
 
-// MachineProbe is the least time between an agent's searches for a machine that is silent.
-func (p Policy) MachineProbe() time.Duration { return p.Turn / 2 }
-
 // HostGone is the silence after which a machine is taken to be lost.
 func (p Policy) HostGone() time.Duration { return 6 * p.Pause }
 

@@ -24,24 +24,3 @@ func (p Policy) ShortageLook() time.Duration { return p.Pause / 2 }
 
 // ShortageFades is how long it takes to forget half of the mean wait.
 func (p Policy) ShortageFades() time.Duration { return 2 * p.Pause }
-
-// SlackLasts is how long an agent goes by the slack that a replica last reported.
-func (p Policy) SlackLasts() time.Duration { return 5 * p.Pause }
-
-// ShortageLingers is how long after a shortage of processors a machine's silence may still be put down to it.
-func (p Policy) ShortageLingers() time.Duration { return p.Repair / 3 }
-
-// MachineLook is the time between measurements of a machine, and between verdicts on it.
-func (p Policy) MachineLook() time.Duration { return p.Pause / 2 }
-
-// SickAfter is how long a machine's trouble must last before it is taken for more than a shortage that passes.
-func (p Policy) SickAfter() time.Duration { return 5 * p.Pause }
-
-// FullLingers is how long a machine stays full after the last sign of it. That outlasts a guard's memory of slow commits.
-func (p Policy) FullLingers() time.Duration { return 3 * p.Pause }
-
-// SickLingers is the same for a sick machine, which looks better as soon as it has been drained.
-func (p Policy) SickLingers() time.Duration { return p.Repair }
-
-// SickRelapse is how long a primary that has left a sick machine stays where it went. If that sickens too, the load is the likely cause.
-func (p Policy) SickRelapse() time.Duration { return 20 * p.Repair }

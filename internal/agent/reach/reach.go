@@ -97,7 +97,7 @@ func (m *Machine) OnReturn(returned func()) (cancel func()) {
 func (m *Machine) untilTurn(search *sched.Signal) time.Duration {
 	places, gap := searchesAtOnce, time.Duration(0)
 	if m.Silent() {
-		places, gap = 1, m.timing.MachineProbe()
+		places, gap = 1, m.timing.Machine().Probe()
 	}
 	if m.line[0] != search || m.searching >= places {
 		return m.timing.Pause

@@ -21,7 +21,7 @@ type diskPoll struct {
 
 // NeighboursSync is how long most replicas of a machine in the agent's cell have lately taken to sync, or zero if none was asked.
 func (ms *Machines) NeighboursSync(host string) time.Duration {
-	if m := ms.byHost[host]; m != nil && ms.Sched.Now().Sub(m.disk.found) <= ms.Timing.FullLingers() {
+	if m := ms.byHost[host]; m != nil && ms.Sched.Now().Sub(m.disk.found) <= ms.Timing.Machine().FullLingers() {
 		return m.disk.sync
 	}
 	return 0
@@ -31,7 +31,7 @@ func (ms *Machines) NeighboursSync(host string) time.Duration {
 func (ms *Machines) PollDisk(host, shard string) (known bool) {
 	p := &ms.machine(host).disk
 	age := ms.Sched.Now().Sub(p.ended)
-	if !p.open && age >= ms.Timing.MachineLook() {
+	if !p.open && age >= ms.Timing.Machine().Look() {
 		p.open = true
 		ms.Sched.Go(func() {
 			syncs := ms.Parent.TimeSyncs(host, shard)

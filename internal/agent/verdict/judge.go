@@ -107,20 +107,20 @@ type past struct {
 
 // judge adds the verdict to the evidence on a machine whose host answers.
 func (p *past) judge(m *api.Machine, fleet norm, t timing.Policy, now time.Time) {
-	p.busy.note(fault.Busy(m), now, 3*t.MachineLook())
-	p.ailing.note(fleet.ails(m, t), now, 3*t.MachineLook())
-	p.overloaded.note(overloaded(m), now, 3*t.MachineLook())
-	p.sick.note(p.ailing.lasted(t.SickAfter(), now), now, t.SickLingers())
+	p.busy.note(fault.Busy(m), now, 3*t.Machine().Look())
+	p.ailing.note(fleet.ails(m, t), now, 3*t.Machine().Look())
+	p.overloaded.note(overloaded(m), now, 3*t.Machine().Look())
+	p.sick.note(p.ailing.lasted(t.Machine().SickAfter(), now), now, t.Machine().SickLingers())
 	// If most machines cope with as much, load is not the cause. It may be the network, which each shard's own test finds.
-	unexplained := p.overloaded.lasted(t.SickAfter(), now) && fleet.copes && m.GetReplicas().GetCrowded() == 0
+	unexplained := p.overloaded.lasted(t.Machine().SickAfter(), now) && fleet.copes && m.GetReplicas().GetCrowded() == 0
 	starved := robbed(m) || overloaded(m) && !unexplained
-	p.starved.note(starved, now, t.FullLingers())
-	p.full.note(starved || p.busy.lasted(t.SickAfter(), now), now, t.FullLingers())
-	m.Starved = p.starved.within(t.FullLingers(), now)
+	p.starved.note(starved, now, t.Machine().FullLingers())
+	p.full.note(starved || p.busy.lasted(t.Machine().SickAfter(), now), now, t.Machine().FullLingers())
+	m.Starved = p.starved.within(t.Machine().FullLingers(), now)
 	switch {
-	case p.sick.within(t.SickLingers(), now):
+	case p.sick.within(t.Machine().SickLingers(), now):
 		m.State = api.MachineState_MACHINE_SICK
-	case p.full.within(t.FullLingers(), now):
+	case p.full.within(t.Machine().FullLingers(), now):
 		m.State = api.MachineState_MACHINE_FULL
 	default:
 		m.State = api.MachineState_MACHINE_WELL

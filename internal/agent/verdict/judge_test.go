@@ -47,13 +47,13 @@ func TestVerdicts(t *testing.T) {
 	} {
 		var p past
 		policy, fleet := timing.Default(), normOf([]*api.Machine{c.machine, c.others, c.others})
-		for at := time.Duration(0); at < time.Minute; at += policy.MachineLook() {
+		for at := time.Duration(0); at < time.Minute; at += policy.Machine().Look() {
 			p.judge(c.machine, fleet, policy, time.Unix(0, 0).Add(at))
 			got := api.Word(c.machine.GetState())
 			if got == full && c.machine.GetStarved() {
 				got = starved
 			}
-			if at < policy.SickAfter() && got != c.atFirst || at > policy.SickAfter()+policy.FullLingers() && got != c.later {
+			if at < policy.Machine().SickAfter() && got != c.atFirst || at > policy.Machine().SickAfter()+policy.Machine().FullLingers() && got != c.later {
 				t.Errorf("%s: after %v it is %v", name, at, got)
 				break
 			}

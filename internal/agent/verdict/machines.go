@@ -78,7 +78,7 @@ func New(o Options) *Machines {
 	ms := &Machines{Options: o, byHost: map[string]*machine{}, far: map[string][]*api.Machine{}}
 	o.Sched.Go(func() {
 		for {
-			o.Sched.Sleep(o.Timing.MachineLook())
+			o.Sched.Sleep(o.Timing.Machine().Look())
 			ms.askOtherCells()
 			ms.judge(ms.gather())
 		}
@@ -162,7 +162,7 @@ func (ms *Machines) judge(own []*api.Machine) {
 
 // measure keeps one question open at a machine's host, for as long as the cell lists that.
 func (ms *Machines) measure(m *machine) {
-	wait := ms.Timing.MachineLook()
+	wait := ms.Timing.Machine().Look()
 	for m.host != nil {
 		request, use := &api.MachineUseRequest{WaitMs: uint32(wait.Milliseconds())}, new(api.MachineUse)
 		err := ms.Net.Call(repair.HostEndpoint(m.host), request, use, wait+ms.Timing.FirstAnswer()+ms.CellSlack())

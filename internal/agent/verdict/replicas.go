@@ -81,7 +81,7 @@ func (ms *Machines) HearSlack(replica *api.Member, slack time.Duration) {
 	now, m := ms.Sched.Now(), &ms.machine(replica.GetHost()).slack
 	for _, r := range []*reportedSlack{&m.most, &ms.slack} {
 		if slack >= r.at(now) {
-			*r = reportedSlack{slack, now.Add(ms.Timing.SlackLasts() + 2*slack)}
+			*r = reportedSlack{slack, now.Add(ms.Timing.Machine().SlackLasts() + 2*slack)}
 		}
 	}
 	if m.last != "" && m.last != replica.GetId() {

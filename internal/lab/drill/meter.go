@@ -61,7 +61,7 @@ func hearMembers(ctx context.Context, members int, ask func(context.Context) (et
 	for range slowMemberTries {
 		asked := time.Now()
 		usage, _ := ask(ctx) // a store that is down has nothing new
-		if maps.Copy(runs, usage.Runs); len(runs) >= members || time.Since(asked) < timing.Default().StoreRequest() {
+		if maps.Copy(runs, usage.Runs); len(runs) >= members || time.Since(asked) < timing.Default().Store().Request() {
 			break
 		}
 	}

@@ -15,8 +15,8 @@ func TestAReadingWaitsOnlyForAMemberThatIsSlow(t *testing.T) {
 		unharmed, heard int
 		takes           time.Duration
 	}{
-		"slow":          {unharmed: 2, heard: 2, takes: timing.Default().StoreRequest()},
-		"under a fault": {unharmed: 1, heard: 1, takes: timing.Default().StoreRequest()},
+		"slow":          {unharmed: 2, heard: 2, takes: timing.Default().Store().Request()},
+		"under a fault": {unharmed: 1, heard: 1, takes: timing.Default().Store().Request()},
 		"not running":   {unharmed: 2, heard: 1},
 	} {
 		t.Run(name, func(t *testing.T) {

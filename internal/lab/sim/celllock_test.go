@@ -24,7 +24,7 @@ func TestAgentCutOffFromItsStoreRepairsNothingUnderAHoldThatItMissed(t *testing.
 			missed, err := s.admin().PutHold(hold)
 			s.expect(len(missed) == 0, "the hold missed %v: %v", missed, err)
 		})
-		s.run(timing.Default().HoldBinds())
+		s.run(timing.Default().Store().HoldBinds())
 		s.hit(Kill, "b1", 0)
 		s.run(5 * time.Second)
 		s.expect(!s.follows("b1")(), "b1 was repaired under its hold")
@@ -38,7 +38,7 @@ func TestAgentWhoseWatchLagsRepairsNothingUnderAModeThatComesAsItLocks(t *testin
 		s.global.watchesLag, local.watchesLag = true, true
 		s.hit(ChangeMode, "b1", 0)
 		s.world.Do(s.operator, func() { s.admin().MirrorSpecs([]*api.Spec{s.spec}) })
-		s.run(timing.Default().HoldBinds())
+		s.run(timing.Default().Store().HoldBinds())
 		local.SetLatency(400 * time.Millisecond)
 		s.hit(Kill, "b1", 0)
 		s.run(100 * time.Millisecond)
@@ -87,7 +87,7 @@ func TestAStandingLocksLateRequestIsRefusedOnceAnotherAgentHasTakenOver(t *testi
 // loseCellStore disables the store of a replica's cell, and waits until no standing lock is left there.
 func (s story) loseCellStore(id string, variant int) {
 	s.hit(CellOutage, id, variant)
-	s.run(timing.Default().AgentLease())
+	s.run(timing.Default().Store().AgentLease())
 }
 
 func TestTheSecondAgentTakesOverAsSoonAsItKnowsTheFirstIsGone(t *testing.T) {

@@ -104,7 +104,7 @@ func (f *fleet) spread(o *order, release bool) {
 			missed, _ := f.admin().PutHold(given) // if it fails, every store is missed
 			for _, c := range f.cells {
 				o.stored[c] = !slices.Contains(missed, c.name) && restores == f.cellRestores
-				o.binds[c] = f.world.Now().Add(timing.Default().HoldBinds())
+				o.binds[c] = f.world.Now().Add(timing.Default().Store().HoldBinds())
 			}
 			for _, a := range f.agents {
 				if release || !o.untold {

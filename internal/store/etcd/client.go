@@ -122,7 +122,7 @@ type wave struct {
 // be nil if only the methods that take a context are called.
 func Dial(turns *sched.Real, o Options) *Client {
 	o.Timing = cmp.Or(o.Timing, timing.Default())
-	o.Dialer, o.Redial = cmp.Or[transport.TCPDialer](o.Dialer, &net.Dialer{}), cmp.Or(o.Redial, o.Timing.StoreRedial())
+	o.Dialer, o.Redial = cmp.Or[transport.TCPDialer](o.Dialer, &net.Dialer{}), cmp.Or(o.Redial, o.Timing.Store().Redial())
 	c := &Client{real: turns, options: o, found: make(chan struct{}), accepted: make([]atomic.Int32, len(o.Addrs))}
 	c.reads.racer, c.writes.racer = emptyRead, emptyWrite
 	c.races = rate.NewLimiter(rate.Every(raceEvery*o.Redial), raceBurst)
@@ -204,7 +204,7 @@ func (c *Client) connect(ctx context.Context) (*conn, error) {
 }
 
 // refusalAge is how long calls fail at once after every member has refused.
-func (c *Client) refusalAge() time.Duration { return c.options.Timing.StoreRedial() / 3 }
+func (c *Client) refusalAge() time.Duration { return c.options.Timing.Store().Redial() / 3 }
 
 func (c *Client) look() (*conn, <-chan struct{}, *wave, error) {
 	c.mu.Lock()
@@ -258,7 +258,7 @@ func (c *Client) keep(chosen *conn) {
 	<-chosen.ctx.Done()
 	// Other requests on it may still be answered, which saves them an unknown outcome.
 	select {
-	case <-time.After(c.options.Timing.StoreRequest()):
+	case <-time.After(c.options.Timing.Store().Request()):
 	case <-c.ctx.Done():
 	}
 }

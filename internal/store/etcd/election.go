@@ -47,7 +47,7 @@ func (c *Client) throughElection(ctx context.Context, send func() error) error {
 		if first.IsZero() {
 			first = time.Now()
 		}
-		if time.Since(first) > c.options.Timing.Election() || !sched.Rest(ctx, c.options.Timing.LeaderBeat()/2) {
+		if time.Since(first) > c.options.Timing.Store().Election() || !sched.Rest(ctx, c.options.Timing.Store().LeaderBeat()/2) {
 			return err
 		}
 	}
@@ -55,7 +55,7 @@ func (c *Client) throughElection(ctx context.Context, send func() error) error {
 
 // try runs a request that changes nothing, on a new connection.
 func (c *Client) try(cc *grpc.ClientConn, empty func(context.Context, *grpc.ClientConn) error) error {
-	ctx, cancel := context.WithTimeout(impatient(needLeader(c.ctx)), c.options.Timing.FirstAnswer()+c.options.Timing.StoreRequest())
+	ctx, cancel := context.WithTimeout(impatient(needLeader(c.ctx)), c.options.Timing.FirstAnswer()+c.options.Timing.Store().Request())
 	defer cancel()
 	for {
 		if err := c.throughElection(ctx, func() error { return empty(ctx, cc) }); !leaderChanged(err) {

@@ -31,7 +31,7 @@ func Open(turns *sched.Real, cfg *config.Config, cell string, creds *pki.Credent
 	o := Options{TLS: creds.ClientTLS(transport.RoleStore), Dialer: mtls.NewTCP(ownAddr), Timing: timing.Default()}
 	if creds.Peer().Role == transport.RoleHost {
 		// Hosts are many, and no repair waits for them to reconnect.
-		o.Redial = o.Timing.StoreProbe()
+		o.Redial = o.Timing.Store().Probe()
 	}
 	for _, m := range where.Members {
 		o.Addrs, o.Fleet = append(o.Addrs, m.Addr), creds

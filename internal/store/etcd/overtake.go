@@ -67,7 +67,7 @@ func (c *Client) timeout(p *path) time.Duration {
 	if p == nil {
 		return listingTimeout
 	}
-	usual := c.options.Timing.StoreRequest()
+	usual := c.options.Timing.Store().Request()
 	return usual + min(2*time.Duration(p.fastest.Load()), usual)
 }
 
@@ -79,7 +79,7 @@ func (c *Client) call(r request) (err error) {
 		began := time.Now()
 		for again := true; again; {
 			read, err = c.sendOnce(r)
-			again = r.moving == repeats && errors.Is(err, store.ErrMoved) && time.Since(began) < c.options.Timing.StoreSlowest()
+			again = r.moving == repeats && errors.Is(err, store.ErrMoved) && time.Since(began) < c.options.Timing.Store().Slowest()
 		}
 		took = time.Since(began)
 	})
@@ -104,7 +104,7 @@ func (c *Client) sendOnce(r request) (int, error) {
 		defer context.AfterFunc(current.overtaken, cancel)()
 	}
 	if r.path != nil {
-		late := 2*time.Duration(r.path.fastest.Load()) + c.options.Timing.StoreLate()
+		late := 2*time.Duration(r.path.fastest.Load()) + c.options.Timing.Store().Late()
 		defer time.AfterFunc(late, func() { c.race(ctx, current, r.path) }).Stop()
 	}
 	began := time.Now()
@@ -176,7 +176,7 @@ func (c *Client) overtake(waiting context.Context, from *conn, addr string, p *p
 	took := time.Since(began)
 	select {
 	case <-waiting.Done():
-	case <-time.After(c.options.Timing.StoreLead()):
+	case <-time.After(c.options.Timing.Store().Lead()):
 		if winner := c.move(from, cc, took); winner != nil {
 			c.keep(winner)
 		}

@@ -18,12 +18,12 @@ import (
 // whileMemberLives returns the context of one request. If that runs out, its cause is errSilent.
 func (c *Client) whileMemberLives(to *conn, timeout time.Duration) (context.Context, context.CancelFunc) {
 	t, due := c.options.Timing, time.Now().Add(timeout)
-	limited, stop := context.WithTimeoutCause(c.ctx, max(timeout, t.StoreSlowest()), errSilent)
+	limited, stop := context.WithTimeoutCause(c.ctx, max(timeout, t.Store().Slowest()), errSilent)
 	ctx, cancel := context.WithCancelCause(limited)
 	// The first question ends with the timeout, so that a member that is silent is found no later for this.
 	overdue := time.AfterFunc(timeout/2, func() {
 		for ctx.Err() == nil && hasLeader(ctx, to, timeout/2) {
-			sched.Rest(ctx, t.StoreRedial())
+			sched.Rest(ctx, t.Store().Redial())
 		}
 		sched.Rest(ctx, time.Until(due))
 		cancel(errSilent)

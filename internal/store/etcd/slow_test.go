@@ -59,7 +59,7 @@ func TestOverdueWriteGoesOnOnlyWhileItsMemberRunsAndHasALeader(t *testing.T) {
 			t.Parallel()
 			listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 			must(t, err)
-			server, member := grpc.NewServer(), &slowMember{writeTakes: 2 * policy.StoreRequest(), check: c.check}
+			server, member := grpc.NewServer(), &slowMember{writeTakes: 2 * policy.Store().Request(), check: c.check}
 			pb.RegisterKVServer(server, member)
 			health.RegisterHealthServer(server, member)
 			go func() { _ = server.Serve(listener) }()

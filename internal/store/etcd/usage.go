@@ -81,7 +81,7 @@ func (u *Usage) combine(with Usage, f func(a, b uint64) uint64) {
 // Usage sums the load on the members that answer, since each started. It fails
 // if none does, as with an etcd that cellmend does not run.
 func (c *Client) Usage(ctx context.Context) (Usage, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.options.Timing.StoreRequest())
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timing.Store().Request())
 	defer cancel()
 	parts, failed := make([]Usage, len(c.options.Addrs)), make([]error, len(c.options.Addrs))
 	var asking sync.WaitGroup

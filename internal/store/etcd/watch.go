@@ -72,7 +72,7 @@ func (w *watcher) Next(timeout time.Duration) (events []store.Event, revision in
 func (w *watcher) Close() { w.cancel(errClosed) }
 
 func (w *watcher) run(prefix string, after int64) error {
-	dialing, cancel := context.WithTimeout(w.ctx, w.c.options.Timing.StoreRequest())
+	dialing, cancel := context.WithTimeout(w.ctx, w.c.options.Timing.Store().Request())
 	current, err := w.c.connect(dialing)
 	cancel()
 	if err != nil {
@@ -97,7 +97,7 @@ func (w *watcher) run(prefix string, after int64) error {
 }
 
 func (w *watcher) silence() time.Duration {
-	return w.c.options.Timing.StoreWatch() + w.c.options.Timing.StoreRequest()
+	return w.c.options.Timing.Store().Watch() + w.c.options.Timing.Store().Request()
 }
 
 // ask creates the watch, and then keeps asking for its progress. That reads no key, and shows a stream that has hung.
@@ -108,7 +108,7 @@ func (w *watcher) ask(stream pb.Watch_WatchClient, prefix string, after int64) {
 	for stream.Send(request) == nil {
 		request = &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
 		select {
-		case <-time.After(w.c.options.Timing.StoreWatch()):
+		case <-time.After(w.c.options.Timing.Store().Watch()):
 		case <-w.ctx.Done():
 			return
 		}

@@ -72,8 +72,8 @@ func (m *member) clientServer(server *etcdserver.EtcdServer, peers *links, waiti
 			_ = grpc.SetHeader(ctx, metadata.MD{etcd.CutKey: peers.missing(m.self.Name, m.all)}) // it fails only once the caller has gone
 		}
 		began := time.Now()
-		defer waiting.after(m.Timing.LeaderBeat()).Stop()
-		defer slow.after(cmp.Or(m.slowRequest, m.Timing.StoreLate())).Stop()
+		defer waiting.after(m.Timing.Store().LeaderBeat()).Stop()
+		defer slow.after(cmp.Or(m.slowRequest, m.Timing.Store().Late())).Stop()
 		var response any
 		err := underOneLeader(ctx, server, func(ctx context.Context) (err error) {
 			response, err = handle(ctx, request)

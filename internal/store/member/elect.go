@@ -68,7 +68,7 @@ func (e *elector) depose(ctx context.Context, leader types.ID, next timed, why s
 		query := url.Values{"leader": {replacing.String()}, "from": {e.server.MemberID().String()}}
 		return post(ctx, e.client, next.url+campaignPath+"?"+query.Encode()) == http.StatusOK
 	}
-	if e.server.Leader() != leader || !e.ballot.nominate(leader, next.id, e.timing.Election()) || !ask(leader) {
+	if e.server.Leader() != leader || !e.ballot.nominate(leader, next.id, e.timing.Store().Election()) || !ask(leader) {
 		return
 	}
 	e.log.Warn("the leader is "+why+", so another member stands for election", "leader", leader.String(), "next", next.name)
@@ -82,7 +82,7 @@ func (e *elector) depose(ctx context.Context, leader types.ID, next timed, why s
 // undecided waits for as many syncs and round trips as an election takes, and reports whether there is no leader.
 func (e *elector) undecided(ctx context.Context, old types.ID, next timed) bool {
 	for range 4 {
-		if !answered(post(ctx, e.client, next.url+pingPath)) || !sched.Rest(ctx, e.timing.LeaderBeat()) {
+		if !answered(post(ctx, e.client, next.url+pingPath)) || !sched.Rest(ctx, e.timing.Store().LeaderBeat()) {
 			return false
 		}
 		if leader := e.server.Leader(); leader != 0 && leader != old {
@@ -96,7 +96,7 @@ func (e *elector) undecided(ctx context.Context, old types.ID, next timed) bool 
 func (e *elector) serveCampaign(w http.ResponseWriter, r *http.Request) {
 	asker, _ := types.IDFromString(r.FormValue("from")) // a caller need not name itself
 	leader := e.server.Leader()
-	if r.FormValue("leader") != leader.String() || leader != 0 && !e.ballot.accept(leader, e.server.MemberID(), asker, e.timing.Election()) {
+	if r.FormValue("leader") != leader.String() || leader != 0 && !e.ballot.accept(leader, e.server.MemberID(), asker, e.timing.Store().Election()) {
 		http.Error(w, "the leader has changed, or is about to", http.StatusConflict)
 	} else if err := campaign(r.Context(), e.server); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)

@@ -51,7 +51,7 @@ func (e *elector) doubtLeader(ctx context.Context, slow <-chan struct{}) {
 				e.depose(ctx, leader, next, slowLeader)
 			}
 		}
-		sched.Rest(ctx, e.timing.LeaderProbe()) // which bounds the cost in a store that is always slow
+		sched.Rest(ctx, e.timing.Store().LeaderProbe()) // which bounds the cost in a store that is always slow
 	}
 }
 
@@ -77,7 +77,7 @@ type electionPace struct {
 func (p *electionPace) allows(t timing.Policy, term uint64, now time.Time) bool {
 	wait := func() time.Duration { return timing.Backoff(t.Pause, p.streak-1, t.Relapse()) }
 	if term != p.term {
-		if now.Sub(p.since) > wait()+t.ElectionStreak() {
+		if now.Sub(p.since) > wait()+t.Store().ElectionStreak() {
 			p.streak = 0
 		} else {
 			p.streak++
@@ -172,7 +172,7 @@ func successor(leader types.ID, peers []timed) (timed, bool) {
 func (e *elector) awaitTurn(ctx context.Context, leader types.ID, next timed) {
 	for _, peer := range others(e.server) {
 		if peer.id != leader && peer.id < e.server.MemberID() {
-			sched.Rest(ctx, 8*next.mean+3*e.timing.LeaderBeat())
+			sched.Rest(ctx, 8*next.mean+3*e.timing.Store().LeaderBeat())
 		}
 	}
 }

@@ -48,10 +48,10 @@ func (e *elector) watchLeader(ctx context.Context, waiting <-chan struct{}, unas
 		return answered(post(ctx, e.client, peer.url+alivePath))
 	}}
 	defer v.asking.Wait()
-	for sched.Rest(ctx, e.timing.LeaderBeat()) {
+	for sched.Rest(ctx, e.timing.Store().LeaderBeat()) {
 		var due <-chan time.Time
 		if unasked {
-			due = time.After(e.timing.LeaderProbe())
+			due = time.After(e.timing.Store().LeaderProbe())
 		}
 		select {
 		case <-ctx.Done():
@@ -113,7 +113,7 @@ func (v *vigil) check(ctx context.Context, leader types.ID, peers []timed, leads
 				}
 			}
 		}
-		if !sched.Rest(silent, v.timing.LeaderBeat()) || !leads() {
+		if !sched.Rest(silent, v.timing.Store().LeaderBeat()) || !leads() {
 			return false
 		}
 	}
@@ -139,7 +139,7 @@ func (v *vigil) noteMistake(judged time.Time) {
 }
 
 func (v *vigil) recentMistakes() int {
-	return max(0, v.mistakes-int(time.Since(v.mistaken)/v.timing.MistakeLasts()))
+	return max(0, v.mistakes-int(time.Since(v.mistaken)/v.timing.Store().MistakeLasts()))
 }
 
 func (v *vigil) patience() int {

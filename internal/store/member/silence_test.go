@@ -95,7 +95,7 @@ func TestLeadersThatOnlyPauseAreLeftLonger(t *testing.T) {
 		if elections != 2 {
 			t.Errorf("ten pauses in a row caused %d elections", elections)
 		}
-		time.Sleep(3 * v.timing.MistakeLasts())
+		time.Sleep(3 * v.timing.Store().MistakeLasts())
 		if next, after := pause(never); next == 0 || after > 110*time.Millisecond {
 			t.Errorf("after a calm, a silent leader lasted %v", after)
 		}

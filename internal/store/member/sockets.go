@@ -36,13 +36,13 @@ func (m *member) limitPeerSilence(ctx context.Context) {
 		for _, entry := range open {
 			fd, _ := strconv.Atoi(entry.Name())
 			if onPeerPort(unix.Getpeername(fd)) || onPeerPort(unix.Getsockname(fd)) {
-				limitSilence(fd, m.Timing.MemberSilence())
+				limitSilence(fd, m.Timing.Store().MemberSilence())
 			}
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(m.Timing.MemberSilence() / 2):
+		case <-time.After(m.Timing.Store().MemberSilence() / 2):
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package agent
+package pace
 
 import (
 	"slices"
@@ -7,10 +7,10 @@ import (
 	"cellmend/internal/sched"
 )
 
-// window bounds the questions that may need a new connection. They queue before
+// Window bounds the questions that may need a new connection. They queue before
 // their timeouts begin, and each answer admits the next, so an agent that is
 // short of CPU asks more slowly and still hears what it asked.
-type window struct {
+type Window struct {
 	sched sched.Scheduler
 	// hold is how long a place lasts.
 	hold   func() time.Duration
@@ -24,17 +24,26 @@ type window struct {
 	left sched.Signal
 }
 
-func newWindow(s sched.Scheduler, d *delay, places int) *window {
-	return &window{sched: s, hold: d.hold, places: places, door: sched.NewLimiter(s, 1)}
+// NewWindow returns a Window whose places last the longer, the slower answers are.
+func NewWindow(s sched.Scheduler, d *Delay, places int) *Window {
+	return &Window{sched: s, hold: d.Hold, places: places, door: sched.NewLimiter(s, 1)}
 }
 
-// vacant reports whether enter would return at once.
-func (w *window) vacant() bool {
+// Queue counts those that wait for a place, and says how long the first has.
+func (w *Window) Queue() (waiting int, longest time.Duration) {
+	if len(w.waiting) == 0 {
+		return 0, 0
+	}
+	return len(w.waiting), w.sched.Now().Sub(w.waiting[0])
+}
+
+// Vacant reports whether enter would return at once.
+func (w *Window) Vacant() bool {
 	return len(w.waiting) == 0 && len(w.open) < w.places
 }
 
-// enter waits for a place, which lapses by itself unless leave is called first.
-func (w *window) enter() (leave func()) {
+// Enter waits for a place, which lapses by itself unless leave is called first.
+func (w *Window) Enter() (leave func()) {
 	w.waiting = append(w.waiting, w.sched.Now())
 	w.door.Acquire(sched.Forever)
 	defer w.door.Release()

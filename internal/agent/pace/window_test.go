@@ -1,4 +1,4 @@
-package agent
+package pace
 
 import (
 	"testing"
@@ -7,6 +7,8 @@ import (
 	"cellmend/internal/sched"
 	"cellmend/internal/timing"
 )
+
+const places = 32
 
 func TestWindow(t *testing.T) {
 	const questions = 3000
@@ -23,12 +25,12 @@ func TestWindow(t *testing.T) {
 			world := sched.NewWorld(1)
 			defer world.Close()
 			p := world.NewProcess()
-			answers := &delay{sched: p, timing: timing.Default()}
-			w, processor := newWindow(p, answers, maxDials), sched.NewLimiter(p, 1)
+			answers := &Delay{sched: p, timing: timing.Default()}
+			w, processor := NewWindow(p, answers, places), sched.NewLimiter(p, 1)
 			asked, slowest := 0, time.Duration(0)
 			world.Do(p, func() {
 				sched.Each(p, make([]struct{}, questions), func(struct{}) {
-					defer w.enter()()
+					defer w.Enter()()
 					asked++
 					start, silent := p.Now(), asked%c.silentEvery == 0
 					processor.Acquire(sched.Forever)

@@ -1,4 +1,4 @@
-package agent
+package pace
 
 import (
 	"testing"
@@ -12,13 +12,13 @@ func TestSlackFollowsAShortageAndNotAPause(t *testing.T) {
 	const ms = time.Millisecond
 	world := sched.NewWorld(1)
 	defer world.Close()
-	d := &delay{sched: world.NewProcess(), timing: timing.Default()}
+	d := &Delay{sched: world.NewProcess(), timing: timing.Default()}
 	answers := func(n int, gap, took time.Duration) time.Duration {
 		for range n {
 			world.Run(gap)
 			d.note(&d.replicas, took)
 		}
-		return d.slack()
+		return d.Slack()
 	}
 	if slack := answers(100, 10*ms, ms); slack != 0 {
 		t.Errorf("a calm cell has a slack of %v", slack)
