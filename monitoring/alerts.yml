@@ -1,28 +1,41 @@
-# Alert rules for a fleet whose agents are scraped as the job "cellmend".
+# Alert rules for a fleet whose agents are scraped as the jobs "cellmend" and "cellmend-shards".
+# The second names the shard, replica or host, of which an alert gives the 20 oldest. The part after each "or" is for
+# a fleet that does not scrape it, and for agents of 0.3.
 # Each alert has a section of its own name in docs/runbook.md.
 groups:
   - name: cellmend
     interval: 5s
     rules:
       # A cell that is cut off can't see the others' failovers, so it counts only if no other does.
+      - record: cellmend:cell_cut_off
+        expr: label_replace(quantile by (peer_cell) (0.5, cellmend_cell_agents_answering) == 0, "cell", "$1", "peer_cell", "(.+)")
+      - record: cellmend:longest_outage_seconds
+        expr: max(cellmend_longest_outage_seconds unless on (cell) cellmend:cell_cut_off) or max(cellmend_longest_outage_seconds)
+      - record: cellmend:shard_outage_seconds
+        expr: |
+          max by (shard, fault, cause) (cellmend_shard_outage_seconds unless on (cell) cellmend:cell_cut_off)
+          or on () max by (shard, fault, cause) (cellmend_shard_outage_seconds)
+
       - alert: ShardHasNoPrimary
         expr: |
-          (
-            max(cellmend_longest_outage_seconds unless on (cell)
-              label_replace(quantile by (peer_cell) (0.5, cellmend_cell_agents_answering) == 0, "cell", "$1", "peer_cell", "(.+)"))
-            or max(cellmend_longest_outage_seconds)
-          ) > 10
+          (topk(20, topk by (shard) (1, cellmend:shard_outage_seconds)) > 10 and on () cellmend:longest_outage_seconds > 10)
+          or on () cellmend:longest_outage_seconds > 10
         labels: {severity: page}
         annotations:
-          summary: A shard has taken no writes for {{ $value | humanizeDuration }}.
+          summary: >-
+            {{ or $labels.shard "A shard" }} has taken no writes for
+            {{ $value | humanizeDuration }}{{ with $labels.cause }}, since {{ . }}{{ end }}{{ with $labels.fault }} ({{ . }}){{ end }}.
           runbook: docs/runbook.md#shardhasnoprimary
 
       # The waits left out are those that stop the clock of the 30 s promise.
       - alert: ReplicaFaultNearing30s
-        expr: max by (cell) (cellmend_oldest_fault_seconds{scope="replica", wait!~"parked|open-term|held|mode|budget|delay"}) > 20
+        expr: |
+          topk(20, max by (cell, shard, replica, fault) (cellmend_shard_fault_seconds{scope="replica", wait!~"parked|open-term|held|mode|budget|delay"})) > 20
+          or on (cell) max by (cell) (cellmend_oldest_fault_seconds{scope="replica", wait!~"parked|open-term|held|mode|budget|delay"}) > 20
         labels: {severity: page}
         annotations:
-          summary: A replica in cell {{ $labels.cell }} has been faulty for {{ $value | humanizeDuration }}.
+          summary: >-
+            {{ or $labels.replica $labels.shard "A replica" }} in cell {{ $labels.cell }} has had {{ or $labels.fault "a fault" }} for {{ $value | humanizeDuration }}.
           runbook: docs/runbook.md#replicafaultnearing30s
 
       - alert: GlobalStoreDown
@@ -76,56 +89,77 @@ groups:
           runbook: docs/runbook.md#cellcutoff
 
       - alert: RepairBudgetSpent
-        expr: max by (cell) (cellmend_open_faults{wait="budget"}) > 0
+        expr: |
+          topk(20, max by (cell, shard, replica, fault) (cellmend_shard_fault_seconds{wait="budget"}))
+          or on (cell) max by (cell) (cellmend_open_faults{wait="budget"}) > 0
         labels: {severity: page}
         annotations:
-          summary: Cell {{ $labels.cell }} has used up its budget for kills and reseeds.
+          summary: >-
+            Cell {{ $labels.cell }} has used up its budget for kills and
+            reseeds{{ with $labels.replica }}, so {{ . }} keeps {{ $labels.fault }}{{ end }}.
           runbook: docs/runbook.md#repairbudgetspent
 
       - alert: LogFillingDisk
-        expr: max by (cell) (cellmend_open_faults{fault="log-filling-disk"}) > 0
+        expr: |
+          topk(20, max by (cell, shard, replica, cause) (cellmend_shard_fault_seconds{fault="log-filling-disk"}))
+          or on (cell) max by (cell) (cellmend_open_faults{fault="log-filling-disk"}) > 0
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: Log that is kept for an archive or a replication slot is filling a disk in cell {{ $labels.cell }}, and writes will stop.
+          summary: >-
+            {{ or $labels.replica $labels.shard "A replica" }} in cell {{ $labels.cell }} keeps log that is filling a disk,
+            and writes will stop{{ with $labels.cause }}: {{ . }}{{ end }}.
           runbook: docs/runbook.md#logfillingdisk
 
       - alert: RepairStuck
-        expr: max by (cell) (cellmend_stuck_faults) > 0
+        expr: |
+          topk(20, max by (cell, shard, replica, fault) (cellmend_shard_fault_seconds{stuck="true"}))
+          or on (cell) max by (cell) (cellmend_stuck_faults) > 0
         for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: A remedy keeps failing in cell {{ $labels.cell }}.
+          summary: >-
+            {{ or $labels.replica $labels.shard "A replica" }} in cell {{ $labels.cell }} has {{ or $labels.fault "a fault" }} whose remedy keeps failing.
           runbook: docs/runbook.md#repairstuck
 
       - alert: FaultNeedsOperator
-        expr: max by (cell, wait) (cellmend_oldest_fault_seconds{wait=~"operator|replicas|host|parked|mode"}) > 300
+        expr: |
+          topk(20, max by (cell, shard, replica, fault, wait, cause) (cellmend_shard_fault_seconds{wait=~"operator|replicas|host|parked|mode"})) > 300
+          or on (cell, wait) max by (cell, wait) (cellmend_oldest_fault_seconds{wait=~"operator|replicas|host|parked|mode"}) > 300
         labels: {severity: ticket}
         annotations:
-          summary: A fault in cell {{ $labels.cell }} has waited for {{ $value | humanizeDuration }} ({{ $labels.wait }}).
+          summary: >-
+            {{ or $labels.replica $labels.shard "A replica" }} in cell {{ $labels.cell }} has had {{ or $labels.fault "a fault" }}
+            for {{ $value | humanizeDuration }} (waiting: {{ $labels.wait }}){{ with $labels.cause }}: {{ . }}{{ end }}.
           runbook: docs/runbook.md#faultneedsoperator
 
       - alert: HostDown
-        expr: max by (cell) (cellmend_hosts_down) > 0
+        expr: |
+          max by (cell, host) (cellmend_host_trouble{state="down"}) or on (cell) max by (cell) (cellmend_hosts_down) > 0
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: Cell {{ $labels.cell }} has a host whose lease has run out.
+          summary: >-
+            The lease of {{ or $labels.host "a host" }} in cell {{ $labels.cell }} has run out.
           runbook: docs/runbook.md#hostdown
 
       - alert: MachineSick
-        expr: max by (cell) (cellmend_machines{state="sick"}) > 0
+        expr: |
+          max by (cell, host) (cellmend_host_trouble{state="sick"}) or on (cell) max by (cell) (cellmend_machines{state="sick"}) > 0
         labels: {severity: ticket}
         annotations:
-          summary: Cell {{ $labels.cell }} has a machine that does far worse than the others.
+          summary: >-
+            The machine of {{ or $labels.host "a host" }} in cell {{ $labels.cell }} does far worse than the others.
           runbook: docs/runbook.md#machinesick
 
       - alert: MachineFull
-        expr: max by (cell) (cellmend_machines{state="full"}) > 0
+        expr: |
+          max by (cell, host) (cellmend_host_trouble{state="full"}) or on (cell) max by (cell) (cellmend_machines{state="full"}) > 0
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: Cell {{ $labels.cell }} has a machine with no processors to spare.
+          summary: >-
+            The machine of {{ or $labels.host "a host" }} in cell {{ $labels.cell }} has no processors to spare.
           runbook: docs/runbook.md#machinefull
 
       - alert: AgentDown
@@ -137,10 +171,12 @@ groups:
           runbook: docs/runbook.md#agentdown
 
       - alert: HoldForgotten
-        expr: max by (kind) (cellmend_oldest_hold_seconds) > 24 * 3600
+        expr: |
+          (max by (kind, scope) (cellmend_hold_seconds) or on (kind) max by (kind) (cellmend_oldest_hold_seconds)) > 24 * 3600
         labels: {severity: ticket}
         annotations:
-          summary: A hold on {{ $labels.kind }} has been in force for {{ $value | humanizeDuration }}.
+          summary: >-
+            A hold on {{ $labels.kind }}{{ with $labels.scope }} of {{ . }}{{ end }} has been in force for {{ $value | humanizeDuration }}.
           runbook: docs/runbook.md#holdforgotten
 
       - alert: ShardsExposed

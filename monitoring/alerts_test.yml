@@ -204,3 +204,28 @@ tests:
         exp_samples:
           - {labels: '{alertname="BackupFailing", shard="s0001"}', value: 1}
           - {labels: '{alertname="BackupOverdue", shard="s0002"}', value: 1}
+
+  - name: with the shards' own series, each alert names its shard and cause, once
+    interval: 5s
+    input_series:
+      - {series: 'cellmend_longest_outage_seconds{cell="a"}', values: 0+5x30}
+      - {series: 'cellmend_shard_outage_seconds{cell="a", shard="s0007", fault="primary-dead", cause="it does not answer"}', values: 0+5x30}
+      - {series: 'cellmend_shard_outage_seconds{cell="b", shard="s0007", cause="it has no write quorum"}', values: 0+4x30}
+      - {series: 'cellmend_oldest_fault_seconds{cell="a", scope="report", wait="operator"}', values: 300+5x30}
+      - series: 'cellmend_shard_fault_seconds{cell="a", shard="s0002", replica="s0002-a1", fault="database-alert", wait="operator", cause="no archive"}'
+        values: 300+5x30
+    alert_rule_test:
+      - alertname: ShardHasNoPrimary
+        eval_time: 20s
+        exp_alerts:
+          - exp_labels: {severity: page, shard: s0007, fault: primary-dead, cause: it does not answer}
+            exp_annotations:
+              summary: s0007 has taken no writes for 20s, since it does not answer (primary-dead).
+              runbook: docs/runbook.md#shardhasnoprimary
+      - alertname: FaultNeedsOperator
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: ticket, cell: a, shard: s0002, replica: s0002-a1, fault: database-alert, wait: operator, cause: no archive}
+            exp_annotations:
+              summary: "s0002-a1 in cell a has had database-alert for 6m 0s (waiting: operator): no archive."
+              runbook: docs/runbook.md#faultneedsoperator

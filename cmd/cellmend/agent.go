@@ -137,7 +137,7 @@ func (p *agentProcess) run(ctx context.Context) error {
 	})
 	expiries := pki.NewExpiries(p.config, credentials, mtls.TCPDialer(p.self.GetAddr()))
 	p.metrics.WatchCertificates(expiries.ByRole)
-	site := web.NewServer(web.Options{Console: p.console, Enter: p.real.Enter, Metrics: p.metrics, Token: token})
+	site := web.NewServer(web.Options{Console: p.console, Enter: p.real.Enter, Metrics: p.metrics, ShardMetrics: p.metrics.Shards, Token: token})
 	site.ErrorLog = slog.NewLogLogger(p.log.Handler(), slog.LevelWarn)
 	p.log.Info("started", "version", version.String(), "cell", p.self.GetCell(), "addr", p.self.GetAddr(), "http", p.httpAddr)
 

@@ -119,6 +119,11 @@ func reference() string {
 	for _, m := range metrics.Catalogue() {
 		row(code(m.Name), m.Type, strings.Join(m.Labels, ", "), m.Help)
 	}
+	write("\nIt serves these at `/metrics/shards`.")
+	header("Metric", "Type", "Labels", "Meaning")
+	for _, m := range metrics.ShardCatalogue() {
+		row(code(m.Name), m.Type, strings.Join(m.Labels, ", "), m.Help)
+	}
 	return page.String()
 }
 

@@ -73,9 +73,9 @@ func (a *Agent) Survey(name string) *api.Survey {
 		}
 		add(s.episode.report(a, name, ""))
 		for _, r := range s.replicas {
-			sighting := &api.Sighting{Shard: name, Member: r.member(), Status: r.status}
+			sighting := &api.Sighting{Shard: name, Member: r.member(), Status: r.status, Second: len(s.before) > 0}
 			if r.status != nil {
-				sighting.AgeMs = uint32(now.Sub(r.heard).Milliseconds())
+				sighting.AgeMs, sighting.LagMs = uint32(now.Sub(r.heard).Milliseconds()), uint32(r.lag.at(r.heard).Milliseconds())
 			}
 			if r.unreachable != nil {
 				sighting.Unreachable = r.unreachable.Error()

@@ -25,13 +25,39 @@ type Reading struct {
 	Answering map[string]int
 	// Exposed counts the fleet's shards whose record is older than the global store's reopening.
 	Exposed int
-	// Outage is the longest that a shard which this agent watches has been found down, by the test that `status` uses.
-	Outage time.Duration
+	// Outages has the shards that this agent watches and has found down, by the test that `status` uses.
+	Outages map[string]Outage
+	// Replicas are those for which it is the first of its cell's agents.
+	Replicas []ReplicaReading
+}
+
+// Outage is how long a shard has been down, and why.
+type Outage struct {
+	Length time.Duration
+	Cause  string
+}
+
+// ReplicaReading is one replica in a Reading.
+type ReplicaReading struct {
+	*api.Sighting
+	// Role is primary, follower or observer, or empty if the replica has never said. Working says that it plays that part.
+	Role    string
+	Working bool
+}
+
+func readReplicas(sightings []*api.Sighting) (replicas []ReplicaReading) {
+	for _, s := range sightings {
+		if condition := conditionOf(s); !s.GetSecond() {
+			working := condition == api.Condition_CONDITION_SERVING || condition == api.Condition_CONDITION_FOLLOWING
+			replicas = append(replicas, ReplicaReading{s, shard.Role(s.GetStatus().GetRecord(), s.GetMember().GetId()), working})
+		}
+	}
+	return replicas
 }
 
 // Read asks no other process.
 func (c *Console) Read() *Reading {
-	reading := &Reading{Now: c.Sched.Wall(), Cell: c.Self.GetCell(), Holds: c.Holds(), Answering: map[string]int{}, Outage: c.outages.longest()}
+	reading := &Reading{Now: c.Sched.Wall(), Cell: c.Self.GetCell(), Holds: c.Holds(), Answering: map[string]int{}, Outages: c.outages.certain()}
 	for _, p := range c.peers {
 		answering := reading.Answering[p.cell]
 		if !p.silent {
@@ -39,7 +65,9 @@ func (c *Console) Read() *Reading {
 		}
 		reading.Answering[p.cell] = answering
 	}
-	reading.Digest = c.summarise("")
+	survey := c.Agent.Survey("")
+	reading.Digest = c.digestOf(survey, "")
+	c.Sched.Outside(func() { reading.Replicas = readReplicas(survey.GetReplicas()) })
 	if epoch := reading.Digest.GetEpoch(); epoch > 0 {
 		fleet := c.Directory.Fleet()
 		c.Sched.Outside(func() {
@@ -107,8 +135,9 @@ func (c *Console) pack(shard string, members findings) (packed []byte, err error
 }
 
 // summarise cuts down this agent's own view of one shard, or of all for "".
-func (c *Console) summarise(name string) *api.Digest {
-	survey := c.Agent.Survey(name)
+func (c *Console) summarise(name string) *api.Digest { return c.digestOf(c.Agent.Survey(name), name) }
+
+func (c *Console) digestOf(survey *api.Survey, name string) *api.Digest {
 	digest := &api.Digest{
 		GlobalStore: survey.GetGlobalStore(), CellStore: survey.GetCellStore(), Faults: c.ages.backdate(survey.GetFaults()),
 		Ready: c.Agent.Ready(), Epoch: c.Global.Epoch(), Build: c.Self.GetBuild(), Machines: survey.GetMachines(),
@@ -157,6 +186,7 @@ func glance(s *api.Sighting) *api.Glance {
 	if g.GetCondition() == api.Condition_CONDITION_IDLE || troubled(status) || suggestive {
 		g.Status = status.CloneVT()
 		g.Status.Identity, g.Status.Followers, g.Status.Heard = nil, nil, nil
+		g.Status.Complaint = ""
 		g.Status.Record = &api.Record{Term: g.GetTerm(), Primary: status.GetRecord().GetPrimary()}
 	}
 	return g

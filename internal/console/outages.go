@@ -18,17 +18,19 @@ type outages map[string]downtime
 type downtime struct {
 	// length adds up the times between looks that found the shard down.
 	length time.Duration
+	cause  string
 	// unsure means that the latest look saw too little. That neither ends an outage nor shows one.
 	unsure bool
 }
 
-func (o outages) longest() (longest time.Duration) {
-	for _, d := range o {
+func (o outages) certain() map[string]Outage {
+	down := map[string]Outage{}
+	for name, d := range o {
 		if !d.unsure {
-			longest = max(longest, d.length)
+			down[name] = Outage{d.length, d.cause}
 		}
 	}
-	return longest
+	return down
 }
 
 // keepOutages asks the other agents only while some shard has been in doubt twice in a row, which most repairs don't outlast.
@@ -85,10 +87,10 @@ func (o outages) after(v *view, doubted map[string]bool, elapsed time.Duration) 
 			if known {
 				was.length += elapsed
 			}
-			next[s.name] = downtime{length: was.length}
+			next[s.name] = downtime{length: was.length, cause: cmp.Or(s.outage(), "no replica is known to work")}
 		case api.Health_HEALTH_UNKNOWN:
 			if known {
-				next[s.name] = downtime{was.length, true}
+				next[s.name] = downtime{length: was.length, unsure: true}
 			}
 		default:
 		}

@@ -13,10 +13,13 @@ const hidden = "(hidden)"
 // Shard reports on one shard for a viewer. Any declared value may be a secret, such as the key in an archive's command, so it has none.
 func (c *Console) Shard(request *api.ShardRequest) (*api.ShardReport, error) {
 	report, err := c.wholeShard(request)
-	if spec := report.GetInspection().GetSpec(); spec.GetDeclaration() != nil || spec.GetTrial() != nil {
-		report = report.CloneVT() // the spec is the directory's own
-		hideValues(report.Inspection.Spec.GetDeclaration())
-		hideValues(report.Inspection.Spec.GetTrial())
+	report = report.CloneVT() // the spec is the directory's own
+	hideValues(report.GetInspection().GetSpec().GetDeclaration())
+	hideValues(report.GetInspection().GetSpec().GetTrial())
+	for _, s := range report.GetInspection().GetReplicas() {
+		if s.GetStatus().GetComplaint() != "" {
+			s.Status.Complaint = hidden
+		}
 	}
 	return report, err
 }
@@ -32,6 +35,9 @@ func hideValues(d *api.Declaration) {
 	for i, setting := range d.GetSettings() {
 		name, _, _ := strings.Cut(setting, "=")
 		d.Settings[i] = name + "=" + hidden
+	}
+	for _, role := range d.GetObjects().GetRoles() {
+		role.Verifier = hidden
 	}
 	for i := range d.GetAccess() {
 		d.Access[i] = hidden

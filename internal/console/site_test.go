@@ -44,7 +44,7 @@ func (f *fleet) serveWith(agent string, newServer func(http.Handler) *httptest.S
 		f.check(enter(func() { reading = a.console.Read() }))
 		return reading
 	})
-	s.Server = newServer(web.NewServer(web.Options{Console: a.console, Enter: enter, Metrics: m, Token: token}).Handler)
+	s.Server = newServer(web.NewServer(web.Options{Console: a.console, Enter: enter, Metrics: m, ShardMetrics: m.Shards, Token: token}).Handler)
 	f.t.Cleanup(s.Close)
 	return s
 }
@@ -93,6 +93,28 @@ func TestMetricsShowAnOutageAndNameNoShard(t *testing.T) {
 		`cellmend_cell_agents_answering{peer_cell="d"} 0`, `cellmend_cell_agents_answering{peer_cell="a"} 2`, "go_goroutines")
 	if strings.Contains(body, "s000") {
 		t.Errorf("a label names a shard or a replica:\n%s", body)
+	}
+}
+
+func TestShardMetricsNameEachShardAndCause(t *testing.T) {
+	f := newFleet(t, 12)
+	f.stores[console.GlobalStore].SetCondition(store.Down)
+	f.killPrimary("s0001")
+	f.breakReplica("s0005-b1", &api.Fault{Name: "database-alert", Evidence: "its archive is late", Wait: api.Wait_WAIT_OPERATOR},
+		func(s *api.Sighting) {
+			s.LagMs, s.Status.DatabaseVersion, s.Status.Complaint = 2500, "15.18", "a secret"
+		})
+	f.breakReplica("s0009-b1", nil, func(s *api.Sighting) { s.Second = true })
+	f.world.Run(25 * time.Second)
+	site := f.serve("b-agent1")
+	_, body := site.get(t, "/metrics/shards?token="+token)
+	wantText(t, body, `fault="primary-dead",shard="s0001"} 25`, `cellmend_shard_outage_seconds{cause="its primary`,
+		`cellmend_shard_fault_seconds{cause="its archive is late",fault="database-alert",replica="s0005-b1"`,
+		`cellmend_replica_working{host="b-host1",replica="s0005-b1",role="follower",shard="s0005",version="15.18"} 1`,
+		`cellmend_replica_lag_seconds{replica="s0005-b1",shard="s0005"} 2.5`)
+	_, report := site.get(t, "/api/shards/s0005?token="+token)
+	if strings.Contains(body, "s0009-b1") || strings.Contains(body+report, "a secret") {
+		t.Errorf("a viewer is shown a secret, or a replica that another agent reports:\n%s\n%s", body, report)
 	}
 }
 

@@ -105,6 +105,10 @@ type State struct {
 	Slots []string
 	// Alerts are for a person. Their text changes only when their cause does.
 	Alerts []string
+	// Complaint is what the server has last logged about the cause of an alert. It may change at any time, and may quote a secret.
+	Complaint string
+	// Version is the database server's, or empty.
+	Version string
 }
 
 // Gate is the guard as its engine sees it.

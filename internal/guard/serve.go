@@ -107,7 +107,11 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 	if g.Slack() > 0 {
 		g.KeepPace() // the monitor has slowed down with the rest, and would be late to find the shortage over
 	}
-	return g.Status(), nil
+	status := g.Status()
+	if byAgent && len(status.GetAlerts()) > 0 {
+		status.Complaint = g.db.Engine.State().Complaint
+	}
+	return status, nil
 }
 
 // hearAgent takes what an agent's request for the status also says. It does not yield.

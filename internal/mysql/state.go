@@ -59,6 +59,7 @@ func (e *Engine) State() engine.State {
 	}
 	if e.run != nil {
 		state.Crowded = e.run.crowd.Present()
+		state.Version = e.run.version
 		state.Report(engine.SettingsRejected, e.settings.Rejection())
 	}
 	if e.run != nil && e.run.service != nil {

@@ -36,6 +36,9 @@ func TestAnArchiveThatTakesNothingIsReportedWhateverItsCommandDoes(t *testing.T)
 			conn := a.connect()
 			fillSegment(t, conn, "a")
 			a.awaitAlert(archive.AlertLate)
+			if strings.HasPrefix(test.command, "no-such-program") {
+				eventually(t, "the shell's own error is reported", func() bool { return strings.Contains(a.state().Complaint, "no-such-program: ") })
+			}
 			if test.mode == "always" {
 				b.awaitAlert(archive.AlertLate)
 				// Left to itself, an archiver makes three tries a minute.

@@ -18,6 +18,9 @@ func (e *Engine) reportHealth(state *engine.State) {
 		state.NeedsCopy = e.adoption == nil
 		return
 	}
+	if state.Version = e.home.ServerVersion(); len(e.alerts) > 0 && s.process != nil {
+		state.Complaint = s.process.ArchiveFailure()
+	}
 	if e.starts.Failure != nil {
 		state.Report(engine.Stopped, e.starts.Failure.Error())
 	}

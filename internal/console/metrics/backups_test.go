@@ -21,7 +21,7 @@ func TestBackupsAreMeasuredByShard(t *testing.T) {
 			{Shard: "undeclared"},
 		}}}
 	})
-	families, err := m.Gather()
+	families, err := m.Shards.Gather()
 	var got []string
 	for _, family := range families {
 		for _, series := range family.GetMetric() {

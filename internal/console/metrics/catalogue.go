@@ -42,7 +42,7 @@ const (
 const prefix = "cellmend_"
 
 // Catalogue lists an agent's own metrics. Each label has a few values, fixed by
-// the code or by the lists of cells and gateways: only those of backups name a shard, and none a replica or a host.
+// the code or by the lists of cells and gateways: none names a shard, a replica or a host.
 func Catalogue() []Metric {
 	of := func(name, kind, help string, labels ...string) Metric {
 		return Metric{prefix + name, kind, help, labels}
@@ -64,9 +64,6 @@ func Catalogue() []Metric {
 		of(stuckFaults, "gauge", "Open faults whose remedy keeps failing."),
 		of(longestOutage, "gauge", "The longest that a shard which the agent watches has taken no writes, or 0. It covers every shard that `status` calls down."),
 		of(exposedShards, "gauge", "Shards of the fleet whose term is older than the global store's reopening, so that their failover needs every cell."),
-		of(backupAge, "gauge", "Time since the last good backup began, of a shard whose primary the agent watches.", "shard"),
-		of(backupOverdue, "gauge", "1 for such a shard that has no good backup from its last two periods. Otherwise absent.", "shard"),
-		of(backupFailing, "gauge", "1 for such a shard whose latest attempt at a backup failed. Otherwise absent.", "shard"),
 		of(oldestHold, "gauge", "Age of the oldest hold (kind repairs) or drain (kind primaries) in force.", "kind"),
 		of(certificates, "gauge", "Time until the first certificate of a role runs out, among the cell's servers, the global store's members, the gateways, the authority, and the clients, viewers and operators that have called the agent within an hour. The role revocation-list is one that is overdue.", "role"),
 		of(repairs, "counter", "Attempts at repairs, and operators' commands, that this agent has ended. The outcome is ok or failed.", "scope", "fault", "outcome"),
@@ -83,7 +80,7 @@ type catalogue map[string]Metric
 
 func newCatalogue() catalogue {
 	c := catalogue{}
-	for _, m := range Catalogue() {
+	for _, m := range append(Catalogue(), ShardCatalogue()...) {
 		c[m.Name[len(prefix):]] = m
 	}
 	return c
@@ -100,4 +97,25 @@ func (c catalogue) gauge(name string) *prometheus.GaugeVec {
 func (c catalogue) histogram(name string) *prometheus.HistogramVec {
 	buckets := []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10, 30}
 	return prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: c[name].Name, Help: c[name].Help, Buckets: buckets}, c[name].Labels)
+}
+
+// scrape gathers the gauges of one reading.
+type scrape struct {
+	catalogue catalogue
+	vectors   map[string]*prometheus.GaugeVec
+}
+
+func (c catalogue) newScrape() scrape { return scrape{c, map[string]*prometheus.GaugeVec{}} }
+
+func (s scrape) gauge(name string, labels ...string) prometheus.Gauge {
+	if s.vectors[name] == nil {
+		s.vectors[name] = s.catalogue.gauge(name)
+	}
+	return s.vectors[name].WithLabelValues(labels...)
+}
+
+func (s scrape) send(out chan<- prometheus.Metric) {
+	for _, vector := range s.vectors {
+		vector.Collect(out)
+	}
 }

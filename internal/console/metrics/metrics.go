@@ -4,6 +4,7 @@ package metrics
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -20,6 +21,8 @@ import (
 // Metrics counts what an agent does. It is safe for concurrent use.
 type Metrics struct {
 	*prometheus.Registry
+	// Shards has those of ShardCatalogue.
+	Shards                                        *prometheus.Registry
 	catalogue                                     catalogue
 	repairs, storeRequests, storeRecords, notices *prometheus.CounterVec
 	repairSeconds, storeSeconds                   *prometheus.HistogramVec
@@ -29,7 +32,7 @@ type Metrics struct {
 func New() *Metrics {
 	c := newCatalogue()
 	m := &Metrics{
-		Registry: prometheus.NewRegistry(), catalogue: c,
+		Registry: prometheus.NewRegistry(), Shards: prometheus.NewRegistry(), catalogue: c,
 		repairs: c.counter(repairs), storeRequests: c.counter(storeRequests), storeRecords: c.counter(storeRecords), notices: c.counter(webhookNotices),
 		repairSeconds: c.histogram(repairSeconds), storeSeconds: c.histogram(storeSeconds),
 	}
@@ -68,7 +71,9 @@ func (m *Metrics) Notified(outcome webhook.Outcome) { m.notices.WithLabelValues(
 
 // Watch takes the gauges from a reading at each scrape. A nil reading gives none.
 func (m *Metrics) Watch(read func() *console.Reading) {
-	m.MustRegister(gauges{m.catalogue, fault.Table(), read})
+	g := gauges{m.catalogue, fault.Table(), read}
+	m.MustRegister(g)
+	m.Shards.MustRegister(shardGauges(g))
 }
 
 // WatchCertificates takes the certificates' ends, by role, at each scrape.
@@ -109,13 +114,9 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	if reading == nil {
 		return
 	}
-	vectors := map[string]*prometheus.GaugeVec{}
-	gauge := func(name string, labels ...string) prometheus.Gauge {
-		if vectors[name] == nil {
-			vectors[name] = g.catalogue.gauge(name)
-		}
-		return vectors[name].WithLabelValues(labels...)
-	}
+	scraped := g.catalogue.newScrape()
+	defer scraped.send(out)
+	gauge := scraped.gauge
 	digest := reading.Digest
 	gauge(ready).Set(truth(digest.GetReady()))
 	gauge(storeUp, console.GlobalStore).Set(truth(digest.GetGlobalStore().GetUp()))
@@ -127,21 +128,15 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	for _, m := range digest.GetMachines() {
 		gauge(machines, api.Word(m.GetState())).Inc()
 	}
-	readBackups(reading, gauge)
 	gauge(exposedShards).Set(float64(reading.Exposed))
 	for cell, n := range reading.Answering {
 		gauge(cellAgents, cell).Set(float64(n))
 	}
 	var conditions [api.Condition_CONDITION_UNREACHABLE + 1]int
-	// idle holds the shards whose primary says that it takes no writes, here or to a follower here.
-	idle := map[string]bool{}
 	var far *api.FarLag
 	for _, r := range digest.GetReplicas() {
 		conditions[r.GetCondition()]++
 		far = console.AddFarLag(far, r.GetFarLag())
-		if status := r.GetStatus(); status.GetRecord().GetPrimary() == r.GetReplica() && fault.Outage(status) != "" || status.GetPrimaryFlow() == api.Flow_FLOW_STALLED {
-			idle[r.GetShard()] = true
-		}
 	}
 	if far != nil {
 		gauge(farLagBytes).Set(float64(far.GetBytes()))
@@ -152,12 +147,11 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	}
 
 	// Each list is taken newest first, so that the oldest is the last to set its gauge.
-	age := func(sinceMs int64) float64 { return max(0, reading.Now.Sub(time.UnixMilli(sinceMs)).Seconds()) }
+	age := func(sinceMs int64) float64 { return since(reading, sinceMs).Seconds() }
 	for _, hold := range newestFirst(reading.Holds) {
 		gauge(oldestHold, holdKind(hold.GetKind())).Set(age(hold.GetSinceUnixMs()))
 	}
-	// This agent's own evidence of an outage counts too, since it may be unable to ask the others.
-	stuck, outage := gauge(stuckFaults), reading.Outage.Seconds()
+	stuck := gauge(stuckFaults)
 	for _, f := range newestFirst(digest.GetFaults()) {
 		scope, wait := api.Word(f.GetScope()), api.Word(f.GetWait())
 		gauge(openFaults, scope, f.GetName(), wait).Inc()
@@ -167,14 +161,36 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 			gauge(copyLeft, f.GetShard(), f.GetReplica()).Set(float64(max(c.GetTotalBytes(), c.GetDoneBytes()) - c.GetDoneBytes()))
 			gauge(copyTimeLeft, f.GetShard(), f.GetReplica()).Set(float64(c.GetLeftMs()) / 1000)
 		}
-		if g.stopsWrites(f, idle[f.GetShard()]) {
-			outage = max(outage, age(f.GetSinceUnixMs()))
+	}
+	var longest time.Duration
+	for _, o := range g.outages(reading) {
+		longest = max(longest, o.Length)
+	}
+	gauge(longestOutage).Set(longest.Seconds())
+}
+
+// outages adds this agent's own evidence to what the agents have found together, since it may be unable to ask the others.
+func (g gauges) outages(reading *console.Reading) map[string]console.Outage {
+	// idle holds the shards whose primary says that it takes no writes, here or to a follower here.
+	idle := map[string]bool{}
+	for _, r := range reading.Digest.GetReplicas() {
+		status := r.GetStatus()
+		if status.GetRecord().GetPrimary() == r.GetReplica() && fault.Outage(status) != "" || status.GetPrimaryFlow() == api.Flow_FLOW_STALLED {
+			idle[r.GetShard()] = true
 		}
 	}
-	gauge(longestOutage).Set(outage)
-	for _, vector := range vectors {
-		vector.Collect(out)
+	down := maps.Clone(reading.Outages)
+	for _, f := range reading.Digest.GetFaults() {
+		if o := down[f.GetShard()]; g.stopsWrites(f, idle[f.GetShard()]) {
+			o.Length, o.Cause = max(o.Length, since(reading, f.GetSinceUnixMs())), cmp.Or(o.Cause, "its primary takes no writes")
+			down[f.GetShard()] = o
+		}
 	}
+	return down
+}
+
+func since(reading *console.Reading, unixMs int64) time.Duration {
+	return max(0, reading.Now.Sub(time.UnixMilli(unixMs)))
 }
 
 // stopsWrites reports whether a fault is of a whole shard that has no primary, or one that takes no writes.

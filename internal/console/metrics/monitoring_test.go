@@ -28,8 +28,9 @@ func TestAlertsAndPanelsUseOnlyMetricsThatExist(t *testing.T) {
 	if !json.Valid([]byte(grafana)) {
 		t.Error("grafana.json is not JSON")
 	}
+	all := append(metrics.Catalogue(), metrics.ShardCatalogue()...)
 	for _, name := range regexp.MustCompile(`cellmend_\w+`).FindAllString(read(t, "monitoring/alerts.yml")+grafana, -1) {
-		if !slices.ContainsFunc(metrics.Catalogue(), func(m metrics.Metric) bool { return m.Name == strings.TrimSuffix(name, "_bucket") }) {
+		if !slices.ContainsFunc(all, func(m metrics.Metric) bool { return m.Name == strings.TrimSuffix(name, "_bucket") }) {
 			t.Errorf("there is no metric %s", name)
 		}
 	}

@@ -73,9 +73,9 @@ func (p *page) vitals(r *api.ShardReport) {
 			row[2], row[3], row[4] = api.Word(status.GetFlow()), measured(vitals.GetSyncMicros()), measured(vitals.GetCommitMicros())
 			row[5], row[6] = size(vitals.GetReceivedBytes()), links(vitals)
 		}
-		rows = append(rows, row)
+		rows = append(rows, append(row, status.GetDatabaseVersion()))
 	}
-	p.table("REPLICA BUILD FLOW SYNC COMMIT RECEIVED ROUND-TRIPS", rows)
+	p.table("REPLICA BUILD FLOW SYNC COMMIT RECEIVED ROUND-TRIPS SERVER", rows)
 }
 
 func measured(n uint32) string {
@@ -114,18 +114,7 @@ func copyProgress(r *api.ShardReport, status *api.Status) string {
 	return " (" + progress + ")"
 }
 
-func role(r *api.ShardReport, id string) string {
-	switch record := r.GetInspection().GetRecord(); {
-	case record == nil:
-		return ""
-	case id == record.GetPrimary():
-		return "primary"
-	case shard.Member(record, id) != nil:
-		return "follower"
-	default:
-		return "observer"
-	}
-}
+func role(r *api.ShardReport, id string) string { return shard.Role(r.GetInspection().GetRecord(), id) }
 
 // lag is how far a replica's applied index is behind the end of its primary's log.
 func lag(r *api.ShardReport, status *api.Status) string {
@@ -240,6 +229,12 @@ func Explanation(r *api.ShardReport, recent []*api.Repair) string {
 			{"  you can", e.GetNext()},
 			{"  advice", e.GetAdvice()},
 		}, func(row []string) bool { return row[1] == "" }))
+	}
+	for _, s := range r.GetInspection().GetReplicas() {
+		if said := s.GetStatus().GetComplaint(); said != "" {
+			p.gap()
+			p.line("The server of %s has logged: %s", s.GetMember().GetId(), said)
+		}
 	}
 	if len(r.GetFaults()) == 0 {
 		p.gap()

@@ -49,9 +49,10 @@ type Console interface {
 type Options struct {
 	Console Console
 	// Enter runs a function with the console's turn, and fails once the agent is stopping.
-	Enter   func(func()) error
-	Metrics prometheus.Gatherer
-	Token   string
+	Enter func(func()) error
+	// Metrics name no shard, replica or host, and ShardMetrics do.
+	Metrics, ShardMetrics prometheus.Gatherer
+	Token                 string
 }
 
 type site struct {
@@ -65,6 +66,7 @@ func NewServer(options Options) *http.Server {
 	private := http.NewServeMux()
 	private.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, assets, "assets/dashboard.html") })
 	private.Handle("GET /metrics", promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{}))
+	private.Handle("GET /metrics/shards", promhttp.HandlerFor(s.ShardMetrics, promhttp.HandlerOpts{}))
 	private.Handle("GET /api/overview", s.report(func(*http.Request) (proto.Message, error) {
 		return s.Console.Overview(&api.OverviewRequest{WithShards: true})
 	}))

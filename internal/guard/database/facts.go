@@ -21,13 +21,14 @@ type Facts struct {
 type flags struct {
 	Disk                                api.Disk
 	opened                              uint64
+	version                             string
 	hasClientData, backlogged, starting bool
 }
 
 // FactsOf picks the facts out of a state.
 func FactsOf(state engine.State) Facts {
 	return Facts{
-		flags{state.Disk, state.Opened, state.HasClientData, state.Backlogged, state.Applied == 0},
+		flags{state.Disk, state.Opened, state.Version, state.HasClientData, state.Backlogged, state.Applied == 0},
 		state.Settings, state.Conditions, state.Alerts, state.Slots,
 	}
 }
@@ -78,5 +79,6 @@ func (f Facts) Describe(status *api.Status) {
 	status.ShutOut, status.HostUnfit = f.Why(engine.ShutOut), f.Why(engine.HostUnfit)
 	status.FillingDisk, status.OutOfRoom = f.Why(engine.FillingDisk), f.Why(engine.OutOfRoom)
 	status.HasClientData, status.Starting, status.Backlogged = f.hasClientData, f.starting, status.GetBacklogged() || f.backlogged
+	status.DatabaseVersion = f.version
 	status.Settings, status.Alerts, status.Slots = f.Settings, f.alerts, f.slots
 }

@@ -73,9 +73,11 @@ func socket(home uintptr, port int) string {
 
 // Connector opens connections through a home's sockets, for clients and for the guard.
 type Connector struct {
-	home   *Dir
-	door   child.Door
-	secret atomic.Pointer[Secret]
+	home *Dir
+	door child.Door
+	// version is what the server said at the latest login.
+	version atomic.Value
+	secret  atomic.Pointer[Secret]
 	// port is where the replica's database port listens, once it does.
 	port atomic.Pointer[net.TCPAddr]
 	// running is the latest server to be started. loginAbandoned says that a Login to it was given up.
@@ -221,7 +223,17 @@ func (c *Connector) Connect(ctx context.Context, conninfo string) (*pgconn.PgCon
 		config.Database = spareDatabase
 		conn, err = pgconn.ConnectConfig(ctx, config)
 	}
+	if err == nil && config.Port == serverPort {
+		number, _, _ := strings.Cut(conn.ParameterStatus("server_version"), " ")
+		c.version.Store(number)
+	}
 	return conn, err
+}
+
+// ServerVersion returns that of the server which last took a login, such as 15.18, or "".
+func (c *Connector) ServerVersion() string {
+	number, _ := c.version.Load().(string)
+	return number
 }
 
 // liftTimeout turns off transaction_timeout, which a server before version 17 would refuse at the login.

@@ -93,7 +93,8 @@ type lastWords struct {
 	entries []*pgconn.PgError
 	// accused has the files in which the server has met a bad page, and whether that was as it read one for use.
 	// A base backup's word is weaker, since it reads pages while they are written.
-	accused map[wal.File]bool
+	accused   map[wal.File]bool
+	archiving archiveWords
 	// onAccusal may be nil.
 	onAccusal func()
 }
@@ -120,6 +121,7 @@ func (w *lastWords) take(line string) {
 			w.entry.Routine, w.entry.File = end[1], end[2]
 			w.accuse(w.entry)
 			w.keep(w.entry)
+			w.archiving.note(w.entry)
 			w.entry = nil
 			return
 		}
@@ -128,6 +130,8 @@ func (w *lastWords) take(line string) {
 		w.entry = &pgconn.PgError{Severity: start[1], Code: start[2], Message: strings.ToValidUTF8(start[3], "?")}
 	} else if _, detail, found := strings.Cut(line, "DETAIL:  "); found && w.entry != nil {
 		w.entry.Detail = strings.ToValidUTF8(detail, "?")
+	} else if w.entry == nil {
+		w.archiving.hear(line)
 	}
 }
 

@@ -1,0 +1,101 @@
+package metrics
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"cellmend/api"
+	"cellmend/internal/console"
+)
+
+// The names of the metrics that name a shard, a replica or a host.
+const (
+	replicaWorking = "replica_working"
+	replicaLag     = "replica_lag_seconds"
+	shardOutage    = "shard_outage_seconds"
+	shardFault     = "shard_fault_seconds"
+	hostTrouble    = "host_trouble"
+	holdAge        = "hold_seconds"
+)
+
+// maxCause bounds a label that holds a sentence.
+const maxCause = 200
+
+// ShardCatalogue lists the metrics that name a shard, a replica or a host. They are served apart, so that each fleet can choose how
+// often to scrape them. A sound replica has two series at most, from one agent. The rest exist only while something is wrong.
+func ShardCatalogue() []Metric {
+	of := func(name, help string, labels ...string) Metric { return Metric{prefix + name, "gauge", help, labels} }
+	return []Metric{
+		of(replicaWorking, "1 if a replica serves or follows. The role is the last that it reported, and the version is its database server's.",
+			"shard", "replica", "host", "role", "version"),
+		of(replicaLag, "Age of the oldest entry that a follower or an observer is known to have yet to apply. Absent while it does not answer.",
+			"shard", "replica"),
+		of(shardOutage, "How long a shard has taken no writes. The fault is its shard-wide one, if it has any.", "shard", "fault", "cause"),
+		of(shardFault, "Age of an open fault. The cause is given for what a database itself reports.",
+			"shard", "replica", "scope", "fault", "wait", "stuck", "cause"),
+		of(backupAge, "Time since the last good backup began, of a shard whose primary the agent watches.", "shard"),
+		of(backupOverdue, "1 for such a shard that has no good backup from its last two periods. Otherwise absent.", "shard"),
+		of(backupFailing, "1 for such a shard whose latest attempt at a backup failed. Otherwise absent.", "shard"),
+		of(hostTrouble, "1 for a host that is down, or whose machine is full, sick or silent.", "host", "state"),
+		of(holdAge, "Age of a hold (kind repairs) or a drain (kind primaries).", "kind", "scope"),
+	}
+}
+
+type shardGauges gauges
+
+// Describe sends nothing, since which series exist depends on the reading.
+func (shardGauges) Describe(chan<- *prometheus.Desc) {}
+
+func (g shardGauges) Collect(out chan<- prometheus.Metric) {
+	reading := g.read()
+	if reading == nil {
+		return
+	}
+	s := g.catalogue.newScrape()
+	defer s.send(out)
+	for _, r := range reading.Replicas {
+		m := r.GetMember()
+		s.gauge(replicaWorking, r.GetShard(), m.GetId(), m.GetHost(), r.Role, r.GetStatus().GetDatabaseVersion()).Set(truth(r.Working))
+		if r.GetStatus() != nil && r.GetUnreachable() == "" && !r.GetStatus().GetLeading() {
+			s.gauge(replicaLag, r.GetShard(), m.GetId()).Set(float64(r.GetLagMs()) / 1000)
+		}
+	}
+	g.collectFaults(s, reading)
+	readBackups(reading, s.gauge)
+	for _, host := range reading.Digest.GetHostsDown() {
+		s.gauge(hostTrouble, host, "down").Set(1)
+	}
+	for _, m := range reading.Digest.GetMachines() {
+		if m.GetState() > api.MachineState_MACHINE_WELL {
+			s.gauge(hostTrouble, m.GetHost(), api.Word(m.GetState())).Set(1)
+		}
+	}
+	for _, hold := range reading.Holds {
+		s.gauge(holdAge, holdKind(hold.GetKind()), hold.GetScope()).Set(since(reading, hold.GetSinceUnixMs()).Seconds())
+	}
+}
+
+func (g shardGauges) collectFaults(s scrape, reading *console.Reading) {
+	wide := map[string]string{}
+	for _, f := range reading.Digest.GetFaults() {
+		// Other faults' evidence has measurements, each of which would make a new series.
+		var cause string
+		if f.GetName() == "database-alert" || f.GetName() == "log-filling-disk" {
+			cause = label(f.GetEvidence())
+		}
+		scope, wait, stuck := api.Word(f.GetScope()), api.Word(f.GetWait()), strconv.FormatBool(f.GetStuck())
+		s.gauge(shardFault, f.GetShard(), f.GetReplica(), scope, f.GetName(), wait, stuck, cause).Set(since(reading, f.GetSinceUnixMs()).Seconds())
+		if f.GetReplica() == "" {
+			wide[f.GetShard()] = f.GetName()
+		}
+	}
+	for name, o := range gauges(g).outages(reading) {
+		s.gauge(shardOutage, name, wide[name], label(o.Cause)).Set(o.Length.Seconds())
+	}
+}
+
+func label(sentence string) string {
+	return strings.ToValidUTF8(sentence[:min(len(sentence), maxCause)], "")
+}
