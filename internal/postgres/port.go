@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cellmend/internal/cpu"
 	"cellmend/internal/postgres/commitgate"
 	"cellmend/internal/postgres/door"
 	"cellmend/internal/postgres/front"
@@ -38,9 +39,9 @@ type port struct {
 func (p port) Dial(ctx context.Context) (net.Conn, error) { return p.e.home.Dial(ctx) }
 
 func (p port) newDoor() *door.Door {
-	return door.New(runtime.NumCPU(), func() bool {
+	return door.New(runtime.NumCPU(), func(holding bool) bool {
 		process := gatedReplica{p.e}.Process()
-		return process != nil && process.Crowd.Present()
+		return process != nil && process.Crowd.Present() || holding && cpu.Wanted() > runtime.NumCPU()
 	})
 }
 

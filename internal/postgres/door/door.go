@@ -20,13 +20,13 @@ import (
 const (
 	// LongestWait bounds a request's time at the door.
 	LongestWait = 2 * time.Second
-	// The server always gets leastEach requests for each processor. That is more than a crowd, so the door's own work does not hide one.
-	leastEach = 6
+	// The server always gets leastEach requests for each processor. That keeps it busy while some wait for their commits.
+	leastEach = 3
 )
 
 // Door counts one port's requests. It is safe for concurrent use.
 type Door struct {
-	crowded func() bool
+	crowded func(holding bool) bool
 
 	mu    sync.Mutex
 	limit overload.Limit
@@ -37,7 +37,8 @@ type Door struct {
 }
 
 // New returns the Door of a server with so many processors. Crowded reports whether its clients want far more, and must not wait.
-func New(processors int, crowded func() bool) *Door {
+// It is told whether the door is holding requests back, and so hiding the crowd.
+func New(processors int, crowded func(holding bool) bool) *Door {
 	// Later requests slow an earlier one too, so none shows how long it would take alone, and the bound stays at its least.
 	return &Door{crowded: crowded, limit: overload.Limit{Least: leastEach * processors, Together: 1}}
 }
@@ -73,8 +74,8 @@ func (d *Door) hasRoom(behind int) bool {
 		return true
 	}
 	// While work is wasted, the pace of answers says little of what the server could do.
-	inTime := d.limit.Admits(0, behind) || d.limit.Wait(d.limit.Least) > LongestWait
-	return inTime && time.Since(d.wasted) > LongestWait || !d.crowded()
+	inTime := d.limit.Admits(0, behind) || d.limit.Wait(d.limit.Least) > 2*d.limit.Bound()
+	return inTime && time.Since(d.wasted) > LongestWait || !d.crowded(len(d.queue) > 0)
 }
 
 func (d *Door) take(v *Visitor, opens bool) {

@@ -21,7 +21,7 @@ func (l load) run(t *testing.T, beside func(*Door)) (useful float64, waited int6
 	const lasts, slice = 20 * time.Second, 50 * time.Millisecond
 	var running, answered, waits atomic.Int64
 	synctest.Test(t, func(t *testing.T) {
-		d, began := New(1, func() bool { return l.crowded }), time.Now()
+		d, began := New(1, func(bool) bool { return l.crowded }), time.Now()
 		request := func(v *Visitor) {
 			ctx, cancel := context.WithTimeout(t.Context(), l.deadline)
 			defer cancel()

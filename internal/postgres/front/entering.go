@@ -1,15 +1,17 @@
 package front
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cellmend/internal/postgres/door"
 	"cellmend/internal/transport/proxy"
 )
 
-// The refusal ends the session. A client that ignored a failed BEGIN could otherwise go on outside its transaction.
 var errOverloaded = fmt.Errorf("%w are busy: the server is overloaded, and this transaction was not begun", ErrFull)
 
 // entering is a session's place at its port's door.
@@ -52,14 +54,23 @@ func (s *portSession) toServer(request []byte) error {
 }
 
 func (s *portSession) endWait(admitted bool) error {
+	requests := s.entering.waiting
+	s.entering.waiting = nil
 	// The server may be in the middle of a notification, which a refusal must not cut.
-	if !admitted && s.answers.have == 0 && len(s.held.bytes) == 0 {
+	if admitted || s.answers.have > 0 || len(s.held.bytes) > 0 {
+		return s.pump.ToServer(requests)
+	}
+	// A client that overlooked a failed BEGIN would go on outside its transaction, so its session ends. A login is too dear for that to be the rule.
+	text := bytes.ToLower(requests)
+	mayBegin := bytes.Contains(text, []byte("begin")) || bytes.Contains(text, []byte("start"))
+	if mayBegin || !s.requests.answered(s.answers.readies+1) {
 		s.refuse(errOverloaded)
 		return errOverloaded
 	}
-	requests := s.entering.waiting
-	s.entering.waiting = nil
-	return s.pump.ToServer(requests)
+	failure := pgproto3.ErrorResponse{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: TooManyConnections, Message: errOverloaded.Error()}
+	answer, _ := failure.Encode(nil) // both are short
+	answer, _ = (&pgproto3.ReadyForQuery{TxStatus: 'I'}).Encode(answer)
+	return s.Answer(answer)
 }
 
 // leave tells the door that the server has answered all that it was given, or that the session has ended.

@@ -18,7 +18,7 @@ func TestARequestThatTheDoorRefusesNeverReachesTheServer(t *testing.T) {
 	t.Parallel()
 	var crowded atomic.Bool
 	var queries atomic.Int64
-	d := door.New(1, crowded.Load)
+	d := door.New(1, func(bool) bool { return crowded.Load() })
 	_, addr := serveAs(t, func(server net.Listener) *Front {
 		f := New(echo{listener: server}, nil)
 		f.Door = d
@@ -34,13 +34,13 @@ func TestARequestThatTheDoorRefusesNeverReachesTheServer(t *testing.T) {
 			_ = backend.Flush()
 		}
 	})
-	ask := func(application string) error {
+	ask := func(application, query string) error {
 		conn, err := pgconn.Connect(t.Context(), "postgres://user@"+addr+"?sslmode=disable&application_name="+application)
 		if err != nil {
 			return err
 		}
 		defer conn.Close(t.Context())
-		return conn.Exec(t.Context(), "select 1").Close()
+		return conn.Exec(t.Context(), query).Close()
 	}
 
 	// At the pace of the few that are answered, the rest of these would take far too long.
@@ -53,16 +53,22 @@ func TestARequestThatTheDoorRefusesNeverReachesTheServer(t *testing.T) {
 		d.Leave(&crowd[i], true)
 	}
 	crowded.Store(true)
-	must(t, ask("psql"))
-	if refused, is := errors.AsType[*pgconn.PgError](ask("shop")); !is || refused.Code != TooManyConnections || queries.Load() != 1 {
-		t.Fatalf("it was told %v, and the server has had %d queries", refused, queries.Load())
-	}
+	must(t, ask("psql", "select 1"))
 	var asking sync.WaitGroup
+	for query, severity := range map[string]string{"select 1": "ERROR", "Begin": "FATAL"} {
+		asking.Go(func() {
+			refused, is := errors.AsType[*pgconn.PgError](ask("shop", query))
+			if !is || refused.Code != TooManyConnections || refused.Severity != severity || queries.Load() != 1 {
+				t.Errorf("%q was told %v, and the server has had %d queries", query, refused, queries.Load())
+			}
+		})
+	}
+	asking.Wait()
 	defer asking.Wait()
 	asking.Go(func() {
 		time.Sleep(door.LongestWait / 20) // the next one most likely waits by then
 		crowded.Store(false)
 		d.Leave(&crowd[len(crowd)-1], true)
 	})
-	must(t, ask("shop"))
+	must(t, ask("shop", "select 1"))
 }
