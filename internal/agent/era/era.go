@@ -11,8 +11,12 @@ import (
 	"cellmend/internal/transport"
 )
 
-// recordsAtOnce bounds the records in one answer.
-const recordsAtOnce = 256
+const (
+	// recordsAtOnce bounds the records in one answer.
+	recordsAtOnce = 256
+	// noticesAtOnce bounds the new connections to one host.
+	noticesAtOnce = 32
+)
 
 // Messenger carries the news of promotions for one agent.
 type Messenger struct {
@@ -127,7 +131,9 @@ func (m *Messenger) tellDemoted() {
 	m.told = told
 	sched.Each(m.Sched, slices.Sorted(maps.Keys(byHost)), func(host string) {
 		if notices := byHost[host]; m.tell(notices[m.Sched.Rand().IntN(len(notices))]) {
-			sched.Each(m.Sched, notices, func(n notice) { m.tell(n) })
+			for batch := range slices.Chunk(notices, noticesAtOnce) {
+				sched.Each(m.Sched, batch, func(n notice) { m.tell(n) })
+			}
 		}
 	})
 }

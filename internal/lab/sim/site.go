@@ -47,6 +47,8 @@ type SiteLoss struct {
 	Replaces, NoAgents bool
 	// LosesStoreAgain empties the site's global store before the move back.
 	LosesStoreAgain bool
+	// Renews replaces a replica in each region before the move back, and Twice then loses the region again.
+	Renews, Twice bool
 }
 
 func siteScenario(seed uint64) Scenario {
@@ -64,6 +66,7 @@ func siteScenario(seed uint64) Scenario {
 		action := oneOf(g.Rand, KillAgent, KillAgent, PauseAgent, CutAgent, Kill, Restart, Reboot, Pause, GlobalOutage, LateWrite, Delay, Repeat, Drop)
 		g.add(Event{Aim: g.step(), Skip: oneOf(g.Rand, 0, 0, 1, 2, 3), Action: action, Target: Involved})
 	}
+	loss.Renews, loss.Twice = sometimes(), !loss.Replaces && g.IntN(6) == 0
 	g.Loss = loss
 	return g.Scenario
 }
@@ -75,16 +78,27 @@ type disaster struct {
 	site, home *api.Region
 	// left is the global store that the lost region keeps, or nil.
 	left *simStore
+	// forks counts the promotions before this one.
+	forks int
 	// strays is set while stray writes reach the lost region.
 	strays bool
 }
 
 func newDisaster(sh *simShard, loss SiteLoss) *disaster {
 	regions := sh.nearAndFar()
-	return &disaster{simShard: sh, SiteLoss: loss, home: regions[0], site: regions[1]}
+	return &disaster{simShard: sh, SiteLoss: loss, home: regions[0], site: regions[1], forks: len(sh.judge.newest().GetForks())}
 }
 
 func (sh *simShard) loseRegion(s Scenario) {
+	sh.loseRegionOnce(s)
+	if s.Loss.Twice && sh.verdict.result.Violation == nil {
+		// The lost region's operator may have taken the site's cells out of the fleet, and `apply` lists them again.
+		sh.world.Do(sh.operator, func() { _ = sh.admin().ListCells() }) // with no list, the next promotion fails
+		sh.loseRegionOnce(s)
+	}
+}
+
+func (sh *simShard) loseRegionOnce(s Scenario) {
 	d := newDisaster(sh, *s.Loss)
 	sh.load.start(requestEvery)
 	sh.await(Setup, recoverWithin, sh.unhealthy)
@@ -129,7 +143,7 @@ func (d *disaster) lose() (heal func()) {
 	d.judge.notef("FAULT the region is lost: %+v", d.SiteLoss)
 	if d.KeepsStore {
 		d.left, d.global = d.global, newStore(d.world)
-		d.global.addr = "site:1"
+		d.global.addr = fmt.Sprint("site:", d.forks)
 		d.left.OnWrite(d.leftWrite)
 		d.goingBack(nil)
 		d.global.Restore(backup)
@@ -160,7 +174,7 @@ func (d *disaster) leftWrite(_ int64, events []store.Event) {
 		case w.Kind == store.WroteLock:
 			d.judge.holders[w.Term] = w.Holder
 		case w.Kind != store.WroteRecord || d.judge.recordOf(w.Record.GetTerm()) != nil:
-		case len(w.Record.GetForks()) > 0:
+		case len(w.Record.GetForks()) > d.forks:
 			d.judge.fail(P4, "the store that was left behind committed term %s of the site's history", shard.FormatTerm(w.Record.GetTerm()))
 		default:
 			d.judge.notef("COMMIT in the lost region, term %s: primary %s", shard.FormatTerm(w.Record.GetTerm()), w.Record.GetPrimary())
@@ -255,9 +269,8 @@ func (d *disaster) goOnApart() {
 
 func (d *disaster) replaceAtHome() {
 	for _, r := range d.present() {
-		if c := r.machine.cell; d.atHome(c) {
-			c.agents[0].command(func(a *agent.Agent) (*api.Repair, error) { return a.Replace(r.id(), operatorName) })
-			d.run(5 * time.Second)
+		if d.atHome(r.machine.cell) {
+			d.replace(r)
 		}
 	}
 }
@@ -328,8 +341,23 @@ func (d *disaster) rejoin() {
 	d.run(repairWithin / 2) // agents must not carry that spec out by themselves
 }
 
+func (d *disaster) renew() {
+	for _, home := range []bool{false, true} {
+		d.run(repairWithin / 3)
+		r := oneOf(d.world.Rand(), slices.DeleteFunc(d.present(), func(r *replica) bool { return d.atHome(r.machine.cell) != home })...)
+		d.replace(r)
+	}
+}
+
+func (d *disaster) replace(r *replica) {
+	r.machine.cell.agents[0].command(func(a *agent.Agent) (*api.Repair, error) { return a.Replace(r.id(), operatorName) })
+	d.run(5 * time.Second)
+}
+
 func (d *disaster) moveBack() {
-	d.run(3 * time.Second)
+	if d.run(3 * time.Second); d.Renews {
+		d.renew()
+	}
 	if d.judge.newest().GetSite() == nil {
 		d.judge.fail(Orders, "the shard left its site before an operator moved it back")
 	}
