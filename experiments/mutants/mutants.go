@@ -60,7 +60,7 @@ func mutants() []mutant {
 			{standingGo, "c.guess(s.above)", "c.guess(max(s.above, c.blocks))"},
 		}},
 		{"hold-wait", "a hold's wait for the lease of an agent that it missed", []edit{
-			{"internal/timing/store.go", "return t.AgentLease() * 9 / 8", "return p.Turn"},
+			{"internal/timing/store.go", "return t.AgentLease() * 9 / 8", "return t.policy.Turn"},
 		}},
 		{"hold-read", "the reading of the holds at each renewal, which leaves them to the watch", []edit{
 			{"internal/store/holdreader.go", "h.side.apply(Event{Pair: p})", "_ = p"},
