@@ -60,7 +60,7 @@ func givable(p []byte, requests pipeline, answers *framer, within reach) int {
 	for rest := p; len(rest) > 0; {
 		if requests.have == 0 && !requests.unsynced {
 			answered := requests.answered(answers.readies)
-			command := strings.IndexByte(commands, rest[0]) >= 0
+			command := strings.IndexByte(commands, rest[0]) >= 0 || rest[0] == 'S' && requests.mixed
 			reached := within == openRequest || within == openTransaction && answers.transaction.outside
 			if answered && reached || command && !answered {
 				return len(p) - len(rest)

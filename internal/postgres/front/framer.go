@@ -44,6 +44,9 @@ type framer struct {
 	transaction transaction
 	// readies counts the ReadyForQuery messages.
 	readies int
+	// failed says that an error has come since the last, and completed counts the commands that had ended well before that.
+	failed    bool
+	completed int
 	// idle says that the last message was a ReadyForQuery outside any transaction.
 	idle bool
 	// backup says that the session copies the server's files, which are of no use until the messages that end the copy.
@@ -69,6 +72,9 @@ func (f *framer) hasValues(p []byte) (values bool) {
 				f.readies++
 			}
 		}
+		if f.have == 0 {
+			f.count(kind)
+		}
 		values, f.greeting = values || f.isValue(kind), f.greeting && kind != 'K'
 	}
 	return values
@@ -80,4 +86,18 @@ func (f *framer) isValue(kind byte) bool {
 		return kind != copyData
 	}
 	return strings.IndexByte(bareKinds, kind) < 0 && (kind != setting || !f.greeting)
+}
+
+// count takes the kind of a message that has ended.
+func (f *framer) count(kind byte) {
+	switch kind {
+	case 'Z':
+		f.failed, f.completed = false, 0
+	case 'E':
+		f.failed = true
+	case '1', '2', '3', 'T', 'n', 'C', 'I', 's':
+		if !f.failed {
+			f.completed++
+		}
+	}
 }

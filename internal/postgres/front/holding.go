@@ -220,6 +220,7 @@ func (s *heldSession) givable(requests []byte) int {
 	case s.who.Gateway != nil && s.who.Gateway.Standby:
 		return len(requests) // it commits nothing
 	}
+	s.requests.noteSkipped(&s.answers)
 	return givable(requests, s.requests, &s.answers, within)
 }
 
@@ -311,11 +312,12 @@ func (s *heldSession) giveWaiting() (err error) {
 	if len(s.waiting) == 0 {
 		return nil
 	}
-	n := s.givable(s.waiting)
-	if n > 0 {
-		err = s.give(s.waiting[:n])
+	for n := -1; n != 0 && err == nil; s.waiting = s.waiting[n:] {
+		if n = s.givable(s.waiting); n > 0 {
+			err = s.give(s.waiting[:n])
+		}
 	}
-	if s.waiting = s.waiting[n:]; len(s.waiting) == 0 {
+	if len(s.waiting) == 0 {
 		s.waiting = nil
 	}
 	s.pump.PauseRequests(len(s.waiting) >= maxWaiting)
