@@ -48,7 +48,7 @@ func ownerOf(launch replica.Launch) string {
 func opener(options mysql.Options) replica.Engine {
 	return func(env *replica.Env, gate engine.Gate) (_ engine.Engine, err error) {
 		options.Sched, options.Dir, options.Disk, options.Shard = env.Real, env.Launch.DataDir, env.Data, ownerOf(env.Launch)
-		options.TLS, options.Log = env.Creds.PublicTLS(), env.Log
+		options.TLS, options.Log, options.AbandonedDir = env.Creds.PublicTLS(), env.Log, env.Launch.AbandonedDir
 		if options.Password, err = config.LoadSHA2(env.Launch.PasswordFile, env.Launch.Identity.GetHost()); err != nil {
 			return nil, err
 		}

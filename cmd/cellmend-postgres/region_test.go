@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -81,6 +82,12 @@ func TestASiteTakesOverAndTheLostWritesCanBeRead(t *testing.T) {
 	await(primary(), rows, "1-before 3-at-the-site")
 	if cell := shard.Primary(f.record(t, "s0001")).GetCell(); cell != "a" {
 		t.Errorf("after the move back, the primary is in cell %s", cell)
+	}
+	logs, _ := filepath.Glob(filepath.Join(f.Dir(), "data", "*", "replicas", "s0001-a1", "log"))
+	log, err := os.ReadFile(logs[0])
+	must(t, err)
+	if copied := regexp.MustCompile(`took a whole copy.*`).Find(log); !regexp.MustCompile(`reused\D+\d{8}`).Match(copied) {
+		t.Errorf("the new copy took under 10 MB from the abandoned data: %s", copied)
 	}
 	if got := f.readAbandoned(t, "s0001-a1", rows); !strings.Contains(got, `"1-before 2-lost"`) {
 		t.Errorf("the abandoned data has %s", got)

@@ -71,6 +71,7 @@ func opener(options postgres.Options, audit auditLog) replica.Engine {
 	return func(env *replica.Env, gate engine.Gate) (engine.Engine, error) {
 		options.Sched, options.Dir, options.Password = env.Real, env.Launch.DataDir, string(env.Password.Verifier())
 		options.Shard = env.Launch.Identity.GetFleet() + "/" + env.Launch.Identity.GetShard()
+		options.AbandonedDir = env.Launch.AbandonedDir
 		options.HostDir = filepath.Dir(filepath.Dir(env.Launch.Dir))
 		options.Creds, options.Log = env.Creds, env.Log
 		options.Disk, options.FreeSpace = env.Data, disk.FreeSpace

@@ -135,7 +135,7 @@ func (a *attempt) setAbandonedAside() error {
 		return api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "the record does not show that the data of %s may be abandoned", a.id)
 	}
 	a.opts.Log.Warn("keeping data that the promoted site lacks", "replica", a.id, "data", a.opts.Layout.Retired())
-	return keepData(a.copies(a.id).Data, a.opts.Layout, a.id, "abandoned-"+a.stamp())
+	return keepData(a.copies(a.id).Data, a.opts.Layout, a.id, abandonedMark+a.stamp())
 }
 
 // readdress moves a replica that is about to start to the host's present address, with the ports that it has.

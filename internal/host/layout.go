@@ -25,6 +25,14 @@ func (l Layout) replicas() string { return filepath.Join(l.Data, "replicas") }
 // Retired holds the data of retired replicas, until an operator removes it.
 func (l Layout) Retired() string { return filepath.Join(l.Data, "retired") }
 
+// abandonedMark comes before the time in the name of data that has writes which a promoted site lacks.
+const abandonedMark = "abandoned-"
+
+// AbandonedPrefix begins the path of each such directory of a replica.
+func (l Layout) AbandonedPrefix(id string) string {
+	return filepath.Join(l.Retired(), id+"-"+abandonedMark)
+}
+
 // Dir holds all of a replica but its witness.
 func (l Layout) Dir(id string) string { return filepath.Join(l.replicas(), id) }
 

@@ -148,7 +148,8 @@ func (e *Engine) TakeCopy() (_ engine.CopyTarget, err error) {
 	dir := func(name string) *fileset.Dir {
 		return &fileset.Dir{Sched: e.opts.Sched, Open: func() (*os.Root, error) { return os.OpenRoot(e.home.Path(name)) }}
 	}
-	return engine.CopyTarget{Installer: &incoming{e: e}, Incoming: dir(home.Incoming), Present: dir(home.Current)}, err
+	present := dir(home.Current).OrIn(e.opts.AbandonedDir, home.In("").Path(home.Current))
+	return engine.CopyTarget{Installer: &incoming{e: e}, Incoming: dir(home.Incoming), Present: present}, err
 }
 
 // DiscardCopy implements engine.Engine.

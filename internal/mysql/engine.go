@@ -38,6 +38,8 @@ type Options struct {
 	// Dir is the replica's data directory, and Disk holds it.
 	Dir  string
 	Disk disk.FS
+	// AbandonedDir, if set, is an earlier Dir. A whole copy takes from it the blocks that match its source's, and changes nothing there.
+	AbandonedDir string
 	// Shard names the fleet and the shard. Data that another has opened is not taken up.
 	Shard   string
 	Program server.Program

@@ -204,7 +204,8 @@ func (e *Engine) TakeCopy() (engine.CopyTarget, error) {
 	dir := func(name string) *fileset.Dir {
 		return &fileset.Dir{Sched: e.opts.Sched, Open: func() (*os.Root, error) { return e.home.OpenRoot(name) }}
 	}
-	return engine.CopyTarget{Installer: installer{e}, Incoming: dir(incoming), Present: dir(current)}, e.outside(func() error {
+	present := dir(current).OrIn(e.opts.AbandonedDir, filepath.Join(homeDir, current))
+	return engine.CopyTarget{Installer: installer{e}, Incoming: dir(incoming), Present: present}, e.outside(func() error {
 		if _, err := e.home.Lstat(incoming); err != nil {
 			if err := e.home.MakeDir(incoming); err != nil {
 				return err

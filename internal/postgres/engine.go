@@ -72,6 +72,8 @@ type Options struct {
 	Dir string
 	// HostDir is shared by the replicas of the host. It is Dir if it is empty.
 	HostDir string
+	// AbandonedDir, if set, is an earlier Dir. A whole copy takes from it the blocks that match its source's, and changes nothing there.
+	AbandonedDir string
 	// Shard names the fleet and the shard. Data that another has opened is not taken up.
 	Shard string
 	// Disk holds Dir, and FreeSpace says how much room is left in a directory of it.

@@ -30,6 +30,8 @@ type Launch struct {
 	DataDir     string `json:"data_dir"`
 	PromiseDir  string `json:"promise_dir"`
 	WitnessPath string `json:"witness_path"`
+	// AbandonedDir is the latest data directory that its host has set aside after a site's promotion, if any. A copy reuses its blocks.
+	AbandonedDir string `json:"abandoned_dir,omitempty"`
 	// PromiseMade is guard.Options.PromiseMade.
 	PromiseMade bool `json:"promise_made,omitempty"`
 	// Certs holds the host's certificate, which its replicas use.

@@ -195,8 +195,11 @@ func onDisk[T any](read func(disk.FS) (T, error)) (value T, err error) {
 // LaunchOf is what a host tells one of its replicas.
 func LaunchOf(cfg *config.Config, layout host.Layout, r *api.Registration) replica.Launch {
 	id := r.GetMember().GetId()
-	self, _, _ := cfg.Host(r.GetMember().GetHost()) // Run has found it
+	self, _, _ := cfg.Host(r.GetMember().GetHost())                 // Run has found it
+	abandoned, _ := filepath.Glob(layout.AbandonedPrefix(id) + "*") // without one, a copy only takes longer
 	return replica.Launch{
+		AbandonedDir: slices.Max(append(abandoned, "")),
+
 		Identity: shard.Identity(cfg.Fleet, r.GetShard(), r.GetMember()), Member: r.GetMember(), Engine: r.GetEngine(),
 		Dir: layout.Dir(id), DataDir: layout.DataDir(id), PromiseDir: layout.PromiseDir(id), WitnessPath: layout.WitnessPath(id),
 		PromiseMade: true, Certs: cfg.Certs, PasswordFile: cfg.PasswordFile, HostAddr: self.Addr,
