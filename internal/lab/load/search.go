@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
@@ -16,6 +17,8 @@ const (
 	doubtAfter    = 250 * time.Millisecond
 	searchTimeout = 2 * time.Second
 	retryPause    = 25 * time.Millisecond
+	// relistAfter spaces a client's requests to the lab for a shard's addresses, which cost more than its searches do.
+	relistAfter = time.Second
 )
 
 // candidate is a server that may be its shard's primary.
@@ -65,6 +68,9 @@ type searchedRoute struct {
 	// asking holds the addresses with a question under way.
 	asking   map[string]bool
 	searched time.Time
+	// addrs are the shard's servers, as they were at listed.
+	addrs  []string
+	listed time.Time
 	// doubters counts the requests for which the search goes on, and searching says that it does.
 	doubters  int
 	searching bool
@@ -94,18 +100,33 @@ func (c *searchingClient) route(shard string) (*searchedRoute, candidate) {
 // search asks all of a shard's servers at once, and waits for none.
 func (c *searchingClient) search(shard string, route *searchedRoute) {
 	c.mu.Lock()
-	due := time.Since(route.searched) >= retryPause
-	if due {
-		route.searched = time.Now()
-	}
-	c.mu.Unlock()
-	if !due {
+	defer c.mu.Unlock()
+	if time.Since(route.searched) < retryPause {
 		return
 	}
-	addrs, _ := c.servers.Addrs(c.life, shard) // the next search tries again
+	if route.searched = time.Now(); time.Since(route.listed) >= relistAfter {
+		route.listed = route.searched
+		go c.list(shard, route)
+	}
+	c.askAll(route)
+}
+
+// list finds a shard's servers afresh, and asks them if they have changed.
+func (c *searchingClient) list(shard string, route *searchedRoute) {
+	addrs, err := c.servers.Addrs(c.life, shard)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, addr := range addrs {
+	if err != nil {
+		route.listed = time.Time{} // the next search tries again
+	} else if !slices.Equal(addrs, route.addrs) {
+		route.addrs = addrs
+		c.askAll(route)
+	}
+}
+
+// askAll is called under mu.
+func (c *searchingClient) askAll(route *searchedRoute) {
+	for _, addr := range route.addrs {
 		if !route.asking[addr] {
 			route.asking[addr] = true
 			go c.ask(route, addr)
