@@ -24,7 +24,7 @@ type Attempt struct {
 	Promised uint64
 	// Allowance is added to each step's deadline, for slow disks.
 	Allowance time.Duration
-	// StillWanted, if set, looks at the shard again after a slow lock, before anything is fenced.
+	// StillWanted, if set, looks at the shard again if the lock was long in coming, before anything is fenced.
 	StillWanted func() bool
 	// Marks, if set, returns how far agents have heard the replicas to have got. It may wait for them.
 	Marks func() []*api.Mark
@@ -32,6 +32,9 @@ type Attempt struct {
 	HeadStart *HeadStart
 	// Forbidden, if set, reports whether a hold or a mode has come to light since the attempt began. It must not yield.
 	Forbidden func() bool
+
+	// began is when the change was first tried. After a reopening, seconds may pass before it asks for its lock.
+	began time.Time
 }
 
 func (a Attempt) forbidden() bool { return a.Forbidden != nil && a.Forbidden() }
@@ -74,6 +77,7 @@ func (c *termChange) grace() time.Duration { return c.Timing.Stagger() }
 // ChangeTerm is the one shard-wide operation, and carries out a plan. seen is step 0: the replicas'
 // answers, asked just now. It returns the record that it committed.
 func (t *Tools) ChangeTerm(entry *api.Repair, plan *Plan, try Attempt, seen Answers) (*api.Record, error) {
+	try.began = cmp.Or(try.began, t.Sched.Now())
 	c := &termChange{Tools: t, Attempt: try, plan: *plan, watch: t.stopwatch(entry), seen: maps.Clone(seen)}
 	entry.OldPrimary = plan.Record.GetPrimary()
 	c.pause.begin(t.Sched.Now(), plan.Record, seen)
@@ -113,13 +117,12 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 	}
 
 	// 1. Take the shard's lock, and reserve a term.
-	asked := c.Sched.Now()
 	if err := c.reserve(); err != nil {
 		return nil, err
 	}
 	defer c.lock.Release()
 	defer func() { c.ended = true }()
-	planned, keep, err := c.prepare(entry, c.Sched.Now().Sub(asked))
+	planned, keep, err := c.prepare(entry, c.Sched.Now().Sub(c.began))
 	if err != nil {
 		return nil, err
 	}

@@ -79,3 +79,17 @@ func TestFutileReseedsStarveNoOtherRepair(t *testing.T) {
 		s.until(10*time.Second, "the hung followers follow again", func() bool { return s.shards[6].look().whole() && s.shards[7].look().whole() })
 	})
 }
+
+// After a reopening, a term change asks every cell's store before it asks for its lock.
+func TestFullDiskThatPassesWhileEveryoneIsAskedMovesNoPrimary(t *testing.T) {
+	t.Parallel()
+	tell(t, spread("abc"), func(s story) {
+		s.load.start(15 * time.Millisecond)
+		s.run(2 * time.Second)
+		s.cells[1].store.SetLatency(1200 * time.Millisecond)
+		defer s.cells[1].store.SetLatency(time.Millisecond)
+		s.hit(GlobalEmpty, "a1", 0)
+		s.hitFor(FillDisk, "a1", 0, 1300*time.Millisecond)
+		s.staysFor(10 * time.Second)
+	})
+}
