@@ -3,6 +3,8 @@ package main
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -89,8 +91,39 @@ func (f fleet) primaryProcess() (primary lab.Process) {
 	return primary
 }
 
+// fixedAddresses starts the gateway, and HAProxy with the shipped file if it is installed. It returns where they serve the primary.
+func (f fleet) fixedAddresses() []string {
+	start := func(program string, environment []string, args ...string) {
+		cmd := exec.CommandContext(f.t.Context(), program, args...)
+		cmd.Env = append(os.Environ(), environment...)
+		must(f.t, cmd.Start())
+		f.t.Cleanup(func() { _ = cmd.Wait() })
+	}
+	// The lab's addresses are its own, so no other test has these ports.
+	host, _, _ := net.SplitHostPort(f.primary())
+	start(filepath.Join(f.programs, "cellmend-mysql"), nil, "gateway", "--config", f.Dir()+"/cellmend.yaml", "s0001="+host+":3316")
+	haproxy, err := exec.LookPath("haproxy")
+	if err != nil {
+		return []string{host + ":3316"}
+	}
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	must(f.t, err)
+	settings := []string{"SHARD=s0001", "LISTEN=" + host + ":3317", fmt.Sprint("CHECK_PORT=", free.Addr().(*net.TCPAddr).Port)}
+	agents, err := f.Processes(f.t.Context(), "agent")
+	must(f.t, err)
+	replicas, err := f.Processes(f.t.Context(), "s0001")
+	must(f.t, errors.Join(err, free.Close()))
+	for i, replica := range replicas {
+		text := fmt.Sprintf("AGENT%d=%s REPLICA%[1]d=%[3]s ADDR%[1]d=%[4]s", i+1, agents[i].Addr, replica.Name, replica.Addr)
+		settings = append(settings, strings.Fields(text)...)
+	}
+	start(haproxy, settings, "-f", "../../monitoring/haproxy.cfg")
+	return []string{host + ":3316", host + ":3317"}
+}
+
 func TestAFleetServesClientsThroughItsFaults(t *testing.T) {
 	f := startFleet(t)
+	fixed := f.fixedAddresses()
 	f.ask("create database if not exists Shop; create table if not exists shop.faults (name varchar(20) primary key)")
 	for _, fault := range []string{"disk-empty", "freeze-server", "kill"} {
 		f.ask("replace into shop.faults values ('" + fault + "')")
@@ -101,6 +134,10 @@ func TestAFleetServesClientsThroughItsFaults(t *testing.T) {
 		old := f.primaryProcess()
 		f.output(f.Command(t.Context(), "lab", "fault", "--dir", f.Dir(), fault, old.Name))
 		await(t, "the primary moves after "+fault, func() bool { return f.primary() != old.Addr })
+		for _, addr := range fixed {
+			client := mysqltest.Connect(t, server.AdminUser, f.Password(), addr, "tls=skip-verify&readTimeout=10s")
+			await(t, addr+" takes a write", func() bool { return client.Do(t.Context(), "delete from shop.faults where name = ''") == nil })
+		}
 	}
 	const query, want = "select concat(group_concat(name order by name), ',', @@max_connections) from shop.faults", "disk-empty,freeze-server,kill,77"
 	f.ask("delete from shop.faults where name = ''")

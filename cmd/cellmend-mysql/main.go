@@ -10,6 +10,6 @@ import (
 func main() {
 	root := program.Root("cellmend-mysql", "Run a stock MySQL server under cellmend's guard",
 		"cellmend lab up --dir lab --engine mysql --shards 1 --replicas 3")
-	root.AddCommand(replicaCommand(), adoptCommand(), releaseCommand(), backupCommand())
+	root.AddCommand(replicaCommand(), gatewayCommand(), adoptCommand(), releaseCommand(), backupCommand())
 	os.Exit(program.Run(root))
 }

@@ -54,9 +54,8 @@ func (p *Port) logIn(client, server net.Conn) (net.Conn, wire.Capabilities, erro
 	if err != nil {
 		return nil, 0, err
 	}
-	if from, ok := client.RemoteAddr().(*net.TCPAddr); !l.secure && (!ok || !from.IP.IsLoopback()) {
-		const why = "cellmend: a client on another machine must use TLS"
-		return nil, 0, errors.Join(errors.New(why), l.client.Write(wire.Failure(errInsecure, "HY000", why)))
+	if !l.secure && !wire.IsLocal(client) {
+		return nil, 0, errors.Join(wire.ErrorIn(wire.NeedsTLS()), l.client.Write(wire.NeedsTLS()))
 	}
 	binary.LittleEndian.PutUint32(reply, uint32(chosen&^(wire.TLS|withdrawn)))
 	if err := l.server.Write(reply); err != nil {

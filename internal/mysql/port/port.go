@@ -29,13 +29,8 @@ const (
 	keyBits      = 2048
 )
 
-// The errors with which the port refuses a client. Drivers know the first two as passing.
-const (
-	errTooManyConnections = 1040
-	errUnavailable        = 1053
-	errUnsafeStatement    = 1592
-	errInsecure           = 3159
-)
+// errUnsafeStatement is the error with which the port refuses a statement.
+const errUnsafeStatement = 1592
 
 // Backend is one run of a server in one role.
 type Backend interface {
@@ -134,13 +129,9 @@ func (p *Port) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (p *Port) serve(ctx context.Context, pool *proxy.Pool, conn net.Conn) {
-	// An error in place of the greeting has no SQLSTATE. The client may have left.
-	refuse := func(number uint16, why error) {
-		_ = (&wire.Conn{W: conn}).Begin(wire.Failure(number, "", "cellmend: "+why.Error()))
-	}
 	service, err := p.admit(ctx)
 	if err != nil {
-		refuse(errUnavailable, err)
+		wire.Refuse(conn, wire.Unavailable, err)
 		return
 	}
 	client := proxy.NewSocket(lobby.Inner(conn))
@@ -149,12 +140,12 @@ func (p *Port) serve(ctx context.Context, pool *proxy.Pool, conn net.Conn) {
 	}
 	defer service.clients.Add(-1)
 	if service.clients.Add(1) > int64(lobby.Sessions(service.backend.MaxClients(), 2)) {
-		refuse(errTooManyConnections, errors.New("too many connections: raise max_connections"))
+		wire.Refuse(conn, wire.TooManyConnections, errors.New("too many connections: raise max_connections"))
 		return
 	}
 	pump, err := pool.Add(service.ctx, client)
 	if err != nil {
-		refuse(errUnavailable, err)
+		wire.Refuse(conn, wire.Unavailable, err)
 		return
 	}
 	s := &session{pump: pump, service: service}
@@ -163,7 +154,7 @@ func (p *Port) serve(ctx context.Context, pool *proxy.Pool, conn net.Conn) {
 	defer context.AfterFunc(ctx, pump.Close)()
 	socket, err := service.backend.Dial(pump.Context())
 	if err != nil {
-		refuse(errUnavailable, errors.New("the database server takes no connection"))
+		wire.Refuse(conn, wire.Unavailable, errors.New("the database server takes no connection"))
 		return
 	}
 	defer socket.Close()

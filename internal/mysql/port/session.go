@@ -146,7 +146,7 @@ func (s *session) releaseIfFresh() {
 			return s.release()
 		}
 		if !s.amidAnswer {
-			stale = errors.Join(stale, s.pump.ToClient(wire.Reply(wire.Failure(errUnavailable, "08S01", "cellmend: "+stale.Error()))))
+			stale = errors.Join(stale, s.pump.ToClient(wire.Reply(wire.Failure(wire.Unavailable, "08S01", "cellmend: "+stale.Error()))))
 		}
 		return stale
 	})

@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"cellmend/api"
+	"cellmend/client"
+	"cellmend/internal/mysql/mysqltest"
+	"cellmend/internal/mysql/wire"
+)
+
+var must = mysqltest.Must
+
+// fleet is a shard whose replicas greet with their names, and are then silent. The one named mute never greets.
+type fleet struct {
+	t      *testing.T
+	cohort []*api.Member
+	at     atomic.Pointer[client.Location]
+}
+
+func listen(t *testing.T) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+func newFleet(t *testing.T, primary string) *fleet {
+	t.Parallel()
+	f := &fleet{t: t}
+	for _, name := range []string{"a", "b", "mute"} {
+		listener := listen(t)
+		f.cohort = append(f.cohort, &api.Member{Id: name, Cell: name, DbAddr: listener.Addr().String()})
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				if context.AfterFunc(t.Context(), func() { conn.Close() }); name != "mute" {
+					_ = (&wire.Conn{W: conn}).Begin([]byte(name))
+				}
+			}
+		}()
+	}
+	f.promote(primary)
+	return f
+}
+
+func (f *fleet) promote(id string) {
+	if old := f.at.Swap(&client.Location{Record: &api.Record{Primary: id, Cohort: f.cohort}, Superseded: make(chan struct{})}); old != nil {
+		close(old.Superseded)
+	}
+}
+
+func (f *fleet) Locate(context.Context, string) (*client.Location, error) { return f.at.Load(), nil }
+func (*fleet) Search(*client.Location, time.Time) func()                  { return func() {} }
+
+func (f *fleet) connect(route Route, wait time.Duration) *wire.Conn {
+	listener := listen(f.t)
+	go (&Gateway{Router: f, Cell: "b", Wait: wait, MaxSessions: 1}).Serve(f.t.Context(), listener, route)
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	must(f.t, err)
+	f.t.Cleanup(func() { conn.Close() })
+	return &wire.Conn{R: conn, Limit: maxGreeting}
+}
+
+func (f *fleet) expect(conn *wire.Conn, end string) {
+	f.t.Helper()
+	if said, err := conn.Read(); !strings.HasSuffix(string(said), end) {
+		f.t.Fatalf("the client heard %q, %v", said, err)
+	}
+}
+
+func TestANewSessionWaitsThroughAFailoverAndEndsAtTheNext(t *testing.T) {
+	f := newFleet(t, "mute")
+	conn := f.connect(Route{}, mysqltest.Patience)
+	time.Sleep(doubtAfter)
+	f.promote("a")
+	f.expect(conn, "a")
+	f.promote("b")
+	if said, err := conn.Read(); err == nil {
+		t.Fatalf("the client heard %q", said)
+	}
+}
+
+func TestAFollowerInTheGatewaysCellComesFirst(t *testing.T) {
+	f := newFleet(t, "mute")
+	f.expect(f.connect(Route{Follower: true}, mysqltest.Patience), "b")
+}
+
+func TestAClientHearsWhyNoReplicaTookIt(t *testing.T) {
+	f := newFleet(t, "mute")
+	f.expect(f.connect(Route{}, retryPause), "within 50ms: no answer")
+}
+
+func TestARemoteClientMustUseTLS(t *testing.T) {
+	theirs, ours := net.Pipe()
+	go func() { _ = passLogin(ours, nil); ours.Close() }()
+	must(t, (&wire.Conn{W: theirs}).Write(make([]byte, 40)))
+	if said, _ := io.ReadAll(theirs); !strings.HasSuffix(string(said), "must use TLS") {
+		t.Fatalf("the client heard %q", said)
+	}
+}
