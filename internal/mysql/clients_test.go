@@ -1,6 +1,7 @@
 package mysql
 
 import (
+	"context"
 	"database/sql"
 	"slices"
 	"strings"
@@ -219,4 +220,23 @@ func TestBusySessionsArePutBehindTheGuard(t *testing.T) {
 		priority, _ := unix.Getpriority(unix.PRIO_PROCESS, sessions[len(sessions)-1])
 		return priority < own || own == 1
 	})
+}
+
+func TestAStatementWhoseClientHasLeftIsEnded(t *testing.T) {
+	p := newPair(t)
+	const orphans = "select count(*) from information_schema.processlist where info = 'update d.t set v = 7'"
+	holder, err := p.primary.admin.BeginTx(t.Context(), nil)
+	must(t, err)
+	_, err = holder.ExecContext(t.Context(), "update d.t set v = 2")
+	must(t, err)
+	p.primary.meddle("set global innodb_lock_wait_timeout = 3600")
+	ctx, leave := context.WithCancel(t.Context())
+	defer leave()
+	impatient := mysqltest.Connect(t, server.AdminUser, adminPassword, p.primary.addr, "")
+	go func() { _ = impatient.Do(ctx, "update d.t set v = 7") }()
+	await(t, "it waits for the row", func() bool { return p.primary.ask(orphans) == "1" })
+	leave()
+	await(t, "it has been ended", func() bool { return p.primary.ask(orphans) == "0" })
+	must(t, holder.Commit())
+	p.primary.expect("select v from d.t for update", "2")
 }

@@ -34,6 +34,8 @@ type intake struct {
 	number uint64
 	// taken is how far the log has the server's binlog.
 	taken binlog.Position
+	// warned is when it last logged that the brake is on.
+	warned time.Time
 
 	// The engine's mu guards the rest. Dump is nil while none is open.
 	dump   *stream.Dump
@@ -88,9 +90,7 @@ func (in *intake) read() error {
 	e.announce(func() { in.dump, in.hangUp = dump, hangUp })
 	defer e.get(func() { in.dump = nil })
 	for {
-		if pause := e.brake.Pause(time.Now(), in.log.State().End.Index); pause > 0 {
-			sched.Rest(in.ctx, pause)
-		}
+		in.heedBrake()
 		batch, err := in.gather(dump)
 		if err == nil {
 			err = in.appendWhenRoom(batch)
@@ -98,6 +98,19 @@ func (in *intake) read() error {
 		if err != nil {
 			return err
 		}
+	}
+}
+
+func (in *intake) heedBrake() {
+	const noticeable = 5 * time.Millisecond
+	now := time.Now()
+	pause := in.e.brake.Pause(now, in.log.State().End.Index)
+	if pause >= noticeable && now.Sub(in.warned) > time.Minute {
+		in.warned = now
+		in.e.opts.Log.Warn("commits are being slowed, since the followers apply them more slowly than they come")
+	}
+	if pause > 0 {
+		sched.Rest(in.ctx, pause)
 	}
 }
 

@@ -140,6 +140,10 @@ func (b backend) Dial(ctx context.Context) (net.Conn, error) {
 	return b.process.Dial(ctx)
 }
 
+func (b backend) EndSession(ctx context.Context, id uint32) error {
+	return b.process.Exec(ctx, fmt.Sprint("kill ", id))
+}
+
 func (b backend) MaxClients() (room int) {
 	b.e.get(func() { room = max(1, b.maxConnections-server.GuardConnections) })
 	return room

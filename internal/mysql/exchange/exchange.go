@@ -161,6 +161,11 @@ func (t *Tracker) Idle() bool {
 	return t.stage == nothing && t.requests.between() && t.answers.between()
 }
 
+// AwaitsRowWork reports whether the server has yet to begin its answer to a read or a write of rows.
+func (t *Tracker) AwaitsRowWork() bool {
+	return t.stage == result && (t.class == reads || t.class == writes)
+}
+
 // NextCommand returns the kind of command that the next bytes of an idle session begin, or 0.
 func (t *Tracker) NextCommand(p []byte) byte {
 	if len(p) <= wire.HeaderBytes || !t.Idle() {

@@ -31,19 +31,23 @@ type login struct {
 	port           *Port
 	client, server wire.Conn
 	nonce          []byte
-	secure         bool
+	// conn is the client's, with its TLS if it has any. Chosen is what it has chosen, and id its session's in the server.
+	conn   net.Conn
+	chosen wire.Capabilities
+	id     uint32
+	secure bool
 }
 
-// logIn relays a login, and returns the client's connection with its TLS, if it has any, and what the client has chosen.
-func (p *Port) logIn(client, server net.Conn) (net.Conn, wire.Capabilities, error) {
+// logIn relays a login.
+func (p *Port) logIn(client, server net.Conn) (*login, error) {
 	deadline := time.Now().Add(loginTimeout)
 	if err := errors.Join(client.SetDeadline(deadline), server.SetDeadline(deadline)); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	l := &login{port: p, client: wire.Conn{R: client, W: client, Limit: maxLoginMessage}}
 	l.server = wire.Conn{R: server, W: server, Limit: maxLoginMessage}
 	if err := l.greet(); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	reply, chosen, err := l.readReply()
 	if l.secure = chosen&wire.TLS != 0; l.secure {
@@ -52,16 +56,17 @@ func (p *Port) logIn(client, server net.Conn) (net.Conn, wire.Capabilities, erro
 		reply, chosen, err = l.readReply()
 	}
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	if !l.secure && !wire.IsLocal(client) {
-		return nil, 0, errors.Join(wire.ErrorIn(wire.NeedsTLS()), l.client.Write(wire.NeedsTLS()))
+		return nil, errors.Join(wire.ErrorIn(wire.NeedsTLS()), l.client.Write(wire.NeedsTLS()))
 	}
 	binary.LittleEndian.PutUint32(reply, uint32(chosen&^(wire.TLS|withdrawn)))
 	if err := l.server.Write(reply); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	return client, chosen, l.authenticate()
+	l.conn, l.chosen = client, chosen
+	return l, l.authenticate()
 }
 
 func (l *login) greet() error {
@@ -74,7 +79,7 @@ func (l *login) greet() error {
 		return errors.Join(err, l.client.Begin(message))
 	}
 	greeting.Offer(wire.TLS, withdrawn)
-	l.nonce = greeting.Nonce()
+	l.nonce, l.id = greeting.Nonce(), greeting.Session()
 	return l.client.Begin(greeting)
 }
 

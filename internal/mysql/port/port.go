@@ -44,6 +44,8 @@ type Backend interface {
 	Settled() bool
 	// RefusedWrite says that the server has told a client that it is read-only. It does not wait.
 	RefusedWrite()
+	// EndSession kills one of the server's.
+	EndSession(ctx context.Context, id uint32) error
 	// SendLog answers a command that asks for the binlog.
 	SendLog(ctx context.Context, command []byte, to *wire.Conn) error
 }
@@ -66,6 +68,8 @@ type Service struct {
 	// Bound may be set before it runs.
 	Bound   Bound
 	clients atomic.Int64
+	// ending is held to end an orphan, so that many take only one of the guard's connections.
+	ending sync.Mutex
 }
 
 // NewService returns one whose answers wait until it runs. The gate is nil for a follower, whose answers may be stale.
@@ -160,13 +164,24 @@ func (p *Port) serve(ctx context.Context, pool *proxy.Pool, conn net.Conn) {
 	defer socket.Close()
 	defer context.AfterFunc(pump.Context(), func() { _, _ = conn.Close(), socket.Close() })()
 	server := proxy.NewSocket(socket)
-	secured, chosen, err := p.logIn(client, server)
+	in, err := p.logIn(client, server)
 	if err != nil {
 		return
 	}
 	lobby.Trust(conn)
-	s.tracker = exchange.NewTracker(chosen, service.gate == nil)
+	s.tracker = exchange.NewTracker(in.chosen, service.gate == nil)
 	policy := &heldSession{session: s, from: conn.RemoteAddr()}
 	defer service.holder.add(policy)()
-	pump.Run(proxy.End{Socket: client, Conn: secured}, proxy.End{Socket: server, Conn: server}, policy, nil)
+	pump.Run(proxy.End{Socket: client, Conn: in.conn}, proxy.End{Socket: server, Conn: server}, policy, nil)
+	if pump.Close(); s.tracker.AwaitsRowWork() {
+		service.endOrphan(in.id)
+	}
+}
+
+// endOrphan ends a statement whose client has left, which the server would not notice. After an outage, hundreds of those can
+// wait for the same row, and each would take a commit's time ahead of the clients that are still there.
+func (s *Service) endOrphan(id uint32) {
+	s.ending.Lock()
+	defer s.ending.Unlock()
+	_ = s.backend.EndSession(s.ctx, id) // It then only runs to its end.
 }

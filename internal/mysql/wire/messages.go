@@ -109,6 +109,9 @@ func (g Greeting) Offer(added, withdrawn Capabilities) {
 	binary.LittleEndian.PutUint16(high, uint16(offered>>16))
 }
 
+// Session is the id of the connection, by which it can be killed.
+func (g Greeting) Session() uint32 { return binary.LittleEndian.Uint32(g.fields()) }
+
 // Nonce is the greeting's challenge.
 func (g Greeting) Nonce() []byte {
 	return slices.Concat(g.fields()[nonceHeadAt:][:nonceHeadBytes], g.fields()[nonceTailAt:][:NonceBytes-nonceHeadBytes])
