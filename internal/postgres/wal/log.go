@@ -20,6 +20,9 @@ import (
 // LongAppend is as much as a disk syncs in a few hundredths of a second.
 const LongAppend = 8 << 20
 
+// bulkAppend is more than commits gather for one sync, unless some are of a bulk load.
+const bulkAppend = 96 << 10
+
 // quickSync is as long as the rest of the process may as well wait for a sync.
 const quickSync = 150 * time.Microsecond
 
@@ -41,6 +44,8 @@ type Log struct {
 	forWrites, forSyncs held
 	// tended is where the log ended when PrepareIfDue last looked.
 	tended LSN
+	// inBulk says that the latest append was a long one.
+	inBulk atomic.Bool
 	// zeroed is how far the blocks exist of a segment that was installed empty, or 0.
 	zeroed LSN
 	// joined says that Continues has vouched for the end of the log.
@@ -130,6 +135,9 @@ func (l *Log) Synced() LSN { return LSN(l.synced.Load()) }
 // Append adds whole records, with no sync.
 func (l *Log) Append(records []byte) error {
 	at := l.End()
+	if len(records) > 0 {
+		l.inBulk.Store(len(records) > bulkAppend)
+	}
 	for len(records) > 0 {
 		offset := at - l.Size.Floor(at)
 		n := min(len(records), int(LSN(l.Size)-offset))
@@ -223,10 +231,14 @@ func (l *Log) install(at LSN) error {
 }
 
 // PrepareIfDue is Prepare for a log that is near the end of its segment, or has lately grown fast. A quiet one takes no room for a spare.
+// Nor does one under a bulk load get one, since the zeros would double its writes.
 func (l *Log) PrepareIfDue() error {
 	const near = 8
 	end, was := l.End(), l.tended
 	if l.tended = end; end < was+LSN(l.Size)/near/near && l.Size.Floor(end+LSN(l.Size)/near) < end {
+		return nil
+	}
+	if l.inBulk.Load() {
 		return nil
 	}
 	return l.Prepare()

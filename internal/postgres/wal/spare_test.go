@@ -9,7 +9,7 @@ import (
 func TestALogHasASpareOnlyWhenItWillSoonNeedOne(t *testing.T) {
 	t.Parallel()
 	const size = 1 << 20
-	for step, due := range map[int]LSN{1000: size - size/8, size / 16: size / 16} {
+	for step, due := range map[int]LSN{1000: size - size/8, size / 16: size / 16, size / 8: size} {
 		l, written := newLog(t.TempDir(), size, size, size), []byte(nil)
 		defer l.Release()
 		for len(written)+step < size {
