@@ -207,8 +207,8 @@ type SiteShard struct {
 	Lossless bool `protobuf:"varint,7,opt,name=lossless,proto3" json:"lossless,omitempty"`
 	// How far behind its primary the longest log that answers was, when it last heard from it.
 	LagBytes uint64 `protobuf:"varint,8,opt,name=lag_bytes,json=lagBytes,proto3" json:"lag_bytes,omitempty"`
-	// How long ago that was, or 0 if it is not known.
-	SilentMicros  uint64 `protobuf:"varint,9,opt,name=silent_micros,json=silentMicros,proto3" json:"silent_micros,omitempty"`
+	// How long ago that log is last known to have been up to date, or 0 if that is not known.
+	BehindMicros  uint64 `protobuf:"varint,9,opt,name=behind_micros,json=behindMicros,proto3" json:"behind_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,9 +299,9 @@ func (x *SiteShard) GetLagBytes() uint64 {
 	return 0
 }
 
-func (x *SiteShard) GetSilentMicros() uint64 {
+func (x *SiteShard) GetBehindMicros() uint64 {
 	if x != nil {
-		return x.SilentMicros
+		return x.BehindMicros
 	}
 	return 0
 }
@@ -422,8 +422,10 @@ type PromoteRequest struct {
 	// The region that the operator attests to be stopped, or closed to clients.
 	Lost *Region `protobuf:"bytes,4,opt,name=lost,proto3" json:"lost,omitempty"`
 	// The era that was begun for this command.
-	Era           uint64  `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
-	Waiver        *Waiver `protobuf:"bytes,6,opt,name=waiver,proto3" json:"waiver,omitempty"`
+	Era    uint64  `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
+	Waiver *Waiver `protobuf:"bytes,6,opt,name=waiver,proto3" json:"waiver,omitempty"`
+	// The operator was told that it loses nothing, so it is refused if that is no longer sure.
+	Lossless      bool `protobuf:"varint,7,opt,name=lossless,proto3" json:"lossless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +500,13 @@ func (x *PromoteRequest) GetWaiver() *Waiver {
 		return x.Waiver
 	}
 	return nil
+}
+
+func (x *PromoteRequest) GetLossless() bool {
+	if x != nil {
+		return x.Lossless
+	}
+	return false
 }
 
 // PromotedRequest lists the shards that are at a promoted site. It is answered with a SiteSurvey.
@@ -683,20 +692,21 @@ const file_site_proto_rawDesc = "" +
 	"\x06waiver\x18\x06 \x01(\v2\x13.cellmend.v1.WaiverR\x06waiver\x12\x1a\n" +
 	"\blossless\x18\a \x01(\bR\blossless\x12\x1b\n" +
 	"\tlag_bytes\x18\b \x01(\x04R\blagBytes\x12#\n" +
-	"\rsilent_micros\x18\t \x01(\x04R\fsilentMicros\";\n" +
+	"\rbehind_micros\x18\t \x01(\x04R\fbehindMicros\";\n" +
 	"\x0fBeginEraRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\"b\n" +
 	"\x03Era\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12-\n" +
 	"\arecords\x18\x02 \x03(\v2\x13.cellmend.v1.RecordR\arecords\x12\x14\n" +
-	"\x05store\x18\x03 \x01(\tR\x05store\"\xe1\x01\n" +
+	"\x05store\x18\x03 \x01(\tR\x05store\"\xfd\x01\n" +
 	"\x0ePromoteRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12'\n" +
 	"\x04site\x18\x03 \x01(\v2\x13.cellmend.v1.RegionR\x04site\x12'\n" +
 	"\x04lost\x18\x04 \x01(\v2\x13.cellmend.v1.RegionR\x04lost\x12\x10\n" +
 	"\x03era\x18\x05 \x01(\x04R\x03era\x12+\n" +
-	"\x06waiver\x18\x06 \x01(\v2\x13.cellmend.v1.WaiverR\x06waiver\"=\n" +
+	"\x06waiver\x18\x06 \x01(\v2\x13.cellmend.v1.WaiverR\x06waiver\x12\x1a\n" +
+	"\blossless\x18\a \x01(\bR\blossless\"=\n" +
 	"\x0fPromotedRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\"Q\n" +

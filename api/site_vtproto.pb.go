@@ -75,7 +75,7 @@ func (m *SiteShard) CloneVT() *SiteShard {
 	r.Waiver = m.Waiver.CloneVT()
 	r.Lossless = m.Lossless
 	r.LagBytes = m.LagBytes
-	r.SilentMicros = m.SilentMicros
+	r.BehindMicros = m.BehindMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -140,6 +140,7 @@ func (m *PromoteRequest) CloneVT() *PromoteRequest {
 	r.Lost = m.Lost.CloneVT()
 	r.Era = m.Era
 	r.Waiver = m.Waiver.CloneVT()
+	r.Lossless = m.Lossless
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -302,7 +303,7 @@ func (this *SiteShard) EqualVT(that *SiteShard) bool {
 	if this.LagBytes != that.LagBytes {
 		return false
 	}
-	if this.SilentMicros != that.SilentMicros {
+	if this.BehindMicros != that.BehindMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -395,6 +396,9 @@ func (this *PromoteRequest) EqualVT(that *PromoteRequest) bool {
 		return false
 	}
 	if !this.Waiver.EqualVT(that.Waiver) {
+		return false
+	}
+	if this.Lossless != that.Lossless {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -629,8 +633,8 @@ func (m *SiteShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SilentMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentMicros))
+	if m.BehindMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BehindMicros))
 		i--
 		dAtA[i] = 0x48
 	}
@@ -824,6 +828,16 @@ func (m *PromoteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lossless {
+		i--
+		if m.Lossless {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Waiver != nil {
 		size, err := m.Waiver.MarshalToSizedBufferVT(dAtA[:i])
@@ -1106,8 +1120,8 @@ func (m *SiteShard) SizeVT() (n int) {
 	if m.LagBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagBytes))
 	}
-	if m.SilentMicros != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilentMicros))
+	if m.BehindMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BehindMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1178,6 +1192,9 @@ func (m *PromoteRequest) SizeVT() (n int) {
 	if m.Waiver != nil {
 		l = m.Waiver.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Lossless {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1764,9 +1781,9 @@ func (m *SiteShard) UnmarshalVT(dAtA []byte) error {
 			}
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SilentMicros", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BehindMicros", wireType)
 			}
-			m.SilentMicros = 0
+			m.BehindMicros = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1776,7 +1793,7 @@ func (m *SiteShard) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SilentMicros |= uint64(b&0x7F) << shift
+				m.BehindMicros |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2250,6 +2267,26 @@ func (m *PromoteRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lossless", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lossless = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -23,7 +24,8 @@ func (a *Agent) Sites() Sites { return Sites{a} }
 func (s Sites) list(group string) (lines []*api.SiteShard, err error) {
 	for known := range s.agent.Directory.Fleet() {
 		record := known.Record()
-		if own := record.GetOrigin().GetGroup(); record != nil && !shard.Removed(record) && (group == "" || group == own) {
+		own := cmp.Or(known.Spec().GetGroup(), record.GetOrigin().GetGroup())
+		if record != nil && !shard.Removed(record) && (group == "" || group == own) {
 			line := &api.SiteShard{Shard: known.Name, Group: own, Primary: record.GetPrimary()}
 			if record.GetSite() != nil {
 				line.State = api.SiteState_SITE_STATE_PROMOTED
@@ -106,14 +108,19 @@ func (v *siteSurvey) judge(line *api.SiteShard) {
 		shown.Replicas = append(shown.Replicas, &api.Sighting{Member: m, Status: seen.Answers[m.GetId()]})
 	}
 	line.State, line.Waiver = api.SiteState_SITE_STATE_PROMOTABLE, shard.WaiverOf(shown)
-	if _, err := planPromotion(a.planner(seen), v.site, line.GetWaiver(), seen); err != nil {
+	plan, err := planPromotion(a.planner(seen), v.site, line.GetWaiver(), seen)
+	if err != nil {
 		line.State, line.Reason = api.SiteState_SITE_STATE_STRANDED, err.Error()
+		return
+	}
+	// A waiver lets a replica lead that no other term change would, so the operator must see that too.
+	next, _ := plan.Next(seen.Answers)
+	if primary := seen.Answers[next.GetPrimary()]; cmp.Or(primary.GetDamage(), primary.GetMisordered()) != "" {
+		line.Reason = next.GetPrimary() + " would lead though " + cmp.Or(primary.GetDamage(), primary.GetMisordered())
 	}
 	longest := shard.LongestLog(shown.GetReplicas()).GetStatus()
-	line.LagBytes, line.SilentMicros = longest.GetVitals().GetLagBytes(), longest.GetHaltedMicros()
-	// A store that was restored may have forgotten a later record, which shows as a higher promise.
-	line.Lossless = shard.Covered(record, func(id string) shard.Standing { return shard.StandingOf(seen.Answers[id]) }) &&
-		(!exposed || repair.Answers(seen.Answers).Promised() == record.GetTerm())
+	line.LagBytes, line.BehindMicros = longest.GetVitals().GetLagBytes(), max(longest.GetHaltedMicros(), longest.GetVitals().GetLagMicros())
+	line.Lossless = repair.Answers(seen.Answers).HoldEveryWrite(record, exposed)
 }
 
 func planPromotion(p repair.Planner, site *api.Region, shown *api.Waiver, seen *inspection) (*repair.Plan, error) {
@@ -144,12 +151,17 @@ func (s Sites) Promote(request *api.PromoteRequest, by string) (*api.Repair, err
 	if term := a.inspector.conclude(seen, round).Record.GetTerm(); term != shown.GetTerm() {
 		return nil, api.Refuse(api.Code_CODE_INVALID, "it was at term %s, and is at term %s now", shard.FormatTerm(shown.GetTerm()), shard.FormatTerm(term))
 	}
+	if request.GetLossless() && !repair.Answers(seen.Answers).HoldEveryWrite(seen.Record, false) {
+		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "it was shown as losing nothing, but a replica that answered then does not now")
+	}
 	plan, err := planPromotion(a.planner(seen), request.GetSite(), shown, seen)
 	if err != nil {
 		return nil, err
 	}
+	plan.Waiver.Lossless = request.GetLossless()
 	entry := &api.Repair{Fault: plan.Cause, Scope: api.Scope_SCOPE_SHARD, Shard: name, By: by}
-	entry.Detail = fmt.Sprintf("attested that %.63s is stopped or closed to clients, and gave up what follows %s", request.GetLost().GetName(), plan.Waiver.Keep)
+	entry.Detail = fmt.Sprintf("attested that %.63s is stopped or closed to clients, and gave up what follows %s",
+		request.GetLost().GetName(), plan.Waiver.Keep)
 	return entry, a.ledger.record(entry, func() error {
 		// The lost region's agents are not asked for their marks, and any lock may be one of theirs, or of a command that was killed.
 		_, err := a.ChangeTerm(entry, plan, repair.Attempt{Seize: true, Allowance: seen.DiskAllowance()}, seen.Answers)

@@ -147,7 +147,7 @@ func (a *applier) findRecords(state *State) {
 		specs[spec.GetShard()], fleetID = true, cmp.Or(fleetID, spec.GetOriginId())
 	}
 	doubted := slices.DeleteFunc(slices.Clone(state.Replicas), func(r *api.Registration) bool {
-		return specs[r.GetShard()] && shard.Epoch(records[r.GetShard()].GetTerm()) >= state.Epoch
+		return specs[r.GetShard()] && !shard.ReopenedSince(records[r.GetShard()].GetTerm(), state.Epoch)
 	})
 	silent := map[string]bool{}
 	inParallel(a.sched, doubted, func(r *api.Registration) {

@@ -49,6 +49,13 @@ func (p Planner) Promote(site *api.Region, order *Waiver, asked []*api.Member) (
 	return plan, nil
 }
 
+// HoldEveryWrite reports whether the answers cover a record.
+// A store that was reopened may have forgotten a later one, which shows as a higher promise.
+func (a Answers) HoldEveryWrite(record *api.Record, exposed bool) bool {
+	covered := shard.Covered(record, func(id string) shard.Standing { return shard.StandingOf(a[id]) })
+	return covered && (!exposed || a.Promised() == record.GetTerm())
+}
+
 // siteCohort lists the replicas of a site that can take part. A member that joins holds the promotion
 // up until it has the log, so one that needs a whole copy is left to observe, unless the rest are too few.
 func (p Planner) siteCohort(site *api.Region, asked []*api.Member) ([]*api.Member, error) {

@@ -94,3 +94,17 @@ func TestAMoveBackWaitsForEachHomeMemberOrItsReplacement(t *testing.T) {
 		t.Errorf("with its replacement, the plan is %+v (%v)", plan, err)
 	}
 }
+
+func TestAPromotionThatWasShownAsLosingNothingNeedsACover(t *testing.T) {
+	s := serving("a1 b1 a2", "a1 d1 d2").inRegions()
+	plan, err := s.Promote(west(), &repair.Waiver{Term: 1}, members("a1 d1 d2"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan.Waiver.Lossless = true
+	with := s.outcome(plan)
+	delete(s.Answers, "a1")
+	if without := s.outcome(plan); !strings.HasSuffix(with, "of d1 d2") || !strings.Contains(without, "may not hold every acknowledged write") {
+		t.Errorf("with the old primary's answer the outcome is %q, and without it %q", with, without)
+	}
+}

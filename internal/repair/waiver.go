@@ -21,6 +21,8 @@ type Waiver struct {
 	// Keep is where the longest log ended that the operator was shown, and Shown lists the replicas that answered then.
 	Keep  shard.Position
 	Shown []*api.Member
+	// Lossless says that the operator was told that nothing would be lost, so the answers must cover the record after all.
+	Lossless bool
 
 	// staying lists those of Replicas that answer and can be fenced. They vouch for nothing, but keep their places and their logs.
 	staying []string
@@ -48,6 +50,9 @@ func (w *Waiver) endsPlaces() bool { return w != nil && w.newCohort }
 
 // standing judges a member's answer, if it has one. A waived replica vouches for no one: the rest of each write quorum must still answer.
 func (w *Waiver) standing(record *api.Record, answers Answers, id string) shard.Standing {
+	if w != nil && w.Lossless {
+		return shard.StandingOf(answers[id])
+	}
 	if w.expels(id) || w.waives(id) && answers.has(id) {
 		return shard.Unproven
 	}

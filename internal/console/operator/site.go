@@ -51,7 +51,8 @@ func (c *Client) Promote(ctx context.Context, request *api.SiteRequest, survey *
 	era, err := change[api.Era](ctx, c, anyCell, &api.BeginEraRequest{Asker: c.asker()})
 	promotion := func(line *api.SiteShard) transport.Message {
 		return &api.PromoteRequest{
-			Asker: c.asker(), Shard: line.GetShard(), Site: request.GetSite(), Lost: request.GetLost(), Era: era.GetNumber(), Waiver: line.GetWaiver(),
+			Asker: c.asker(), Shard: line.GetShard(), Site: request.GetSite(), Lost: request.GetLost(), Era: era.GetNumber(),
+			Waiver: line.GetWaiver(), Lossless: line.GetLossless(),
 		}
 	}
 	for round := 0; round < promotionRounds && err == nil; round++ {
@@ -105,7 +106,9 @@ func noteMoved(lines []*api.SiteShard, stillPromoted *api.SiteSurvey) {
 }
 
 // changeEach has one agent change the term of each line's shard. A line gets the state done, or else the reason.
-func (c *Client) changeEach(ctx context.Context, lines []*api.SiteShard, atOnce int, request func(*api.SiteShard) transport.Message, done api.SiteState) error {
+func (c *Client) changeEach(
+	ctx context.Context, lines []*api.SiteShard, atOnce int, request func(*api.SiteShard) transport.Message, done api.SiteState,
+) error {
 	if len(lines) == 0 {
 		return nil
 	}

@@ -20,9 +20,10 @@ func SiteStakes(request *api.SiteRequest, survey *api.SiteSurvey) string {
 		state := strings.TrimPrefix(api.Word(line.GetState()), "state-")
 		row := []string{line.GetShard(), line.GetGroup(), line.GetPrimary(), state, "", "", line.GetReason()}
 		if line.GetState() == api.SiteState_SITE_STATE_PROMOTABLE {
-			row[4], row[6] = shard.PositionOf(line.GetWaiver().GetKeep()).String(), mayLose(line)
-			if line.GetSilentMicros() > 0 {
-				row[5] = Span(time.Duration(line.GetSilentMicros())*time.Microsecond) + " ago"
+			row[4] = shard.PositionOf(line.GetWaiver().GetKeep()).String()
+			row[6] = strings.TrimSuffix(mayLose(line)+"; "+line.GetReason(), "; ")
+			if line.GetBehindMicros() > 0 {
+				row[5] = Span(time.Duration(line.GetBehindMicros())*time.Microsecond) + " ago"
 			}
 			if !line.GetLossless() {
 				risky = append(risky, line.GetShard())
@@ -35,7 +36,7 @@ func SiteStakes(request *api.SiteRequest, survey *api.SiteSurvey) string {
 		}
 		rows = append(rows, row)
 	}
-	p.table("SHARD GROUP PRIMARY STATE KEEPS-UP-TO LAST-HEARD NOTE", rows)
+	p.table("SHARD GROUP PRIMARY STATE KEEPS-UP-TO UP-TO-DATE NOTE", rows)
 	p.gap()
 	lost := request.GetLost().GetName()
 	if len(risky) > 0 {
@@ -52,10 +53,12 @@ func mayLose(line *api.SiteShard) string {
 	switch {
 	case line.GetLossless():
 		return "loses nothing"
+	case line.GetBehindMicros() == 0:
+		return "MAY LOSE any amount: its replicas don't know how far behind they are"
 	case line.GetLagBytes() > 0:
-		return "MAY LOSE " + size(line.GetLagBytes()) + ", and all that was written since it was last heard"
+		return "MAY LOSE all that was written since then, which is " + size(line.GetLagBytes()) + " or more"
 	}
-	return "MAY LOSE all that was written since it was last heard"
+	return "MAY LOSE all that was written since then"
 }
 
 // SiteOutcome counts the shards that a command has brought to a state, and lists those that it has not.

@@ -228,7 +228,8 @@ func promoteSite(a *agent.Agent, site, lost *api.Region) (*api.Repair, error) {
 	if err != nil || len(survey.GetShards()) == 0 || survey.GetShards()[0].GetState() != api.SiteState_SITE_STATE_PROMOTABLE {
 		return nil, fmt.Errorf("the survey found %v", survey)
 	}
-	request := &api.PromoteRequest{Shard: firstShard, Site: site, Lost: lost, Waiver: survey.GetShards()[0].GetWaiver()}
+	shown := survey.GetShards()[0]
+	request := &api.PromoteRequest{Shard: firstShard, Site: site, Lost: lost, Waiver: shown.GetWaiver(), Lossless: shown.GetLossless()}
 	if request.Era, err = a.Global.BeginEra(); err != nil {
 		return nil, err
 	}

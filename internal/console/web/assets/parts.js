@@ -22,7 +22,9 @@ export const clock = ms => new Date(Number(ms)).toISOString().slice(11, 19);
 
 // Terms can exceed what a number holds, so they arrive as strings.
 export function term(text = '0') {
-  const whole = BigInt(text), epoch = whole >> 32n;
+  const whole = BigInt(text), epoch = whole >> 32n, later = whole - (1n << 62n);
+  // After a site's promotion a term has an era too, as in internal/shard/era.go.
+  if (later >= 0n) return `${(later >> 52n) + 1n}.${BigInt.asUintN(30, later >> 22n)}:${BigInt.asUintN(22, later)}`;
   return epoch ? `${epoch}:${whole & 0xffffffffn}` : text;
 }
 
