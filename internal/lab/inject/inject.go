@@ -152,8 +152,12 @@ const poll = 2 * time.Millisecond
 
 // awaitDue yields until the rule ends or, if it has one, its Delay has passed.
 func (r *standing) awaitDue(s sched.Scheduler) {
+	nap := poll
+	if r.Delay > 0 {
+		nap = min(poll, r.Delay)
+	}
 	for start := s.Now(); !r.ended.Load() && (r.Delay <= 0 || s.Now().Sub(start) < r.Delay); {
-		s.Sleep(poll)
+		s.Sleep(nap)
 	}
 }
 

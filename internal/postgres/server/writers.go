@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cellmend/internal/cpu"
+	"cellmend/internal/sched"
 )
 
 const (
@@ -150,8 +151,11 @@ func (w *Writers) settle(stopped []int) {
 	}
 }
 
-// nap sleeps for stopPoll. The runtime's own timers would take a millisecond.
-func nap() { _ = unix.Nanosleep(new(unix.NsecToTimespec(int64(stopPoll))), nil) } // a signal only shortens it
+// nap sleeps for stopPoll. The runtime's own timers would take a millisecond, and so would the slack of a guard's threads.
+func nap() {
+	sched.BePunctual()
+	_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(stopPoll))), nil) // a signal only shortens it
+}
 
 // awaitStop reports whether a backend that has been signalled stops in time.
 func awaitStop(pid int) bool {
