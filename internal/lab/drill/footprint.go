@@ -19,14 +19,19 @@ import (
 )
 
 // pausePerReplica spaces a large machine's samples, so that they cost it little.
-const pausePerReplica = 10 * time.Millisecond
+// A SQL server has a thousand files, so it counts for more, but a run still has leastSamples.
+const pausePerReplica, pausePerServer, leastSamples = 10 * time.Millisecond, 100 * time.Millisecond, 12
 
 // sampleFootprint records what this machine's processes hold, at even points of
 // the load that are the same on every machine.
 func (r *run) sampleFootprint() {
 	every := max(r.Length/history.MaxSamples, time.Second)
+	replicas := time.Duration(r.Topology.Replicas() / r.roster.machines)
 	if !r.Topology.Packed {
-		every = max(every, time.Duration(r.Topology.Replicas()/r.roster.machines)*pausePerReplica)
+		every = max(every, replicas*pausePerReplica)
+	}
+	if r.speaksSQL() {
+		every = max(every, min(replicas*pausePerServer, r.Length/leastSamples))
 	}
 	for due := every; due <= r.Length && sched.Rest(r.life, time.Until(r.start.Add(due))); due += every {
 		if time.Since(r.start) < due+every {

@@ -162,7 +162,7 @@ func (r *run) clientCores() int {
 		return *r.ClientCores
 	}
 	writesPerCore := 1500 // a SQL driver sends each by itself
-	if engine := r.Topology.Engine; engine != lab.Postgres && engine != lab.MySQL {
+	if !r.speaksSQL() {
 		writesPerCore = 16000
 	}
 	cores := max(int(r.profile.Rate)/writesPerCore, len(r.Topology.Shards())/shardsPerCore)

@@ -14,6 +14,10 @@ import (
 
 const prepareTimeout = time.Minute
 
+func (r *run) speaksSQL() bool {
+	return r.Topology.Engine == lab.Postgres || r.Topology.Engine == lab.MySQL
+}
+
 func sqlServers(l *lab.Lab, fleet *roster) load.Servers {
 	servers := load.Servers{Password: l.Password(), Source: l.ClientIP}
 	servers.Addrs = func(ctx context.Context, shard string) (addrs []string, err error) {
