@@ -8,6 +8,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/command"
+	"cellmend/internal/engine"
 	"cellmend/internal/transport"
 )
 
@@ -155,5 +156,36 @@ func TestAPipelineTakesNothingThatFollowsAnAnswerWhichItNeverHad(t *testing.T) {
 	primary.pour(4<<20, 64<<10)
 	if c.within(10*time.Second, "applied", func() bool { return f.has("poured") }); len(forged) == 0 {
 		t.Fatal("there was no pipeline")
+	}
+}
+
+func TestALoadedPrimaryTellsSlowLinksFromFullOnes(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		c, primary, _ := roomy(t)
+		c.world.Run(2 * time.Second)
+		primary.ailment = func(state *engine.State) { state.BulkLoad = true }
+		c.far(300*time.Millisecond, 1<<30, 0)
+		if free := time.Duration(0); full {
+			// All that the primary sends waits in one queue, and its probes are no load by themselves.
+			c.delay = func(p transport.Packet) time.Duration {
+				if p.Caller.Role != transport.RoleHost || p.Back != (p.Server.Name == primary.member.Id) {
+					return 0
+				}
+				free = max(free, c.world.Elapsed()) + time.Duration(len(p.Answer))*time.Second/(256<<10)
+				return free - c.world.Elapsed()
+			}
+		}
+		var quiet, loaded uint32
+		for range 60 {
+			primary.pour(80<<10, 8<<10)
+			c.world.Run(250 * time.Millisecond)
+			vitals := primary.status().Vitals
+			for _, link := range vitals.Links {
+				quiet, loaded = max(quiet, vitals.QuietRoundTripMicros), max(loaded, link.RoundTripMicros)
+			}
+		}
+		if loaded < 150_000 || full != (quiet == 0) || quiet > 310_000 {
+			t.Errorf("full=%v: its links took %d µs under the load, and it blames them for %d", full, loaded, quiet)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"cellmend/api"
 	"cellmend/internal/transport"
 )
 
@@ -101,6 +102,27 @@ func TestAFarSiteFollowsANewPrimaryAndDropsTheOldOnesTail(t *testing.T) {
 	c.within(2*time.Second, "all follow", allHave(site, "third"))
 	if c.sharing(site); site[1].has("never acknowledged") || site[2].has("never acknowledged") {
 		t.Error("the old tail was applied")
+	}
+}
+
+func TestAFeederGivesNothingToANeighbourOfAnOlderTerm(t *testing.T) {
+	c, _, site := withSite(t)
+	c.changeTerm(2, c.replicas[1], c.replicas[2])
+	c.replicas[1].mustWrite("second")
+	// A request is on its way while the feeder turns to the new primary.
+	sent := false
+	c.delay = func(p transport.Packet) time.Duration {
+		if _, feeds := p.Request.(*api.FeedRequest); !feeds || p.Back {
+			return 0
+		}
+		sent = true
+		return 300 * time.Millisecond
+	}
+	c.within(time.Second, "a neighbour asks", func() bool { return sent })
+	site[0].mend()
+	c.never(3*time.Second, "an entry crossed terms", func() bool { return site[1].position().Term > 1 || site[2].position().Term > 1 })
+	if !site[0].has("second") {
+		t.Error(site[0].status())
 	}
 }
 
