@@ -16,7 +16,7 @@ func main() {
 		"cellmend lab up --dir lab --engine postgres --shards 1 --replicas 3")
 	var programs programsFlag
 	root.PersistentFlags().StringVar(&programs.dir, "bin-dir", "", "the directory of PostgreSQL's programs (default: from PATH, then pg_config)")
-	root.AddCommand(replicaCommand(&programs), gatewayCommand(), archiveCommand(),
+	root.AddCommand(replicaCommand(&programs), gatewayCommand(), execCommand(), archiveCommand(),
 		inspectCommand(), adoptCommand(&programs), releaseCommand(&programs), keeperCommand())
 	os.Exit(program.Run(root))
 }

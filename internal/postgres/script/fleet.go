@@ -1,0 +1,92 @@
+package script
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/errgroup"
+
+	"cellmend/internal/sched"
+)
+
+const (
+	retryEvery = 200 * time.Millisecond
+	// maxSessions bounds the times that a script is begun on a shard, since it may be what brings the primary down.
+	maxSessions = 3
+)
+
+// Fleet says where and how widely a script runs.
+type Fleet struct {
+	Shards []string
+	// Connect logs in at a shard's present primary.
+	Connect func(ctx context.Context, shard string) (*pgconn.PgConn, error)
+	// Patience is how long a shard may take no session.
+	Patience time.Duration
+	AtOnce   int
+	// KeepGoing has a named script go on to other shards after one has failed.
+	KeepGoing bool
+	// Progress is given each result as it comes, one at a time.
+	Progress func(Result)
+}
+
+// Run returns a result for each shard, in their order. A named script is first tried on one shard alone.
+func (f *Fleet) Run(ctx context.Context, s *Script) []Result {
+	var (
+		running errgroup.Group
+		mu      sync.Mutex
+		stopped bool
+	)
+	running.SetLimit(f.AtOnce)
+	results, proven := make([]Result, len(f.Shards)), s.Name == ""
+	for i, shard := range f.Shards {
+		results[i] = Result{Shard: shard, Outcome: NotTried}
+		running.Go(func() error {
+			mu.Lock()
+			skip := stopped || ctx.Err() != nil
+			if mu.Unlock(); skip {
+				return nil
+			}
+			results[i] = f.runOnShard(ctx, s, shard)
+			mu.Lock()
+			defer mu.Unlock()
+			stopped = stopped || results[i].Outcome == Failed && s.Name != "" && !f.KeepGoing
+			f.Progress(results[i])
+			return nil
+		})
+		if !proven {
+			_ = running.Wait() // failures are in the results
+			proven = results[i].Outcome == Done
+		}
+	}
+	_ = running.Wait()
+	return results
+}
+
+// runOnShard follows the shard's primary through a move or a failover.
+func (f *Fleet) runOnShard(ctx context.Context, s *Script, shard string) (result Result) {
+	for sessions, reached := 0, time.Now(); ; {
+		conn, err := f.Connect(ctx, shard)
+		if err == nil {
+			result, err = s.runOn(ctx, conn)
+			_ = conn.Close(ctx) // its outcome is known, or is found by the next session
+			sessions, reached = sessions+1, time.Now()
+		}
+		if result.Shard = shard; err == nil {
+			return result
+		}
+		if spent := sessions >= maxSessions || time.Since(reached) > f.Patience; spent || lasting(err) || !sched.Rest(ctx, retryEvery) {
+			return Result{Shard: shard, Outcome: Failed, Error: err.Error()}
+		}
+	}
+}
+
+// lasting reports whether an error is anything but the loss of a session or of a primary.
+func lasting(err error) bool {
+	const shutdown, crash, notNow = "57P01", "57P02", "57P03"
+	said, fromServer := errors.AsType[*pgconn.PgError](err)
+	return errors.As(err, new(refusal)) || fromServer && !slices.Contains([]string{shutdown, crash, notNow}, said.Code)
+}

@@ -1,0 +1,160 @@
+// Package script runs an operator's SQL on one shard after another.
+//
+// A script with a name runs once on each. Its name is recorded in the shard's own database, in the transaction that runs it. So
+// whatever is killed or fails over meanwhile, a later run finds either the record and the script's effects, or neither.
+package script
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// MaxRows is how many rows of a shard's answer are kept.
+const MaxRows = 1000
+
+// Script is what to run on each shard.
+type Script struct {
+	SQL string
+	// Name is empty for a query, which may change nothing and is not recorded.
+	Name string
+	// Role, if set, is the one that runs it and owns what it makes.
+	Role string
+	// NoTransaction is for a statement that can't run in one. Again runs a script of which only a part may have taken effect.
+	NoTransaction, Again bool
+}
+
+// Outcome is how a script went on one shard.
+type Outcome string
+
+// The outcomes.
+const (
+	Done       Outcome = "done"
+	DoneBefore Outcome = "done before"
+	Failed     Outcome = "failed"
+	NotTried   Outcome = "not tried"
+)
+
+// Result is one shard's. The tag, the columns and the rows are those of the last statement. A null is nil.
+type Result struct {
+	Shard   string      `json:"shard"`
+	Outcome Outcome     `json:"outcome"`
+	Error   string      `json:"error,omitempty"`
+	Tag     string      `json:"tag,omitempty"`
+	Columns []string    `json:"columns,omitempty"`
+	Rows    [][]*string `json:"rows,omitempty"`
+}
+
+// refusal is a failure that another try would only repeat.
+type refusal struct{ error }
+
+const (
+	// openLedger takes a lock that lasts as long as the session, so it also waits for a backend that a killed run has left at work.
+	openLedger = "select pg_catalog.pg_advisory_lock(pg_catalog.hashtext('cellmend'), pg_catalog.hashtext('scripts'))"
+	makeLedger = `create schema if not exists cellmend;
+		create table if not exists cellmend.scripts (name text primary key, digest text not null, finished timestamptz)`
+	findEntry = "select digest, finished is not null from cellmend.scripts where name = $1"
+	putEntry  = `insert into cellmend.scripts values ($1, $2, case when $3 then pg_catalog.now() end)
+		on conflict (name) do update set digest = excluded.digest, finished = excluded.finished`
+)
+
+// digest is the same however the file's lines end.
+func (s *Script) digest() string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.TrimSpace(strings.ReplaceAll(s.SQL, "\r\n", "\n")))))
+}
+
+// session stops at its first error.
+type session struct {
+	ctx  context.Context
+	conn *pgconn.PgConn
+	err  error
+}
+
+func (s *session) do(statements string) {
+	if s.err == nil {
+		s.err = s.conn.Exec(s.ctx, statements).Close()
+	}
+}
+
+func (s *session) ask(statement string, parameters ...string) [][][]byte {
+	if s.err != nil {
+		return nil
+	}
+	var values [][]byte
+	for _, parameter := range parameters {
+		values = append(values, []byte(parameter))
+	}
+	result := s.conn.ExecParams(s.ctx, statement, values, nil, nil, nil).Read()
+	s.err = result.Err
+	return result.Rows
+}
+
+// runOn leaves any transaction that has failed to the caller, who closes the connection.
+func (s *Script) runOn(ctx context.Context, conn *pgconn.PgConn) (Result, error) {
+	in := &session{ctx: ctx, conn: conn}
+	if s.Name == "" {
+		in.do("set default_transaction_read_only = on")
+		result := s.execute(in)
+		return result, in.err
+	}
+	in.do(openLedger)
+	in.do(makeLedger)
+	if entry := in.ask(findEntry, s.Name); len(entry) > 0 {
+		switch same, finished := string(entry[0][0]) == s.digest(), string(entry[0][1]) == "t"; {
+		case finished && same:
+			return Result{Outcome: DoneBefore}, nil
+		case finished:
+			return Result{}, refusal{errors.New("other SQL has run here under this name: give this script a name of its own")}
+		case !s.Again:
+			return Result{}, refusal{errors.New("it was cut short outside a transaction, so some of it may have taken effect: look, and add --again")}
+		}
+	}
+	if !s.NoTransaction {
+		in.do("begin")
+	}
+	// This entry is seen only if there is no transaction, or the script itself commits.
+	in.ask(putEntry, s.Name, s.digest(), "false")
+	result := s.execute(in)
+	in.do("reset role")
+	if in.ask(putEntry, s.Name, s.digest(), "true"); conn.TxStatus() != 'I' {
+		in.do("commit")
+	}
+	return result, in.err
+}
+
+func (s *Script) execute(in *session) Result {
+	result := Result{Outcome: Done}
+	if in.ask("select pg_catalog.set_config('role', $1, false)", cmp.Or(s.Role, "none")); in.err != nil {
+		return result
+	}
+	answers := in.conn.Exec(in.ctx, s.SQL)
+	for answers.NextResult() {
+		result = read(answers.ResultReader())
+	}
+	in.err = answers.Close()
+	return result
+}
+
+func read(answer *pgconn.ResultReader) Result {
+	result := Result{Outcome: Done}
+	for _, column := range answer.FieldDescriptions() {
+		result.Columns = append(result.Columns, column.Name)
+	}
+	for len(result.Rows) < MaxRows && answer.NextRow() {
+		row := make([]*string, len(result.Columns))
+		for i, value := range answer.Values() {
+			if value != nil {
+				row[i] = new(string(value))
+			}
+		}
+		result.Rows = append(result.Rows, row)
+	}
+	tag, _ := answer.Close() // the end of all the answers gives the error
+	result.Tag = tag.String()
+	return result
+}
