@@ -62,6 +62,9 @@ func TestDeclaredSettings(t *testing.T) {
 		`access: ["host all all 10.0.0.0/99 scram-sha-256"]`:                     "line 1",
 		"locale: C.UTF-8": "its locale is C",
 	} {
+		if said, err := d.apply(t, 2, section, "--dry-run"); err == nil || !strings.Contains(said, "would fail") || !strings.Contains(said, want) {
+			t.Errorf("a dry run of %s: got %v: %s", section, err, said)
+		}
 		if said, err := d.apply(t, 2, section); err == nil || !strings.Contains(said, want) || !strings.Contains(said, "They are undone there") {
 			t.Fatalf("%s: got %v: %s", section, err, said)
 		}

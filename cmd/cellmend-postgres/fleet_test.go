@@ -30,6 +30,8 @@ const patience = 60 * time.Second
 
 // fleet is a lab of two PostgreSQL shards, and a configuration that adds a gateway to it.
 type fleet struct {
+	// added counts the shards beyond the first two.
+	added int
 	*lab.Lab
 	config     *config.Config
 	configPath string
@@ -241,7 +243,7 @@ func (d door) awaitServers(t *testing.T, name string) {
 func (f *fleet) awaitHealth(t *testing.T) {
 	eventually(t, func() error {
 		status, _ := f.Command(context.Background(), "status", "--json").Output()
-		if !bytes.Contains(status, []byte(`"healthy": 2,`)) {
+		if !bytes.Contains(status, fmt.Appendf(nil, `"healthy": %d,`, 2+f.added)) {
 			return fmt.Errorf("the fleet is not healthy: %s", status)
 		}
 		return nil

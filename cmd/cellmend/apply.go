@@ -43,7 +43,7 @@ can't tell it something, it changes nothing, and asks for --key-shards, --group 
 	}
 	load := program.ConfigFlag(command)
 	flags := command.Flags()
-	flags.BoolVar(&opts.DryRun, "dry-run", false, "show the plan, and change nothing")
+	flags.BoolVar(&opts.DryRun, "dry-run", false, "show the plan, fail if a real run would refuse it, and change nothing")
 	flags.StringSliceVar(&opts.Retire, "retire", nil, "let the plan retire this replica, or those of this shard or group (`name`s)")
 	flags.DurationVar(&opts.Wait, "wait", 5*time.Minute, "how long to wait for the agents; 0 returns once the plan is stored")
 	flags.DurationVar(&opts.Patience, "timeout", 30*time.Second, "how long a store or host may fail to answer")
@@ -88,7 +88,8 @@ can't tell it something, it changes nothing, and asks for --key-shards, --group 
 		}
 		job := &upkeep.Job{Client: client, Patience: opts.Patience, Progress: func(line string) { fmt.Fprintln(command.ErrOrStderr(), text.Clean(line)) }}
 		// A trial must be judged, even if the rest is not waited for.
-		job.Patience, opts.Tester = max(opts.Patience, trialPatience), job.NewTrial(command.Context())
+		trial := job.NewTrial(command.Context())
+		job.Patience, opts.Tester, opts.Vetter = max(opts.Patience, trialPatience), trial, trial
 		applied, err := plan.Apply(command.Context(), cfg, file, opts)
 		if err == nil && !opts.DryRun && opts.Wait > 0 {
 			err = awaitDeclared(command.Context(), job, applied)

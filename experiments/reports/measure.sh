@@ -54,6 +54,7 @@ done | summarise "lab up"
 dashboard=$(cellmend "${up[@]}" | awk '$1 == "dashboard" {print $2}')
 measure "all up"
 for _ in 1 2 3; do timed apply "$(fleet)"; done | summarise "apply, with no change"
+for _ in 1 2 3 4 5; do timed apply --dry-run "$(fleet $((shards / 12)))"; done | summarise "a dry run, adding a twelfth"
 drain a-host1 b-host1 c-host1 | summarise "drain HOST"
 drain a b c | summarise "drain CELL"
 for n in 1 2 3; do timed apply "$(fleet $((n * shards / 12)))"; done | summarise "apply, adding a twelfth"

@@ -26,6 +26,12 @@ type Declarer interface {
 	Declared() *api.Declared
 }
 
+// Vetter is a Declarer that can judge a declaration without taking it.
+type Vetter interface {
+	// Vet returns what the database would object to. It changes nothing, and may overlap with anything.
+	Vet(request *api.VetRequest) (objections []string, err error)
+}
+
 // FileKeeper is implemented by an engine whose database has files of its own, which catching up with the log does not put right.
 type FileKeeper interface {
 	// DistrustFiles durably sets the condition Damaged, until a whole copy replaces them.

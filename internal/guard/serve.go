@@ -17,6 +17,7 @@ func (g *Guard) Register(mux *transport.Mux) {
 	operator, viewer := transport.RoleOperator, transport.RoleViewer
 	transport.Handle(mux, admitting(g, g.serveStatus), agent, operator, viewer, host)
 	transport.Handle(mux, admitting(g, g.serveLocate), agent, operator, viewer, host, transport.RoleClient, transport.RoleStore)
+	transport.Handle(mux, g.serveVet, operator)
 	transport.Handle(mux, g.serveMend, agent)
 	transport.Handle(mux, g.serveQuiesce, agent)
 	transport.Handle(mux, g.serveFence, agent)

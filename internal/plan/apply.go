@@ -44,6 +44,8 @@ type Options struct {
 	Wait time.Duration
 	// Tester may be nil if no group's declaration changes.
 	Tester Tester
+	// Vetter may be nil. A dry run then asks no server about new settings.
+	Vetter Vetter
 	// Planned is called before the first change.
 	Planned  func(*Plan)
 	Progress func(stage string, done, total int)
@@ -113,11 +115,11 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 	if a.Planned != nil {
 		a.Planned(plan)
 	}
-	if a.DryRun {
-		return plan, nil
-	}
 	if err := plan.CheckRetirements(a.Retire); err != nil {
 		return plan, err
+	}
+	if a.DryRun {
+		return plan, a.vetDeclarations(plan)
 	}
 	if err := a.tryDeclarations(plan); err != nil {
 		return plan, a.undoTrials(err)

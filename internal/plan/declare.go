@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"cellmend/api"
 	"cellmend/internal/config"
@@ -32,6 +34,40 @@ func (g Group) checkBlocks(cfg *config.Config) (string, error) {
 	return "", nil
 }
 
+// readSecrets reads the files that the groups name, which are relative to the fleet file's path.
+func (f File) readSecrets(source *config.Source, path string, cfg *config.Config) error {
+	read := func(name string) (string, error) {
+		if !filepath.IsAbs(name) {
+			name = filepath.Join(filepath.Dir(path), name)
+		}
+		return config.ReadSecret(name)
+	}
+	for i, g := range f.Groups {
+		name := cfg.Kind(g.engine()).Name
+		if block, has := g.Given()[name].(kind.SecretReader); has {
+			if key, err := block.ReadSecrets(cfg.Fleet, read); err != nil {
+				return source.Errorf(fmt.Sprintf("groups[%d].%s.%s", i, name, key), "group %s: %v", g.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
+// checkOverrides catches a misspelt shard, whose settings no server would get.
+func (g Group) checkOverrides(shards []Shard) error {
+	for _, block := range g.Given() { // there is one at most
+		for _, name := range slices.Sorted(maps.Keys(block.Overridden())) {
+			if !slices.ContainsFunc(shards, func(s Shard) bool { return s.Spec.GetShard() == name }) {
+				return fmt.Errorf("group %s: overrides names %q, which is no shard of the group", g.Name, name)
+			}
+			if size := block.Declaration(name).SizeVT(); size > 2*maxDeclaration {
+				return fmt.Errorf("group %s: with its overrides, %s takes %d bytes, and the limit is %d", g.Name, name, size, 2*maxDeclaration)
+			}
+		}
+	}
+	return nil
+}
+
 // declare gives the spec its declaration, and reports whether that is as it was. One that is new has no revision yet.
 // A trial that was cut short is a change too, since its replica must be told how it ended.
 func (d *draft) declare() (same bool) {
@@ -39,8 +75,9 @@ func (d *draft) declare() (same bool) {
 	if block := d.group.Given()[d.block]; block != nil {
 		wanted = block.Declaration(d.Spec.GetShard())
 	}
-	if same = wanted.Same(d.stored.GetDeclaration()) && d.stored.GetTrial() == nil; same {
-		wanted = d.stored.GetDeclaration()
+	stored := d.stored.GetDeclaration()
+	if same = wanted.Same(stored) && wanted.GetObjects().EqualVT(stored.GetObjects()) && d.stored.GetTrial() == nil; same {
+		wanted = stored
 	}
 	d.Spec.Declaration = wanted
 	return same
@@ -62,17 +99,65 @@ func (a *applier) nextRevision(spec *api.Spec) uint64 {
 	return max(spec.GetDeclaration().GetRevision()+1, spec.GetTrial().GetRevision()+1, uint64(max(a.sched.Wall().UnixMicro(), 0)))
 }
 
-// tryDeclarations tries each group's new declaration, and then gives the new ones their revisions.
-func (a *applier) tryDeclarations(plan *Plan) error {
-	changed := map[string][]*Shard{}
-	for i := range plan.Shards {
-		if s := &plan.Shards[i]; slices.Contains(s.Changes, s.block) && !s.Spec.GetDeclaration().Same(s.was.GetDeclaration()) {
-			changed[s.Spec.GetGroup()] = append(changed[s.Spec.GetGroup()], s)
+// Vetter judges a new declaration in a dry run. It is called without the turn.
+type Vetter interface {
+	// Vet asks one of some shards about the declaration that is given for it, and returns what a trial would be refused for.
+	// With forNewShard, those shards only stand in for one that does not exist yet.
+	Vet(declarations map[string]*api.Declaration, forNewShard bool) error
+}
+
+// needTrials returns the shards whose settings change. Those of a group that change alike are together, and share one trial.
+func (p *Plan) needTrials() (sets [][]*Shard) {
+	alike := map[string][]*Shard{}
+	for i := range p.Shards {
+		if s := &p.Shards[i]; slices.Contains(s.Changes, s.block) && !s.Spec.GetDeclaration().Same(s.was.GetDeclaration()) {
+			key := s.Spec.GetGroup() + "\n" + strings.Join(s.settingDifferences(), "\n")
+			alike[key] = append(alike[key], s)
 		}
 	}
-	for _, group := range slices.Sorted(maps.Keys(changed)) {
-		if err := a.try(changed[group]); err != nil {
-			return fmt.Errorf("group %s: %w", group, err)
+	for _, key := range slices.Sorted(maps.Keys(alike)) {
+		sets = append(sets, alike[key])
+	}
+	return sets
+}
+
+// vetDeclarations is a dry run's stand-in for the trials. A new group's settings are put to a shard that has the same engine.
+func (a *applier) vetDeclarations(plan *Plan) (err error) {
+	vet := func(group string, declarations map[string]*api.Declaration, forNewShard bool) {
+		if err == nil && a.Vetter != nil && len(declarations) > 0 {
+			if a.sched.Outside(func() { err = a.Vetter.Vet(declarations, forNewShard) }); err != nil {
+				err = fmt.Errorf("group %s: %w", group, err)
+			}
+		}
+	}
+	for _, shards := range plan.needTrials() {
+		declarations := map[string]*api.Declaration{}
+		for _, s := range shards {
+			declarations[s.Spec.GetShard()] = s.Spec.GetDeclaration()
+		}
+		vet(shards[0].Spec.GetGroup(), declarations, false)
+	}
+	for i, s := range plan.Shards {
+		firstOfGroup := i == 0 || plan.Shards[i-1].Spec.GetGroup() != s.Spec.GetGroup()
+		if !firstOfGroup || s.record != nil || s.Spec.GetDeclaration().Same(nil) {
+			continue
+		}
+		standIns := map[string]*api.Declaration{}
+		for _, other := range plan.Shards {
+			if other.record != nil && other.Spec.GetEngine() == s.Spec.GetEngine() {
+				standIns[other.Spec.GetShard()] = s.Spec.GetDeclaration()
+			}
+		}
+		vet(s.Spec.GetGroup(), standIns, true)
+	}
+	return err
+}
+
+// tryDeclarations tries each change of settings, and then gives the new declarations their revisions.
+func (a *applier) tryDeclarations(plan *Plan) error {
+	for _, shards := range plan.needTrials() {
+		if err := a.try(shards); err != nil {
+			return fmt.Errorf("group %s: %w", shards[0].Spec.GetGroup(), err)
 		}
 	}
 	for _, s := range plan.Shards {

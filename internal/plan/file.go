@@ -86,7 +86,10 @@ func Load(path string, cfg *config.Config) (File, error) {
 	if err != nil {
 		return file, err
 	}
-	return file, CheckAt(source, "", file, cfg)
+	if err := CheckAt(source, "", file, cfg); err != nil {
+		return file, err
+	}
+	return file, file.readSecrets(source, path, cfg)
 }
 
 // Check checks a File that was built in memory.

@@ -148,7 +148,7 @@ func Make(cfg *config.Config, file File, state State) (*Plan, error) {
 		}
 	}
 	for _, g := range file.Groups {
-		if err := p.checkNeverPromote(g, shards[g.Name]); err != nil {
+		if err := cmp.Or(p.checkNeverPromote(g, shards[g.Name]), g.checkOverrides(shards[g.Name])); err != nil {
 			return nil, err
 		}
 		plan.Shards = append(plan.Shards, shards[g.Name]...)

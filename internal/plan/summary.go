@@ -18,6 +18,7 @@ type Summary struct {
 	Cells       []CellSummary  `json:"cells"`
 	Changes     []ShardSummary `json:"changes"`
 	Warnings    []string       `json:"warnings"`
+	Differences []Difference   `json:"differences,omitempty"`
 	// Withdraw names the replicas of shards that were never created.
 	Withdraw []string `json:"withdraw,omitempty"`
 }
@@ -44,6 +45,7 @@ type ShardSummary struct {
 // Summarize describes a plan that has yet to be carried out.
 func (p *Plan) Summarize() Summary {
 	summary := Summary{Shards: len(p.Shards), Changes: []ShardSummary{}, Warnings: append([]string{}, p.Warnings...)}
+	summary.Differences = p.differences()
 	for _, r := range p.Withdraw {
 		summary.Withdraw = append(summary.Withdraw, r.GetMember().GetId())
 	}
@@ -104,6 +106,13 @@ func (s Summary) Print(w io.Writer) error {
 	}
 	if more := len(s.Changes) - shownChanges; more > 0 {
 		fmt.Fprintf(table, "and %d more, which --json lists\n", more)
+	}
+	for _, d := range s.Differences[:min(len(s.Differences), shownChanges)] {
+		where := fmt.Sprintf("%d shards", len(d.Shards))
+		if len(d.Shards) == 1 {
+			where = d.Shards[0]
+		}
+		fmt.Fprintf(table, "\nIn %s of group %s:\n  %s\n", where, d.Group, strings.Join(d.Lines, "\n  "))
 	}
 	fmt.Fprintf(table, "\n%d of %d shards change, with %d new replicas.\n", len(s.Changes), s.Shards, s.NewReplicas)
 	if len(s.Withdraw) > 0 {

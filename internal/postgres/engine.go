@@ -28,6 +28,7 @@ import (
 	"cellmend/internal/postgres/commitgate"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/integrity"
+	"cellmend/internal/postgres/objects"
 	"cellmend/internal/postgres/rebuild"
 	"cellmend/internal/postgres/room"
 	"cellmend/internal/postgres/sealed"
@@ -114,6 +115,7 @@ type Engine struct {
 	rebuilder      *rebuild.Rebuilder
 	archive        *archive.Archive
 	backups        *backupKeeper
+	objects        *objects.Keeper
 	access         *access.Keeper
 	settings       *settings.Keeper
 	commitDefaults *settings.CommitDefaults

@@ -165,6 +165,9 @@ func (p port) awaitOpen(ctx context.Context) error {
 		case e.leading && !serving:
 			refusal = errors.New("this primary has no write quorum")
 			return false
+		case serving && !e.objects.Ready():
+			refusal = errors.New("this primary is making its declared roles and databases")
+			return false
 		case serving:
 		case e.ledger == nil || e.ledger.Data != sound || e.server.Replayed > e.replayLimit:
 			refusal = errors.New("this replica is being rebuilt")

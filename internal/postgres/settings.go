@@ -7,6 +7,7 @@ import (
 	"cellmend/internal/postgres/access"
 	"cellmend/internal/postgres/collation"
 	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/objects"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/settings"
 	"cellmend/internal/postgres/supervisor"
@@ -27,6 +28,10 @@ func (e *Engine) openSettings() (err error) {
 	e.settings, err = settings.Open(settings.Options{
 		Replica: settingsReplica{e}, Rules: e.access, Unlogged: e.unlogged, Home: e.home, Session: e.session, Data: currentData,
 		Author: e.opts.Dir, Given: e.opts.Settings, LibraryColumns: collation.LibraryColumns, Log: e.opts.Log,
+	})
+	e.objects = objects.New(objects.Options{
+		Home: e.home, Session: e.session, Wanted: e.settings.Objects,
+		AwaitQuorum: settingsReplica{e}.AwaitQuorum, Changed: settingsReplica{e}.Changed, Log: e.opts.Log,
 	})
 	return err
 }
@@ -60,11 +65,30 @@ func (r settingsReplica) CompareLibraries(ctx context.Context, primary, own sett
 }
 
 // Declared implements engine.Declarer.
-func (r settingsReplica) Declared() *api.Declared { return r.e.settings.Declared() }
+func (r settingsReplica) Declared() *api.Declared {
+	report := r.e.settings.Declared()
+	r.e.get(func() {
+		if r.e.leading {
+			report = r.e.objects.Report(report)
+		}
+	})
+	return report
+}
+
+// Vet implements engine.Vetter.
+func (r settingsReplica) Vet(request *api.VetRequest) (objections []string, err error) {
+	r.e.opts.Sched.Outside(func() {
+		ctx, cancel := context.WithTimeout(r.e.life, r.e.t.Lead())
+		defer cancel()
+		objections, err = r.e.settings.Vet(ctx, request)
+	})
+	return objections, err
+}
 
 // Declare implements engine.Declarer.
 func (r settingsReplica) Declare(given *api.Declaration) error {
 	defer r.e.backups.taker.Replan()
+	defer r.e.objects.Redeclared()
 	return r.e.outside(func() error { return r.e.settings.Declare(r.e.life, given) })
 }
 

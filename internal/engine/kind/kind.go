@@ -97,6 +97,14 @@ type Block interface {
 	Check(shards int) (key string, err error)
 	// Declaration is what one shard's replicas are told.
 	Declaration(shard string) *api.Declaration
+	// Overridden has the shards with settings of their own.
+	Overridden() Overrides
+}
+
+// SecretReader is a Block that names files with secrets.
+type SecretReader interface {
+	// ReadSecrets comes before Declaration. It returns the first error, and the key that it is at within the block.
+	ReadSecrets(fleet string, read func(file string) (string, error)) (key string, err error)
 }
 
 // Blocks has a field for each kind that takes a Block, under that kind's name.

@@ -17,13 +17,21 @@ func mysql() Kind {
 
 // MySQL is what a group's MySQL servers are to be like.
 type MySQL struct {
-	Settings map[string]string `yaml:"settings,omitempty"`
+	Settings  map[string]string `yaml:"settings,omitempty"`
+	Overrides Overrides         `yaml:"overrides,omitempty"`
 }
 
+// Overridden implements Block.
+func (m *MySQL) Overridden() Overrides { return m.Overrides }
+
 // Check implements Block. Whether a server takes a setting, only a trial shows.
-func (m *MySQL) Check(int) (string, error) {
-	for _, name := range slices.Sorted(maps.Keys(m.Settings)) {
-		if err := CheckMySQLSetting(name, m.Settings[name]); err != nil {
+func (m *MySQL) Check(shards int) (string, error) {
+	return m.Overrides.check(m.Settings, shards, checkMySQLSettings)
+}
+
+func checkMySQLSettings(settings map[string]string, _ int) (string, error) {
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		if err := CheckMySQLSetting(name, settings[name]); err != nil {
 			return "settings." + name, err
 		}
 	}
@@ -32,9 +40,9 @@ func (m *MySQL) Check(int) (string, error) {
 
 // Declaration implements Block.
 func (m *MySQL) Declaration(shard string) *api.Declaration {
-	d := new(api.Declaration)
-	for _, name := range slices.Sorted(maps.Keys(m.Settings)) {
-		d.Settings = append(d.Settings, name+"="+strings.ReplaceAll(strings.TrimSpace(m.Settings[name]), shardMark, shard))
+	d, settings := new(api.Declaration), m.Overrides.settingsOf(shard, m.Settings)
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		d.Settings = append(d.Settings, name+"="+strings.ReplaceAll(strings.TrimSpace(settings[name]), shardMark, shard))
 	}
 	return d
 }

@@ -26,27 +26,22 @@ func postgres() Kind {
 type Postgres struct {
 	Settings map[string]string `yaml:"settings,omitempty"`
 	// Access has the lines of pg_hba.conf.
-	Access []string `yaml:"access,omitempty"`
-	Locale string   `yaml:"locale,omitempty"`
+	Access    []string   `yaml:"access,omitempty"`
+	Locale    string     `yaml:"locale,omitempty"`
+	Overrides Overrides  `yaml:"overrides,omitempty"`
+	Roles     []Role     `yaml:"roles,omitempty"`
+	Databases []Database `yaml:"databases,omitempty"`
 	// Backup is nil unless cellmend is to take the group's backups.
 	Backup *backupplan.Plan `yaml:"backup,omitempty"`
 }
 
 // Check implements Block. Whether a server takes a setting or a rule, only a trial shows.
 func (p *Postgres) Check(shards int) (string, error) {
-	oneLine := func(text string) bool { return !strings.ContainsAny(strings.TrimSpace(text), "\n\r\x00") }
-	for _, name := range slices.Sorted(maps.Keys(p.Settings)) {
-		switch key, value := "settings."+name, p.Settings[name]; {
-		case !regexp.MustCompile(`^[a-z_][a-z0-9_.]*$`).MatchString(name) || strings.HasPrefix(name, "include"):
-			return key, fmt.Errorf("%q is not the name of a setting", name)
-		case !oneLine(value):
-			return key, fmt.Errorf("the value of %s must be one line: fold a long one with >", name)
-		case name == "archive_command" && strings.Contains(value, "%") && shards > 1 && !strings.Contains(value, shardMark):
-			return key, fmt.Errorf("each shard needs an archive of its own, so put %s in the command", shardMark)
-		}
+	if key, err := p.Overrides.check(p.Settings, shards, p.checkSettings); err != nil {
+		return key, err
 	}
-	if method := archivecmd.Of(p.Settings); method.Check() != nil && !archivecmd.Trusted(p.Settings) {
-		return "settings." + method.Setting, method.Check()
+	if key, err := p.checkObjects(); err != nil {
+		return key, err
 	}
 	for i, line := range p.Access {
 		kind, _, _ := strings.Cut(strings.Join(strings.Fields(line), " "), " ")
@@ -63,6 +58,36 @@ func (p *Postgres) Check(shards int) (string, error) {
 	return p.checkBackup()
 }
 
+// Overridden implements Block.
+func (p *Postgres) Overridden() Overrides { return p.Overrides }
+
+func oneLine(text string) bool { return !strings.ContainsAny(strings.TrimSpace(text), "\n\r\x00") }
+
+func (p *Postgres) checkSettings(settings map[string]string, shards int) (string, error) {
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		switch key, value := "settings."+name, settings[name]; {
+		case !regexp.MustCompile(`^[a-z_][a-z0-9_.]*$`).MatchString(name) || strings.HasPrefix(name, "include"):
+			return key, fmt.Errorf("%q is not the name of a setting", name)
+		case !oneLine(value):
+			return key, fmt.Errorf("the value of %s must be one line: fold a long one with >", name)
+		case name == "archive_command" && strings.Contains(value, "%") && shards > 1 && !strings.Contains(value, shardMark):
+			return key, fmt.Errorf("each shard needs an archive of its own, so put %s in the command", shardMark)
+		}
+	}
+	if method := archivecmd.Of(settings); method.Check() != nil && !archivecmd.Trusted(settings) {
+		return "settings." + method.Setting, method.Check()
+	}
+	if p.Backup == nil {
+		return "", nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.Backup.For("").Settings())) {
+		if _, given := settings[name]; given {
+			return "settings." + name, fmt.Errorf("the key backup decides %s, so leave that out", name)
+		}
+	}
+	return "", nil
+}
+
 func (p *Postgres) checkBackup() (string, error) {
 	if p.Backup == nil {
 		return "", nil
@@ -70,28 +95,24 @@ func (p *Postgres) checkBackup() (string, error) {
 	if key, err := p.Backup.Check(); err != nil {
 		return "backup." + key, err
 	}
-	for _, name := range slices.Sorted(maps.Keys(p.Backup.For("").Settings())) {
-		if _, given := p.Settings[name]; given {
-			return "settings." + name, fmt.Errorf("the key backup decides %s, so leave that out", name)
-		}
-	}
 	return "", nil
 }
 
 // settingsOf returns a shard's settings, with those that its backups need.
 func (p *Postgres) settingsOf(shard string) map[string]string {
+	given := p.Overrides.settingsOf(shard, p.Settings)
 	if p.Backup == nil {
-		return p.Settings
+		return given
 	}
 	settings := p.Backup.For(shard).Settings()
 	settings["archive_timeout"] = "1min"
-	maps.Copy(settings, p.Settings)
+	maps.Copy(settings, given)
 	return settings
 }
 
 // Declaration implements Block.
 func (p *Postgres) Declaration(shard string) *api.Declaration {
-	d := &api.Declaration{Locale: p.Locale}
+	d := &api.Declaration{Locale: p.Locale, Objects: p.objects()}
 	settings := p.settingsOf(shard)
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		value := settings[name]

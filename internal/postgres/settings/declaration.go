@@ -24,10 +24,11 @@ const (
 
 // declaration is what the fleet file says of this replica, as it is stored.
 type declaration struct {
-	Revision uint64   `json:"revision"`
-	Settings []string `json:"settings"`
-	Access   []string `json:"access"`
-	Locale   string   `json:"locale"`
+	Revision uint64       `json:"revision"`
+	Settings []string     `json:"settings"`
+	Access   []string     `json:"access"`
+	Locale   string       `json:"locale"`
+	Objects  *api.Objects `json:"objects,omitempty"`
 	// Before is set during a trial. It holds the files that the trial changed as they were, by name.
 	Before map[string][]byte `json:"before,omitempty"`
 	// Withdraws says that it takes back a consent to unlogged tables.
@@ -84,6 +85,9 @@ func (k *Keeper) Rules() string { return k.declaration.Load().rules() }
 // Locale returns the declared locale of a new cluster, or nothing.
 func (k *Keeper) Locale() string { return k.declaration.Load().Locale }
 
+// Objects returns the declared roles and databases, or nil.
+func (k *Keeper) Objects() *api.Objects { return k.declaration.Load().Objects }
+
 // Declared says how the server stands to its declaration.
 func (k *Keeper) Declared() *api.Declared {
 	report := k.report.Load()
@@ -119,6 +123,7 @@ func (k *Keeper) Declare(ctx context.Context, given *api.Declaration) error {
 func (k *Keeper) take(given *api.Declaration) (err error) {
 	old := k.declaration.Load()
 	next := &declaration{Revision: given.GetRevision(), Settings: given.GetSettings(), Access: given.GetAccess(), Locale: given.GetLocale()}
+	next.Objects = given.GetObjects()
 	trial, same := given.GetTrialOn() != "", given.Same(old.message())
 	if !unlogged.GivenUp(k.settingsUnder(next)) {
 		next.Withdraws = unlogged.GivenUp(k.settingsUnder(old)) || old.Withdraws && same

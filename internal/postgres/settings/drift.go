@@ -80,16 +80,9 @@ func (k *Keeper) askServer(ctx context.Context, d *declaration, facts *serverFac
 	if err != nil {
 		return
 	}
-	facts.looks, facts.unlogged, facts.objections = facts.looks+1, table, nil
+	facts.looks, facts.unlogged, facts.objections = facts.looks+1, table, d.conflicts(table, row[1])
 	object := func(format string, args ...any) {
 		facts.objections = append(facts.objections, fmt.Sprintf(format, args...))
-	}
-	if table != "" {
-		object("%s needs %s to list unlogged: make such tables logged, or drop them, before you take that out", table, server.ExpendableSetting)
-	}
-	spelt := func(locale string) string { return strings.ReplaceAll(strings.ToLower(locale), "-", "") }
-	if d.Locale != "" && spelt(row[1]) != spelt(d.Locale) {
-		object("its locale is %s, not %s, and can't be changed", row[1], d.Locale)
 	}
 	if row[2] != "" {
 		object("the server refuses %s", row[2])
@@ -154,30 +147,54 @@ func (k *Keeper) compare(ctx context.Context, d *declaration, facts serverFacts)
 
 // compareFiles adds to a report what the server's files show. The caller holds writing.
 func (k *Keeper) compareFiles(d *declaration, report *api.Declared) {
-	add := func(list *[]string, format string, names []string) {
-		if len(names) > 0 {
-			*list = append(*list, strings.ToValidUTF8(fmt.Sprintf(format, strings.Join(names, ", ")), "?"))
-		}
-	}
-	values, _ := k.home.Overrides(k.opts.Data) // the server says what is wrong with the file
-	var overridden, undeclared []string
-	for _, name := range slices.Sorted(maps.Keys(values)) {
-		if d.declares(name) {
-			overridden = append(overridden, name)
-		} else {
-			undeclared = append(undeclared, name)
-		}
-	}
-	add(&report.Drift, "ALTER SYSTEM has overridden %s", overridden)
-	// A group that only gives a consent of cellmend's own has not taken its server's settings into the fleet file.
-	if slices.ContainsFunc(d.names(), func(name string) bool { return !strings.HasPrefix(name, "cellmend.") }) {
-		add(&report.Objections, "ALTER SYSTEM has set %s on this replica alone: declare it, or reset it", undeclared)
-	}
-	add(&report.Objections, "the guard decides %s, which can't be declared", slices.DeleteFunc(d.names(), func(name string) bool {
-		// The port gives remote_apply to each session, though the server's own value is fixed.
-		return !k.home.Reserved(k.opts.Data, name) || slices.Contains(d.Settings, name+"=remote_apply")
-	}))
+	overridden := slices.DeleteFunc(k.overridden(), func(name string) bool { return !d.declares(name) })
+	report.Drift = append(report.Drift, naming("ALTER SYSTEM has overridden %s", overridden)...)
+	report.Objections = slices.Concat(report.Objections, k.undeclared(d), k.reserved(d))
 	if text, _ := k.home.ReadFile(k.rulesFile()); d.rules() != "" && string(text) != d.rules() { // one that is missing differs too
 		report.Drift = append(report.Drift, server.RulesFile+" has been changed")
 	}
+}
+
+// naming returns one sentence about some settings, or none if there are none.
+func naming(format string, names []string) []string {
+	if len(names) == 0 {
+		return nil
+	}
+	return []string{strings.ToValidUTF8(fmt.Sprintf(format, strings.Join(names, ", ")), "?")}
+}
+
+// overridden names the settings that ALTER SYSTEM has given.
+func (k *Keeper) overridden() []string {
+	values, _ := k.home.Overrides(k.opts.Data) // the server says what is wrong with the file
+	return slices.Sorted(maps.Keys(values))
+}
+
+// undeclared objects to what ALTER SYSTEM has set beside a declaration.
+func (k *Keeper) undeclared(d *declaration) []string {
+	// A group that only gives a consent of cellmend's own has not taken its server's settings into the fleet file.
+	if !slices.ContainsFunc(d.names(), func(name string) bool { return !strings.HasPrefix(name, "cellmend.") }) {
+		return nil
+	}
+	return naming("ALTER SYSTEM has set %s on this replica alone: declare it, or reset it", slices.DeleteFunc(k.overridden(), d.declares))
+}
+
+// reserved objects to the declared settings that are the guard's.
+func (k *Keeper) reserved(d *declaration) []string {
+	return naming("the guard decides %s, which can't be declared", slices.DeleteFunc(d.names(), func(name string) bool {
+		// The port gives remote_apply to each session, though the server's own value is fixed.
+		return !k.home.Reserved(k.opts.Data, name) || slices.Contains(d.Settings, name+"=remote_apply")
+	}))
+}
+
+// conflicts objects to what the data rules out, given a table that needs the consent which is being withdrawn, if any, and the locale.
+func (d *declaration) conflicts(unloggedTable, locale string) (objections []string) {
+	if unloggedTable != "" {
+		objections = append(objections, fmt.Sprintf("%s needs %s to list unlogged: make such tables logged, or drop them, before you take that out",
+			unloggedTable, server.ExpendableSetting))
+	}
+	spelt := func(locale string) string { return strings.ReplaceAll(strings.ToLower(locale), "-", "") }
+	if d.Locale != "" && spelt(locale) != spelt(d.Locale) {
+		objections = append(objections, fmt.Sprintf("its locale is %s, not %s, and can't be changed", locale, d.Locale))
+	}
+	return objections
 }

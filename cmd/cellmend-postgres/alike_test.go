@@ -1,0 +1,96 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"cellmend/internal/lab"
+)
+
+// TestShardsThatAreAlike follows docs/postgres-shards.md on real processes.
+func TestShardsThatAreAlike(t *testing.T) {
+	t.Parallel()
+	d := startFleet(t).startGateway(t)
+	_ = t.Run("declared", d.testDeclaredObjects) && t.Run("exec", d.testExec)
+}
+
+func expectWords(t *testing.T, said string, wanted ...string) {
+	t.Helper()
+	for _, words := range wanted {
+		if !strings.Contains(said, words) {
+			t.Errorf("%q is missing from: %s", words, said)
+		}
+	}
+}
+
+func (d door) testDeclaredObjects(t *testing.T) {
+	secret := filepath.Join(t.TempDir(), "app")
+	must(t, os.WriteFile(secret, []byte("first\r\n"), 0o600))
+	objects := func(extension string) string {
+		return `roles: [{name: app, password-file: ` + secret + `, member-of: ['Odd "one'], attributes: [CreateDB]}, {name: 'Odd "one'}], ` +
+			"databases: [{name: shop, owner: app, extensions: [" + extension + "]}]"
+	}
+	if said := d.mustApply(t, 3, objects("citext")); strings.Contains(said, "trying") {
+		t.Errorf("a replica was restarted for roles and databases: %s", said)
+	}
+	d.added++
+	const made = `select concat_ws(' ', 'A'::citext = 'a', pg_has_role('Odd "one', 'member'), extowner::regrole,
+		(select rolcreatedb from pg_roles where rolname = user)) from pg_extension where extname = 'citext'`
+	for _, name := range []string{"s0001", "s0003"} {
+		expectValue(t, d.connect(t, name+".shop", "user=app", "password=first"), made, "t t postgres t")
+	}
+	said, _ := d.apply(t, 3, objects("absent"))
+	expectWords(t, said, "the database shop can't be made as declared")
+
+	must(t, os.WriteFile(secret, []byte("second"), 0o600))
+	section := objects("citext") + ", overrides: {S0002: {work_mem: 9MB}}"
+	said, err := d.apply(t, 3, section, "--dry-run")
+	must(t, err)
+	expectWords(t, said, "In s0002 of", "setting work_mem: (none) -> 9MB", "In 2 shards of", "role app: a new password")
+	expectWords(t, d.mustApply(t, 3, section), "trying the new settings on s0002")
+	d.awaitSetting(t, "s0002", "work_mem", "9MB")
+	expectValue(t, d.connect(t, "s0003.shop", "user=app", "password=second"), "show work_mem", "4MB")
+	said, _ = d.apply(t, 3, "overrides: {s0009: {work_mem: 9MB}}")
+	expectWords(t, said, "no shard of the group")
+}
+
+func (d door) testExec(t *testing.T) {
+	command := func(args ...string) []string {
+		return append([]string{"exec", "cohort-of-3", "--config", d.configPath, "--database", "shop"}, args...)
+	}
+	run := func(succeeds bool, args ...string) string {
+		said, err := exec.CommandContext(t.Context(), filepath.Join(d.Programs(), "cellmend-postgres"), command(args...)...).CombinedOutput()
+		if (err == nil) != succeeds {
+			t.Errorf("%v ended with %v: %s", args, err, said)
+		}
+		return string(said)
+	}
+	expectWords(t, run(false, "--command", "create table paid (n int)"), "read-only")
+
+	d.psql(t, "s0002.shop", "create table paid ()")
+	create := []string{"--name", "1", "--role", "app", "--at-once", "1", "--command", "create table paid (n int); insert into paid values (1)"}
+	expectWords(t, run(false, create...), "s0001\tdone", "s0002\tfailed", "1 were not tried")
+	d.psql(t, "s0002.shop", "drop table paid")
+	expectWords(t, run(true, create...), "s0001\tdone before", "Done on 3 of 3")
+	expectWords(t, run(false, "--name", "1", "--command", "select 1"), "other SQL has run here")
+
+	partial := []string{"--name", "2", "--command", "commit; select 1/0"}
+	expectWords(t, run(false, partial...), "division by zero")
+	expectWords(t, run(false, partial...), "--again")
+	run(true, "--name", "2", "--again", "--no-transaction", "--command", "create index concurrently on paid (n)")
+
+	// The script waits for a lock that only the failover takes away.
+	d.awaitHealth(t)
+	execute(t, d.connect(t, "s0001.shop"), "select pg_advisory_lock(7)")
+	ended := make(chan string)
+	go func() {
+		ended <- run(true, "--name", "3", "--command", "insert into paid values (10); select pg_advisory_lock(7)")
+	}()
+	awaitText(t, func() string { return d.psql(t, "s0001", "select wait_event from pg_stat_activity") }, "advisory")
+	d.inject(t, lab.Kill, d.record(t, "s0001").GetPrimary())
+	<-ended
+	expectWords(t, run(true, "--role", "app", "--command", "select sum(n), null from paid"), "s0001\t11\t\\N", "s0002\t11", "s0003\t11")
+}

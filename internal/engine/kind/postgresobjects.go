@@ -1,0 +1,115 @@
+package kind
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"cellmend/api"
+	"cellmend/internal/password"
+)
+
+// Role is one that each of a group's shards has.
+type Role struct {
+	Name string `yaml:"name"`
+	// PasswordFile is relative to the fleet file. A role with one may log in.
+	PasswordFile string   `yaml:"password-file,omitempty"`
+	MemberOf     []string `yaml:"member-of,omitempty"`
+	Attributes   []string `yaml:"attributes,omitempty"`
+
+	verifier password.Verifier
+}
+
+// Database is one that each of a group's shards has.
+type Database struct {
+	Name       string   `yaml:"name"`
+	Owner      string   `yaml:"owner,omitempty"`
+	Extensions []string `yaml:"extensions,omitempty"`
+}
+
+// RoleAttributes lists those that a Role may be given.
+func RoleAttributes() []string { return []string{"bypassrls", "createdb", "createrole", "replication"} }
+
+// checkNames refuses what the server would cut short, or could not be told.
+func checkNames(names ...string) error {
+	const longest = 63
+	for _, name := range names {
+		if name == "" || len(name) > longest || strings.ContainsAny(name, "\x00\r\n") {
+			return fmt.Errorf("%q is not a name of 1 to %d bytes on one line", name, longest)
+		}
+	}
+	return nil
+}
+
+func (r Role) check() error {
+	if r.Name == "postgres" || strings.HasPrefix(r.Name, "pg_") || strings.HasPrefix(r.Name, "cellmend") {
+		return fmt.Errorf("the role %s is PostgreSQL's or cellmend's own, and can't be declared", r.Name)
+	}
+	for _, word := range r.Attributes {
+		if !slices.Contains(RoleAttributes(), strings.ToLower(word)) {
+			return fmt.Errorf("the attribute %q is none of %s", word, strings.Join(RoleAttributes(), ", "))
+		}
+	}
+	return cmp.Or(checkNames(r.Name), checkNames(r.MemberOf...))
+}
+
+func (d Database) check() error {
+	if d.Name == "template0" {
+		return fmt.Errorf("%s takes no sessions, and can't be declared", d.Name)
+	}
+	return cmp.Or(checkNames(d.Name, cmp.Or(d.Owner, d.Name)), checkNames(d.Extensions...))
+}
+
+func (p *Postgres) checkObjects() (key string, err error) {
+	for i, r := range p.Roles {
+		if err = r.check(); slices.ContainsFunc(p.Roles[:i], func(other Role) bool { return other.Name == r.Name }) {
+			err = fmt.Errorf("there is another role named %s", r.Name)
+		}
+		if err != nil {
+			return fmt.Sprintf("roles[%d]", i), err
+		}
+	}
+	for i, d := range p.Databases {
+		if err = d.check(); slices.ContainsFunc(p.Databases[:i], func(other Database) bool { return other.Name == d.Name }) {
+			err = fmt.Errorf("there is another database named %s", d.Name)
+		}
+		if err != nil {
+			return fmt.Sprintf("databases[%d]", i), err
+		}
+	}
+	return "", nil
+}
+
+// ReadSecrets implements SecretReader. A role has the same verifier on each shard, as a pooler needs, and in each apply.
+func (p *Postgres) ReadSecrets(fleet string, read func(file string) (string, error)) (string, error) {
+	for i, r := range p.Roles {
+		if r.PasswordFile == "" {
+			continue
+		}
+		secret, err := read(r.PasswordFile)
+		if err != nil {
+			return fmt.Sprintf("roles[%d].password-file", i), err
+		}
+		p.Roles[i].verifier = password.For(secret, "the role "+r.Name+" of "+fleet)
+	}
+	return "", nil
+}
+
+// objects is nil if none is declared.
+func (p *Postgres) objects() *api.Objects {
+	if len(p.Roles)+len(p.Databases) == 0 {
+		return nil
+	}
+	all := new(api.Objects)
+	for _, r := range p.Roles {
+		attributes := strings.Fields(strings.ToLower(strings.Join(r.Attributes, " ")))
+		all.Roles = append(all.Roles, &api.DeclaredRole{Name: r.Name, Verifier: string(r.verifier), MemberOf: r.MemberOf, Attributes: attributes})
+	}
+	for _, d := range p.Databases {
+		all.Databases = append(all.Databases, &api.DeclaredDatabase{Name: d.Name, Owner: d.Owner, Extensions: d.Extensions})
+	}
+	slices.SortFunc(all.Roles, func(a, b *api.DeclaredRole) int { return cmp.Compare(a.GetName(), b.GetName()) })
+	slices.SortFunc(all.Databases, func(a, b *api.DeclaredDatabase) int { return cmp.Compare(a.GetName(), b.GetName()) })
+	return all
+}

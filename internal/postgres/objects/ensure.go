@@ -1,0 +1,137 @@
+package objects
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cellmend/api"
+	"cellmend/internal/engine/kind"
+	"cellmend/internal/postgres/server"
+)
+
+const (
+	// The digest is the comment on template0, which no dump has.
+	digestQuery = "select shobj_description(oid, 'pg_database') from pg_database where datname = 'template0'"
+	// asOwner keeps the guard's own role, which a release drops, from owning anything.
+	asOwner = "set lock_timeout = '1s'; set default_transaction_read_only = off;" +
+		"select set_config('role', rolname, false) from pg_authid where oid = 10; set search_path = public"
+)
+
+func identifier(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
+
+// literal relies on standard_conforming_strings, which a guard's sessions have on.
+func literal(text string) string { return `'` + strings.ReplaceAll(text, `'`, `''`) + `'` }
+
+// ensure makes what is wanted, unless that was done before. Each of its steps can be repeated.
+func (k *Keeper) ensure(ctx context.Context, wanted *api.Objects) error {
+	if wanted == nil {
+		return nil
+	}
+	encoded, _ := wanted.MarshalVT() // it came in a message
+	digest := fmt.Sprintf("cellmend objects 1:%x", sha256.Sum256(encoded))
+	if row, err := k.opts.Session.Row(ctx, server.Briefly+digestQuery); err != nil || slices.Contains(row, digest) {
+		return err
+	}
+	conn, err := k.enter(ctx, server.UsualDatabase)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	if err := makeRoles(ctx, conn, wanted.GetRoles()); err != nil {
+		return err
+	}
+	for _, d := range wanted.GetDatabases() {
+		if err := k.makeDatabase(ctx, conn, d); err != nil {
+			return fmt.Errorf("the database %s can't be made as declared: %w", d.GetName(), server.OwnWords(err))
+		}
+	}
+	if _, err := server.Row(ctx, conn, "comment on database template0 is "+literal(digest)); err != nil {
+		return err
+	}
+	return k.opts.AwaitQuorum(ctx)
+}
+
+func (k *Keeper) enter(ctx context.Context, database string) (*pgconn.PgConn, error) {
+	conn, err := k.opts.Home.Connect(ctx, server.Local+" connect_timeout=5 application_name=cellmend"+server.InDatabase(database))
+	if err != nil {
+		return nil, server.OwnWords(err)
+	}
+	if _, err := server.Row(ctx, conn, asOwner); err != nil {
+		return nil, cmp.Or(err, conn.Close(ctx))
+	}
+	return conn, nil
+}
+
+// createIfMissing runs a command unless a query gives a row.
+func createIfMissing(ctx context.Context, conn *pgconn.PgConn, query, command string) error {
+	row, err := server.Row(ctx, conn, query)
+	if err == nil && row == nil {
+		_, err = server.Row(ctx, conn, command)
+	}
+	return err
+}
+
+// makeRoles makes them all before it gives any membership, since one may be a member of a later one.
+func makeRoles(ctx context.Context, conn *pgconn.PgConn, roles []*api.DeclaredRole) error {
+	failure := func(r *api.DeclaredRole, err error) error {
+		return fmt.Errorf("the role %s can't be made as declared: %w", r.GetName(), server.OwnWords(err))
+	}
+	for _, r := range roles {
+		exists := "select 1 from pg_catalog.pg_authid where rolname = " + literal(r.GetName())
+		if err := createIfMissing(ctx, conn, exists, "create role "+identifier(r.GetName())); err != nil {
+			return failure(r, err)
+		}
+	}
+	for _, r := range roles {
+		if _, err := server.Row(ctx, conn, endowment(r)); err != nil {
+			return failure(r, err)
+		}
+	}
+	return nil
+}
+
+// endowment is the SQL that gives a role its attributes, password and memberships.
+func endowment(r *api.DeclaredRole) string {
+	name := identifier(r.GetName())
+	words := []string{"alter role", name}
+	for _, attribute := range kind.RoleAttributes() {
+		if slices.Contains(r.GetAttributes(), attribute) {
+			words = append(words, attribute)
+		}
+	}
+	if r.GetVerifier() != "" {
+		words = append(words, "login password", literal(r.GetVerifier()))
+	}
+	for _, group := range r.GetMemberOf() {
+		words = append(words, "; grant", identifier(group), "to", name)
+	}
+	return strings.Join(words, " ")
+}
+
+func (k *Keeper) makeDatabase(ctx context.Context, conn *pgconn.PgConn, d *api.DeclaredDatabase) error {
+	name, exists := identifier(d.GetName()), "select 1 from pg_catalog.pg_database where datname = "+literal(d.GetName())
+	err := createIfMissing(ctx, conn, exists, "create database "+name+" template template0")
+	if err == nil && d.GetOwner() != "" {
+		_, err = server.Row(ctx, conn, "alter database "+name+" owner to "+identifier(d.GetOwner()))
+	}
+	if err != nil || len(d.GetExtensions()) == 0 {
+		return err
+	}
+	inside, err := k.enter(ctx, d.GetName())
+	if err != nil {
+		return err
+	}
+	defer inside.Close(ctx)
+	for _, extension := range d.GetExtensions() {
+		if _, err := server.Row(ctx, inside, "create extension if not exists "+identifier(extension)+" cascade"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
