@@ -125,3 +125,30 @@ func TestAScrubFindsAPageThatNoQueryReads(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// A mistake here would condemn every replica at once, since each runs the same statements.
+func TestTheServersOwnWorkOnItsFilesIsNoDamage(t *testing.T) {
+	p := newPair(t)
+	for range 3 {
+		p.primary.write(`drop database if exists e; create database e; use e;
+			create table a (id int primary key, b longtext, g point not null default (point(0, 0)) srid 0, spatial key (g));
+			insert into a (id, b) values (1, repeat('word ', 9000)); create table b like a; alter table b add fulltext (b);
+			rename table a to c, b to a, c to b; rename table a to c, c to a; rename table b to d.b; rename table d.b to b;
+			create table p (id int primary key) partition by hash (id) partitions 3; insert into p values (1), (2), (3);
+			create table x (id int primary key); alter table p exchange partition p0 with table x; alter table p coalesce partition 1;
+			alter table p truncate partition p0; alter table x key_block_size = 2; optimize table b; truncate a; select count(*) from b, p, x`)
+		if p.primary.admin.Do(t.Context(), "rename table e.b to e.z, e.none to e.b") == nil {
+			t.Fatal("a missing table was renamed")
+		}
+	}
+	p.expectAlike()
+	p.follower.checkpoint()
+	for _, n := range []*node{p.primary, p.follower} {
+		var r *run
+		if n.get(func() { r = n.run }); r == nil {
+			t.Fatalf("it has stopped: %v", n.State().Conditions)
+		}
+		must(t, r.marks.Verify())
+	}
+	must(t, pages.Scrub(t.Context(), p.follower.home.Path(home.CurrentData, "e")))
+}
