@@ -36,6 +36,9 @@ func TestAConsumerGetsOnlyWhatHasAQuorumAndThatItLacks(t *testing.T) {
 	p.primary.write(allowReading + "; create user plain identified by 'plain'")
 	has := "--exclude-gtids=" + p.primary.ask("select @@gtid_executed")
 	p.primary.write("insert into d.t values (2002, 0)")
+	// An event's time is in whole seconds.
+	between := time.Now().Truncate(time.Second).Add(time.Second)
+	time.Sleep(time.Until(between))
 	p.settle()
 	p.failOver()
 	p.primary.write("insert into d.t values (3003, 0)")
@@ -48,6 +51,10 @@ func TestAConsumerGetsOnlyWhatHasAQuorumAndThatItLacks(t *testing.T) {
 				t.Fatalf("it is wrong about %s:\n%s", text, said)
 			}
 		}
+	}
+	said := p.follower.readBinlog("--stop-datetime=" + between.Format(time.DateTime))
+	if !strings.Contains(said, "@1=2002") || strings.Contains(said, "@1=3003") {
+		t.Fatalf("up to a time before its server's start, it printed:\n%s", said)
 	}
 	for refusal, flags := range map[string][]string{
 		"the role binlog_reader": {"-u", "plain", "-pplain"}, "by GTIDs": {"--read-from-remote-source=BINLOG-DUMP-NON-GTIDS"},

@@ -138,6 +138,7 @@ func ReadFormat(file io.Reader, serverID uint32) (Event, error) {
 		return nil, errors.New("the binlog does not begin with its format")
 	}
 	e[flagsAt] &^= inUse
+	clear(e[:typeAt]) // It comes before older events, and a reader that is to stop at some time would stop at it.
 	binary.LittleEndian.PutUint32(e[serverAt:], serverID)
 	clear(e.body()[startedAt:][:4]) // A time there would tell an applier that its source has restarted.
 	return e.seal(), nil
