@@ -885,6 +885,106 @@ func (x *InstallRequest) GetAtUnixMicros() int64 {
 	return 0
 }
 
+// OutlineRequest is from an empty replica that is reseeded from a backup. Its primary answers with an Outline.
+type OutlineRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutlineRequest) Reset() {
+	*x = OutlineRequest{}
+	mi := &file_backup_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutlineRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutlineRequest) ProtoMessage() {}
+
+func (x *OutlineRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutlineRequest.ProtoReflect.Descriptor instead.
+func (*OutlineRequest) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *OutlineRequest) GetTarget() *Identity {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+// Outline is what such a replica must know of the log that it is to continue.
+type Outline struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log's terms, in the engine's own encoding.
+	Terms []byte `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	// The archive has the log up to here.
+	Archived      uint64 `protobuf:"varint,2,opt,name=archived,proto3" json:"archived,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outline) Reset() {
+	*x = Outline{}
+	mi := &file_backup_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outline) ProtoMessage() {}
+
+func (x *Outline) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outline.ProtoReflect.Descriptor instead.
+func (*Outline) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Outline) GetTerms() []byte {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *Outline) GetArchived() uint64 {
+	if x != nil {
+		return x.Archived
+	}
+	return 0
+}
+
 var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
@@ -948,7 +1048,12 @@ const file_backup_proto_rawDesc = "" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x121\n" +
 	"\bprepared\x18\x02 \x01(\v2\x15.cellmend.v1.PreparedR\bprepared\x12\x18\n" +
 	"\alineage\x18\x03 \x01(\fR\alineage\x12$\n" +
-	"\x0eat_unix_micros\x18\x04 \x01(\x03R\fatUnixMicros*\x8e\x01\n" +
+	"\x0eat_unix_micros\x18\x04 \x01(\x03R\fatUnixMicros\"?\n" +
+	"\x0eOutlineRequest\x12-\n" +
+	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\";\n" +
+	"\aOutline\x12\x14\n" +
+	"\x05terms\x18\x01 \x01(\fR\x05terms\x12\x1a\n" +
+	"\barchived\x18\x02 \x01(\x04R\barchived*\x8e\x01\n" +
 	"\vRestoreStep\x12\x14\n" +
 	"\x10RESTORE_STEP_ASK\x10\x00\x12\x18\n" +
 	"\x14RESTORE_STEP_ARCHIVE\x10\x01\x12\x18\n" +
@@ -969,7 +1074,7 @@ func file_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_backup_proto_goTypes = []any{
 	(RestoreStep)(0),           // 0: cellmend.v1.RestoreStep
 	(*Backups)(nil),            // 1: cellmend.v1.Backups
@@ -983,30 +1088,33 @@ var file_backup_proto_goTypes = []any{
 	(*Preparation)(nil),        // 9: cellmend.v1.Preparation
 	(*Prepared)(nil),           // 10: cellmend.v1.Prepared
 	(*InstallRequest)(nil),     // 11: cellmend.v1.InstallRequest
-	(*Identity)(nil),           // 12: cellmend.v1.Identity
-	(*Declaration)(nil),        // 13: cellmend.v1.Declaration
-	(*Change)(nil),             // 14: cellmend.v1.Change
+	(*OutlineRequest)(nil),     // 12: cellmend.v1.OutlineRequest
+	(*Outline)(nil),            // 13: cellmend.v1.Outline
+	(*Identity)(nil),           // 14: cellmend.v1.Identity
+	(*Declaration)(nil),        // 15: cellmend.v1.Declaration
+	(*Change)(nil),             // 16: cellmend.v1.Change
 }
 var file_backup_proto_depIdxs = []int32{
 	2,  // 0: cellmend.v1.Backups.restored:type_name -> cellmend.v1.Restored
 	3,  // 1: cellmend.v1.Restored.point:type_name -> cellmend.v1.RestorePoint
-	12, // 2: cellmend.v1.BackupRequest.target:type_name -> cellmend.v1.Identity
+	14, // 2: cellmend.v1.BackupRequest.target:type_name -> cellmend.v1.Identity
 	4,  // 3: cellmend.v1.BackupReport.backups:type_name -> cellmend.v1.Backup
 	5,  // 4: cellmend.v1.BackupReport.work:type_name -> cellmend.v1.BackupWork
-	12, // 5: cellmend.v1.RestoreStepRequest.target:type_name -> cellmend.v1.Identity
+	14, // 5: cellmend.v1.RestoreStepRequest.target:type_name -> cellmend.v1.Identity
 	0,  // 6: cellmend.v1.RestoreStepRequest.step:type_name -> cellmend.v1.RestoreStep
 	3,  // 7: cellmend.v1.RestoreStepRequest.point:type_name -> cellmend.v1.RestorePoint
-	13, // 8: cellmend.v1.RestoreStepRequest.declaration:type_name -> cellmend.v1.Declaration
+	15, // 8: cellmend.v1.RestoreStepRequest.declaration:type_name -> cellmend.v1.Declaration
 	5,  // 9: cellmend.v1.Preparation.work:type_name -> cellmend.v1.BackupWork
 	10, // 10: cellmend.v1.Preparation.prepared:type_name -> cellmend.v1.Prepared
 	3,  // 11: cellmend.v1.Prepared.point:type_name -> cellmend.v1.RestorePoint
-	14, // 12: cellmend.v1.InstallRequest.change:type_name -> cellmend.v1.Change
+	16, // 12: cellmend.v1.InstallRequest.change:type_name -> cellmend.v1.Change
 	10, // 13: cellmend.v1.InstallRequest.prepared:type_name -> cellmend.v1.Prepared
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	14, // 14: cellmend.v1.OutlineRequest.target:type_name -> cellmend.v1.Identity
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -1022,7 +1130,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -304,7 +304,9 @@ type CopyProgress struct {
 	// Its present share of the configured limits, or 0 if there is none.
 	LimitBytesPerSecond uint64 `protobuf:"varint,8,opt,name=limit_bytes_per_second,json=limitBytesPerSecond,proto3" json:"limit_bytes_per_second,omitempty"`
 	// It is holding back, since its source's commits or syncs have become slow.
-	Yielding      bool `protobuf:"varint,9,opt,name=yielding,proto3" json:"yielding,omitempty"`
+	Yielding bool `protobuf:"varint,9,opt,name=yielding,proto3" json:"yielding,omitempty"`
+	// For a reseed from a backup, this takes the place of the counts.
+	Backup        *BackupWork `protobuf:"bytes,44,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +402,13 @@ func (x *CopyProgress) GetYielding() bool {
 		return x.Yielding
 	}
 	return false
+}
+
+func (x *CopyProgress) GetBackup() *BackupWork {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
 }
 
 // ShareRequest asks a host how quickly a copy or a rewind may go, and is answered with a Share. The receiver asks
@@ -550,7 +559,7 @@ var File_copy_proto protoreflect.FileDescriptor
 const file_copy_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"copy.proto\x12\vcellmend.v1\"L\n" +
+	"copy.proto\x12\vcellmend.v1\x1a\fbackup.proto\"L\n" +
 	"\bListWant\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06stored\x18\x02 \x01(\x04R\x06stored\x12\x16\n" +
@@ -567,7 +576,7 @@ const file_copy_proto_rawDesc = "" +
 	"ListedFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1c\n" +
-	"\tdirectory\x18\x03 \x01(\bR\tdirectory\"\xc4\x02\n" +
+	"\tdirectory\x18\x03 \x01(\bR\tdirectory\"\xf5\x02\n" +
 	"\fCopyProgress\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1f\n" +
 	"\vtotal_bytes\x18\x02 \x01(\x04R\n" +
@@ -579,7 +588,8 @@ const file_copy_proto_rawDesc = "" +
 	"\x10bytes_per_second\x18\x06 \x01(\x04R\x0ebytesPerSecond\x12\x17\n" +
 	"\aleft_ms\x18\a \x01(\x04R\x06leftMs\x123\n" +
 	"\x16limit_bytes_per_second\x18\b \x01(\x04R\x13limitBytesPerSecond\x12\x1a\n" +
-	"\byielding\x18\t \x01(\bR\byielding\"\xe5\x01\n" +
+	"\byielding\x18\t \x01(\bR\byielding\x12/\n" +
+	"\x06backup\x18, \x01(\v2\x17.cellmend.v1.BackupWorkR\x06backup\"\xe5\x01\n" +
 	"\fShareRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\tR\areplica\x12\x1f\n" +
@@ -620,15 +630,17 @@ var file_copy_proto_goTypes = []any{
 	(*CopyProgress)(nil), // 4: cellmend.v1.CopyProgress
 	(*ShareRequest)(nil), // 5: cellmend.v1.ShareRequest
 	(*Share)(nil),        // 6: cellmend.v1.Share
+	(*BackupWork)(nil),   // 7: cellmend.v1.BackupWork
 }
 var file_copy_proto_depIdxs = []int32{
 	3, // 0: cellmend.v1.ListPage.files:type_name -> cellmend.v1.ListedFile
-	0, // 1: cellmend.v1.ShareRequest.limit:type_name -> cellmend.v1.Limit
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	7, // 1: cellmend.v1.CopyProgress.backup:type_name -> cellmend.v1.BackupWork
+	0, // 2: cellmend.v1.ShareRequest.limit:type_name -> cellmend.v1.Limit
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_copy_proto_init() }
@@ -636,6 +648,7 @@ func file_copy_proto_init() {
 	if File_copy_proto != nil {
 		return
 	}
+	file_backup_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

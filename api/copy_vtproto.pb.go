@@ -107,6 +107,7 @@ func (m *CopyProgress) CloneVT() *CopyProgress {
 	r.LeftMs = m.LeftMs
 	r.LimitBytesPerSecond = m.LimitBytesPerSecond
 	r.Yielding = m.Yielding
+	r.Backup = m.Backup.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -287,6 +288,9 @@ func (this *CopyProgress) EqualVT(that *CopyProgress) bool {
 		return false
 	}
 	if this.Yielding != that.Yielding {
+		return false
+	}
+	if !this.Backup.EqualVT(that.Backup) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -564,6 +568,18 @@ func (m *CopyProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Backup != nil {
+		size, err := m.Backup.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Yielding {
 		i--
@@ -843,6 +859,10 @@ func (m *CopyProgress) SizeVT() (n int) {
 	}
 	if m.Yielding {
 		n += 2
+	}
+	if m.Backup != nil {
+		l = m.Backup.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1538,6 +1558,42 @@ func (m *CopyProgress) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Yielding = bool(v != 0)
+		case 44:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backup", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Backup == nil {
+				m.Backup = &BackupWork{}
+			}
+			if err := m.Backup.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

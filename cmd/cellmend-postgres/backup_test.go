@@ -46,7 +46,7 @@ func newRepository(t *testing.T) backedUp {
 // startBackedUp has a table of rows on each shard, and a backup.
 func startBackedUp(t *testing.T) backedUp {
 	b := newRepository(t)
-	plan := &backupplan.Plan{Repository: map[string]string{"path": b.repository, "cipher-type": "aes-256-cbc"}, Credentials: b.keys}
+	plan := &backupplan.Plan{Repository: map[string]string{"path": b.repository, "cipher-type": "aes-256-cbc"}, Credentials: b.keys, Reseed: true}
 	b.door = startFleetAs(t, func(topology lab.Topology) {
 		topology.Groups[0].Postgres = &kind.Postgres{Settings: map[string]string{"wal_level": "logical"}, Backup: plan}
 	}).startGateway(t)
@@ -252,9 +252,38 @@ func TestRestoreUnderTheSameName(t *testing.T) {
 	}
 }
 
-func TestRestoreAfterEveryDiskIsLost(t *testing.T) {
+// reseed empties a replica's disk, and waits until its log says how it got its data back.
+func (b backedUp) reseed(replica, how string) {
+	processes, err := b.Processes(b.t.Context(), replica)
+	must(b.t, err)
+	log := func() string {
+		text, _ := os.ReadFile(filepath.Join(processes[0].DataDir, "../log"))
+		return string(text)
+	}
+	before := log()
+	b.strike(lab.DiskEmpty, replica)
+	eventually(b.t, func() error {
+		if since := strings.TrimPrefix(log(), before); !strings.Contains(since, how) {
+			return fmt.Errorf("%s has not logged %q:\n%s", replica, how, since)
+		}
+		return nil
+	})
+	b.awaitServers(b.t, processes[0].Shard)
+	b.awaitHealth(b.t)
+}
+
+func TestBackupsStandInForOneLostDiskAndForAll(t *testing.T) {
 	b := startBackedUp(t)
 	b.run("switchover", "s0001")
+	b.awaitHealth(t)
+	emptied := shard.Eligible(b.record(t, "s0001"))[0].GetId()
+	b.reseed(emptied, "the data is taken from a backup")
+	b.shows("s0001", "a")
+	b.ask("s0002", "select pg_create_logical_replication_slot('feed', 'pgoutput')")
+	b.awaitOutput(`"feed"`, "status", "s0002", "--json")
+	b.reseed(shard.Eligible(b.record(t, "s0002"))[0].GetId(), "took a whole copy")
+
+	b.run("switchover", "s0001", "--to", emptied)
 	b.write("s0001", "b")
 	segment := b.ask("s0001", "select pg_walfile_name(pg_switch_wal())")
 	eventually(t, func() error {

@@ -45,6 +45,9 @@ type Plan struct {
 	// PerHost is how many backups run at once on a host, and Processes how many files each copies at once.
 	PerHost   int `json:"per_host"  yaml:"per-host,omitempty"`
 	Processes int `json:"processes" yaml:"processes,omitempty"`
+	// Reseed has an empty replica recover the last backup, in place of copying a peer. That spares the peers, and a thin or
+	// limited link. It is off since a near peer is quicker, and has no WAL to replay. See journal/restores.md.
+	Reseed bool `json:"reseed,omitempty" yaml:"reseed,omitempty"`
 }
 
 // Shard is one shard's plan, with the defaults and its name filled in.

@@ -1,6 +1,9 @@
 package engine
 
-import "cellmend/api"
+import (
+	"cellmend/api"
+	"cellmend/internal/shard"
+)
 
 // Features are the parts that only some engines have. Each is nil if the engine has no use for it.
 // An engine that wraps another passes them all on by passing on this one value.
@@ -88,7 +91,21 @@ type BackupKeeper interface {
 	Backup(request *api.BackupRequest) (*api.BackupReport, error)
 	// RestoreStep leaves the log and the database as they are. It may overlap with anything.
 	RestoreStep(request *api.RestoreStepRequest) (*api.Preparation, error)
-	// Install is like a CopyWriter's Finish, for prepared data. Every entry of the new log has that term, and the old data is kept aside.
+	// Install is like an Installer's Finish, for prepared data. Every entry of the new log has that term, and the old data is kept aside.
 	// A repeat does nothing.
 	Install(term uint64, request *api.InstallRequest) error
+
+	// Outline is asked of a primary, and does not yield. It fails if the shard's replicas can't be reseeded from a backup.
+	Outline() (*api.Outline, error)
+	// FromBackup recovers data whose log is a beginning of the primary's, and returns where that ends. finish is like
+	// an Installer's. It is nil if a whole copy is to be taken instead.
+	FromBackup(reseed Reseed) (end shard.Position, finish func() error, err error)
+}
+
+// Reseed is the guard as FromBackup sees it. Both methods yield.
+type Reseed interface {
+	// Outline asks the primary for its own.
+	Outline() (*api.Outline, error)
+	// GoesOn is asked often, and has the primary keep its log meanwhile.
+	GoesOn(progress *api.CopyProgress) bool
 }

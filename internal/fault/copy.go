@@ -11,6 +11,9 @@ import (
 
 // CopyProgress says how far a whole copy has got.
 func CopyProgress(p *api.CopyProgress) string {
+	if work := p.GetBackup(); work != nil {
+		return "from the repository, " + work.GetStep() + when(work.GetPercent() > 0, fmt.Sprintf(" (%d%%)", work.GetPercent()))
+	}
 	if p.GetDoneBytes() == 0 {
 		return "waiting for " + p.GetSource() + " to begin"
 	}

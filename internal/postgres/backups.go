@@ -13,10 +13,11 @@ import (
 
 // backupKeeper is the engine as an engine.BackupKeeper, and as packages backups and restore see it.
 type backupKeeper struct {
-	e        *Engine
-	taker    *backups.Keeper
-	preparer *restore.Preparer
-	old      restore.OldData
+	e     *Engine
+	taker *backups.Keeper
+	// preparer serves an operator's restore, and reseeder a reseed from a backup.
+	preparer, reseeder *restore.Preparer
+	old                restore.OldData
 }
 
 func newBackupKeeper(e *Engine) *backupKeeper {
@@ -24,12 +25,17 @@ func newBackupKeeper(e *Engine) *backupKeeper {
 	k.taker = backups.New(backups.Options{
 		Replica: k, Home: e.home, Data: currentData, TurnFile: filepath.Join(hostDir, "backup-turns"), Log: e.opts.Log,
 	})
-	// A restore has turns of its own, so that it never waits behind hours of backups.
-	k.preparer = restore.Open(e.life, restore.Options{
-		Replica: k, Home: e.home, Programs: e.opts.Programs, TurnFile: filepath.Join(hostDir, "restore-turns"),
-		FreeSpace: e.opts.FreeSpace, Log: e.opts.Log,
-	})
+	how := restore.Options{Replica: k, Home: e.home, Programs: e.opts.Programs, Dir: "reseeding", FreeSpace: e.opts.FreeSpace, Log: e.opts.Log}
+	k.reseeder = restore.Open(e.life, how)
+	// Agents pace the reseeds. A restore has turns of its own, so that it never waits behind hours of backups.
+	how.Dir, how.TurnFile = "restoring", filepath.Join(hostDir, "restore-turns")
+	k.preparer = restore.Open(e.life, how)
 	return k
+}
+
+func (k *backupKeeper) close() {
+	k.preparer.Close()
+	k.reseeder.Close()
 }
 
 func (k *backupKeeper) run(ctx context.Context) {
@@ -42,7 +48,7 @@ func (k *backupKeeper) run(ctx context.Context) {
 // Backups implements engine.BackupKeeper.
 func (k *backupKeeper) Backups() *api.Backups {
 	status := cmp.Or(k.taker.Status().CloneVT(), new(api.Backups))
-	status.KeepsOldData, status.Prepared = k.old.Kept(), k.preparer.Occupied()
+	status.KeepsOldData, status.Prepared = k.old.Kept(), k.preparer.Result() != nil
 	k.e.get(func() {
 		if made := k.e.ledger.lastRestore(); made.Term != 0 {
 			status.Restored = &api.Restored{Point: &api.RestorePoint{UnixMicros: made.To}, AtUnixMicros: made.At, Term: made.Term}

@@ -328,7 +328,7 @@ func (e *Engine) Close() error {
 	defer e.changing.Unlock()
 	e.leadership.stop()
 	e.supervision.stop()
-	e.backups.preparer.Close()
+	e.backups.close()
 	e.session.Close()
 	e.releaseLog()
 	return e.home.Close()

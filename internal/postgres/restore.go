@@ -72,6 +72,9 @@ func restoredLedger(result *restore.Result, lineage restore.Lineage, made restor
 
 // place puts a whole copy in the place of the current data. A replica that missed a restore keeps its old data, as the others did.
 func (k *backupKeeper) place(dir string) error {
+	if _, err := k.reseeder.Step(k.e.life, &api.RestoreStepRequest{Step: api.RestoreStep_RESTORE_STEP_CANCEL}); err != nil {
+		return err
+	}
 	own := k.e.look().ledger
 	if term := k.restoredIn(dir); own != nil && term > own.lastRestore().Term {
 		return k.old.Replace(dir, current, term)

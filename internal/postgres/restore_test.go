@@ -15,6 +15,7 @@ import (
 	"cellmend/internal/engine"
 	"cellmend/internal/postgres/pgbackrest"
 	"cellmend/internal/postgres/restore"
+	"cellmend/internal/postgres/wal"
 	"cellmend/internal/shard"
 )
 
@@ -188,5 +189,28 @@ func TestARestoreBringsBackADatabaseThatWasDroppedWithNoCommitInBetween(t *testi
 	b.lead(2)
 	if got := b.apart(whole); got != "t" {
 		t.Errorf("asked whether the database and the prepared transaction are back, it said %q", got)
+	}
+}
+
+func TestAReseedTakesOnlyABackupOfThePresentHistory(t *testing.T) {
+	eras := []era{{Term: 1, Timeline: 2, Begin: 10}, {Term: 2, Timeline: 2, Begin: 20, Kept: true}, {Term: 3, Timeline: 4, Begin: 30}}
+	outline := &api.Outline{Terms: (&ledger{System: 7, Eras: eras, Sealed: 40, Led: true}).encode()}
+	for name, c := range map[string]struct {
+		system   uint64
+		from     restore.Branch
+		end      wal.LSN
+		wantTerm uint64
+	}{
+		"a kept term":             {7, restore.Branch{Timeline: 2, Begin: 12}, 25, 2},
+		"the last term":           {7, restore.Branch{Timeline: 4, Begin: 32}, 40, 3},
+		"past a waiver":           {7, restore.Branch{Timeline: 2, Begin: 12}, 35, 0},
+		"past the log":            {7, restore.Branch{Timeline: 4, Begin: 32}, 45, 0},
+		"before the last restore": {7, restore.Branch{Timeline: 2, Begin: 5}, 15, 0},
+		"another cluster":         {8, restore.Branch{Timeline: 2, Begin: 12}, 25, 0},
+	} {
+		book, err := continuedLedger(outline, &restore.Result{Cluster: restore.Cluster{System: c.system}, Branches: []restore.Branch{c.from}, End: c.end})
+		if (err != nil) != (c.wantTerm == 0) || err == nil && book.position(book.Sealed) != (shard.Position{Term: c.wantTerm, Index: uint64(c.end)}) {
+			t.Errorf("%s: got %+v, %v", name, book, err)
+		}
 	}
 }

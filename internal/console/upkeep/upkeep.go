@@ -158,7 +158,7 @@ func sighting(report *api.ShardReport, id string) *api.Sighting {
 func catchingUp(report *api.ShardReport) (progress uint64) {
 	for _, s := range report.GetInspection().GetReplicas() {
 		if status := s.GetStatus(); status.GetReseeding() {
-			progress += status.GetVitals().GetReceivedBytes()
+			progress += status.GetVitals().GetReceivedBytes() + status.GetRecovered()
 		} else if status.GetStarting() || status.GetBacklogged() {
 			progress += status.GetRecovered() + status.GetAppliedIndex()
 		}

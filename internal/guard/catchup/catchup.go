@@ -54,6 +54,8 @@ type Catchup struct {
 	taking    *copying.Taking
 	leftovers leftovers
 	outgoing  copying.Source
+	// fromBackup is set while a reseed takes its data from one.
+	fromBackup *backupReseed
 	// progressed is when the open term's change last moved on here.
 	progressed time.Time
 }

@@ -27,6 +27,9 @@ func (c *Catchup) copyFrom(source *api.Member, fenced *api.Fenced, r *reseed, al
 	if err := c.DB.Exclusively(allowed, c.DB.YieldSuspended); err != nil {
 		return err
 	}
+	if r != nil && c.reseedFromBackup(r, allowed) {
+		return nil
+	}
 	order := copying.Order{
 		Env: c.Env, Receiver: c.Receiver, Limiter: c.Limiter, Source: source, Fenced: fenced,
 		Describe: c.describeAsker, Allowed: allowed, Advanced: c.NoteProgress,
@@ -76,28 +79,33 @@ func (c *Catchup) receive(taking *copying.Taking, r *reseed) error {
 func (c *Catchup) install(taking *copying.Taking, installer engine.Installer) error {
 	defer c.accompany(taking, installer)()
 	end, err := installer.Seal()
-	if err != nil {
-		return err
+	if err == nil {
+		err = c.putInPlace(end, installer.Finish, taking.Allowed)
 	}
-	return c.DB.Exclusively(taking.Allowed, func() error {
+	if took := taking.Progress(); err == nil {
+		c.Log.Info("took a whole copy", "source", taking.Source.GetId(), "position", end,
+			"bytes", took.GetDoneBytes(), "reused", took.GetReusedBytes(), "received", took.GetReceivedBytes())
+	}
+	return err
+}
+
+// putInPlace has finish replace the data with other data, whose log ends at end, unless that would move the replica backward.
+func (c *Catchup) putInPlace(end shard.Position, finish, allowed func() error) error {
+	return c.DB.Exclusively(allowed, func() error {
 		if err := c.DB.RefuseShorter(end); err != nil {
 			return err
 		}
 		if end == (shard.Position{}) || end.Term > c.Promise.Term() {
-			return fmt.Errorf("the copy from %s ends at %s, which is no place for a replica in term %s",
-				taking.Source.GetId(), end, shard.FormatTerm(c.Promise.Term()))
+			return fmt.Errorf("the copy ends at %s, which is no place for a replica in term %s", end, shard.FormatTerm(c.Promise.Term()))
 		}
 		bootID := c.Promise.BootID()
-		if err := installer.Finish(); err != nil {
+		if err := finish(); err != nil {
 			return err
 		}
-		// If a new run began during Finish, something was found wrong meanwhile, and that may have been the copy.
+		// If a new run began meanwhile, something was found wrong, and that may have been the new data.
 		c.Promise.TookCopy(bootID != c.Promise.BootID() || c.DB.Engine.State().Disk == api.Disk_DISK_DAMAGED)
 		c.Parent.TookCopy()
 		c.Parent.Changed()
-		took := taking.Progress()
-		c.Log.Info("took a whole copy", "source", taking.Source.GetId(), "position", end,
-			"bytes", took.GetDoneBytes(), "reused", took.GetReusedBytes(), "received", took.GetReceivedBytes())
 		return c.Promise.Save()
 	})
 }
@@ -130,6 +138,9 @@ func (c *Catchup) accompany(taking *copying.Taking, installer engine.Installer) 
 
 // CopyProgress says how far the whole copy under way has got, or is nil. It does not yield.
 func (c *Catchup) CopyProgress() *api.CopyProgress {
+	if c.fromBackup != nil {
+		return c.fromBackup.progress
+	}
 	if c.taking == nil || c.taking.Allowed() != nil {
 		return nil
 	}

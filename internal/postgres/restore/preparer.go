@@ -19,9 +19,7 @@ import (
 )
 
 const (
-	// homeDir is a home within the replica's, so that neither's server is taken for a leftover of the other's.
-	homeDir = "restoring"
-	// Within that, resultDir is laid out as a replica's current data is. resultFile describes it, and is written last.
+	// Within a Preparer's home, resultDir is laid out as a replica's current data is. resultFile describes it, and is written last.
 	resultDir  = "result"
 	resultData = resultDir + "/data"
 	resultLog  = resultDir + "/log"
@@ -41,13 +39,16 @@ type Result struct {
 	Ancestry string   `json:"ancestry"`
 }
 
+// Timeline is the one on which the log ends.
+func (r *Result) Timeline() uint32 { return r.Branches[len(r.Branches)-1].Timeline }
+
 func (r *Result) message() *api.Prepared {
 	if r == nil {
 		return nil
 	}
 	return &api.Prepared{
 		Point: &api.RestorePoint{UnixMicros: r.Point}, Index: uint64(r.End), LastCommitUnixMicros: r.LastCommit,
-		Branch: fmt.Sprintf("timeline %d of cluster %d", r.Branches[len(r.Branches)-1].Timeline, r.Cluster.System),
+		Branch: fmt.Sprintf("timeline %d of cluster %d", r.Timeline(), r.Cluster.System),
 	}
 }
 
@@ -68,7 +69,9 @@ type Options struct {
 	// Home is the replica's, and Programs the directory of PostgreSQL's programs, if one is named.
 	Home     *server.Home
 	Programs string
-	// TurnFile is shared by the host's replicas.
+	// Dir is the Preparer's own home within that, so that neither's server is taken for a leftover of the other's.
+	Dir string
+	// TurnFile is shared by the host's replicas. With none, the work waits for no turn.
 	TurnFile  string
 	FreeSpace func(dir string) (uint64, error)
 	Log       *slog.Logger
@@ -131,9 +134,11 @@ func begin(ctx context.Context, request *api.RestoreStepRequest, step string, wo
 // Open takes up what an earlier run prepared, and deletes what one left unfinished.
 func Open(life context.Context, opts Options) *Preparer {
 	p := &Preparer{opts: opts, result: new(Result)}
-	content, err := opts.Home.ReadFile(filepath.Join(homeDir, resultFile))
+	content, err := opts.Home.ReadFile(filepath.Join(opts.Dir, resultFile))
 	if err != nil || sealed.Decode("the prepared restore", content, p.result) != nil {
 		p.result = nil
+	}
+	if left, _ := opts.Home.Exists(opts.Dir); left && p.result == nil {
 		p.preparing = begin(life, nil, "deleting an unfinished restore", func(context.Context, *job) error { return p.discard() })
 	}
 	return p
@@ -153,10 +158,10 @@ func (p *Preparer) locked(use func()) {
 	use()
 }
 
-// Occupied reports whether there is prepared data. It does not wait.
-func (p *Preparer) Occupied() (occupied bool) {
-	p.locked(func() { occupied = p.result != nil })
-	return occupied
+// Result describes the prepared data, or is nil if there is none. It does not wait.
+func (p *Preparer) Result() (result *Result) {
+	p.locked(func() { result = p.result })
+	return result
 }
 
 // Step begins what a request asks for, unless that has been begun, and says how it stands. The work lasts no longer than life.
@@ -203,8 +208,7 @@ func (p *Preparer) report(j *job) *api.Preparation {
 	if j != nil && j.failure != nil {
 		report.Failure = strings.ToValidUTF8(j.failure.Error(), "?")
 	}
-	var result *Result
-	p.locked(func() { result = p.result })
+	result := p.Result()
 	lineage := p.opts.Replica.Cluster().Lineage
 	if result != nil {
 		if lineage.Term < result.Cluster.Lineage.Term {
@@ -253,7 +257,7 @@ func (p *Preparer) recover(ctx context.Context, plan *backupplan.Shard, j *job) 
 	if err := p.discard(); err != nil {
 		return err
 	}
-	home, err := server.OpenHome(p.opts.Home.Path(homeDir), p.opts.Programs)
+	home, err := server.OpenHome(p.opts.Home.Path(p.opts.Dir), p.opts.Programs)
 	if err != nil {
 		return err
 	}
@@ -274,24 +278,24 @@ func (p *Preparer) discard() error {
 	if err := p.forget(); err != nil {
 		return err
 	}
-	return p.opts.Home.RemoveAll(homeDir)
+	return p.opts.Home.RemoveAll(p.opts.Dir)
 }
 
 func (p *Preparer) forget() error {
 	p.locked(func() { p.result = nil })
-	name := filepath.Join(homeDir, resultFile)
+	name := filepath.Join(p.opts.Dir, resultFile)
 	if described, err := p.opts.Home.Exists(name); !described {
 		return err
 	}
-	return errors.Join(p.opts.Home.Remove(name), p.opts.Home.Sync(homeDir))
+	return errors.Join(p.opts.Home.Remove(name), p.opts.Home.Sync(p.opts.Dir))
 }
 
 // Take passes use the prepared data and its name in the replica's home, if that is the data which is wanted. It is then prepared no longer.
 func (p *Preparer) Take(wanted *api.Prepared, use func(result *Result, dir string) error) error {
 	p.stepping.Lock()
 	defer p.stepping.Unlock()
-	var result *Result
-	if p.locked(func() { result = p.result }); result == nil || !result.message().Same(wanted) {
+	result := p.Result()
+	if result == nil || !result.message().Same(wanted) {
 		return api.Refuse(api.Code_CODE_INVALID, "this replica has not prepared that data")
 	}
 	p.preparing.stop()
@@ -299,5 +303,5 @@ func (p *Preparer) Take(wanted *api.Prepared, use func(result *Result, dir strin
 	if err := p.forget(); err != nil {
 		return err
 	}
-	return errors.Join(use(result, filepath.Join(homeDir, resultDir)), p.discard())
+	return errors.Join(use(result, filepath.Join(p.opts.Dir, resultDir)), p.discard())
 }

@@ -58,11 +58,13 @@ func (r *recovery) run(ctx context.Context) (*Result, error) {
 	if err := r.choose(ctx); err != nil {
 		return nil, err
 	}
-	release, err := pgbackrest.Turn(ctx, r.opts.TurnFile, r.repo.Plan.PerHost, r.repo.Progress)
-	if err != nil {
-		return nil, err
+	if r.opts.TurnFile != "" {
+		release, err := pgbackrest.Turn(ctx, r.opts.TurnFile, r.repo.Plan.PerHost, r.repo.Progress)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
 	}
-	defer release()
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	ctx, end := context.WithCancelCause(ctx)
@@ -237,7 +239,7 @@ func (r *recovery) makeLog(ctx context.Context, to *wal.Moment) (*Result, error)
 
 func (r *recovery) finish(ctx context.Context, log *wal.Log) error {
 	err := errors.Join(r.home.RemoveAll(fetchedDir), r.home.RemoveAll(filepath.Join(resultData, "recovery.signal")))
-	if err := errors.Join(err, r.opts.Replica.Accept(ctx, filepath.Join(homeDir, resultData), r.cluster.System, log)); err != nil {
+	if err := errors.Join(err, r.opts.Replica.Accept(ctx, filepath.Join(r.opts.Dir, resultData), r.cluster.System, log)); err != nil {
 		return err
 	}
 	return r.home.SyncTree(resultDir)
