@@ -48,6 +48,7 @@ func (l *Launcher) GuardEnv(data string) []string {
 
 // Recover runs a server that takes no clients on restored data, until it ends by itself. The pinned settings outrank
 // the operator's and the data's own. The error has the server's last words. No other server of this home may be running.
+// The caller syncs the data. The server would begin by syncing the whole file system, which the machine's replicas share.
 func (l *Launcher) Recover(ctx context.Context, data string, settings, pinned []string, line func(string)) error {
 	l.suit(ctx, data)
 	err := errors.Join(l.configure(data, settings), l.RemoveAll("run/.s.PGSQL.5432.lock"), l.RemoveBars(data),
@@ -61,7 +62,7 @@ func (l *Launcher) Recover(ctx context.Context, data string, settings, pinned []
 	}
 	// It shares the machine's memory with the replica's own server.
 	cmd := l.command(ctx, "postgres", l.arguments(data, slices.Concat(pinned, []string{
-		"hot_standby=off", "archive_mode=off", "lc_messages=C", "shared_buffers=128MB", "huge_pages=off",
+		"hot_standby=off", "archive_mode=off", "lc_messages=C", "shared_buffers=128MB", "huge_pages=off", "fsync=off",
 	}))...)
 	cmd.ExtraFiles, cmd.SysProcAttr.Pdeathsig = []*os.File{marked}, syscall.SIGQUIT
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
