@@ -82,7 +82,8 @@ func (f *restoreFlags) restore(ctx context.Context, op *operation, job *upkeep.R
 		return op.conclude(report, "", fmt.Errorf("nothing was changed. %w", err))
 	}
 	if !slices.ContainsFunc(report, func(s *upkeep.ShardRestore) bool { return !s.Already }) {
-		return op.conclude(report, fmt.Sprintf("%s has been restored to %s already. To give up its writes since then too, add --again.", name, to), nil)
+		const already = "%s has been restored to %s already. To give up its writes since then too, add --again."
+		return op.conclude(report, fmt.Sprintf(already, name, to), nil)
 	}
 	for _, s := range report {
 		if !s.LastCommit.IsZero() {

@@ -92,7 +92,10 @@ func (p *Plan) Check() (key string, err error) {
 	for _, n := range []struct {
 		key          string
 		value, limit int
-	}{{"keep-days", p.KeepDays, maxKept}, {"keep-full", p.KeepFull, maxKept}, {"per-host", p.PerHost, maxAtOnce}, {"processes", p.Processes, maxAtOnce}} {
+	}{
+		{"keep-days", p.KeepDays, maxKept}, {"keep-full", p.KeepFull, maxKept},
+		{"per-host", p.PerHost, maxAtOnce}, {"processes", p.Processes, maxAtOnce},
+	} {
 		if n.value < 0 || n.value > n.limit {
 			return n.key, fmt.Errorf("this must be from 1 to %d", n.limit)
 		}

@@ -11,6 +11,15 @@ import (
 	"cellmend/internal/transport"
 )
 
+// backupAPI serves the commands backup and restore.
+type backupAPI struct{ *Console }
+
+func (c backupAPI) register(mux *transport.Mux) {
+	transport.Handle(mux, c.relayBackup, transport.RoleOperator)
+	transport.Handle(mux, c.relayRestoreStep, transport.RoleOperator)
+	transport.Handle(mux, c.restore, transport.RoleOperator)
+}
+
 // relayed is an operator's request that an agent only passes on to a replica.
 type relayed interface {
 	GetAsker() *api.Asker
@@ -19,8 +28,8 @@ type relayed interface {
 }
 
 // relay passes a request on. A command asks many times while it waits, so only one that names its asker is put in the history.
-func relay[Answer transport.Message](c *Console, from transport.Peer, r relayed, name string, ask transport.Message, answer Answer) (Answer, error) {
-	call := func(string) (Answer, *api.Repair, error) {
+func relay[A transport.Message](c *Console, from transport.Peer, r relayed, name string, ask transport.Message, answer A) (A, error) {
+	call := func(string) (A, *api.Repair, error) {
 		err := c.Net.Call(transport.Replica(r.GetReplica()), ask, answer, timing.Default().Change())
 		if errors.Is(err, transport.ErrSilent) {
 			err = api.Refuse(api.Code_CODE_BUSY, "%v", err)
@@ -34,20 +43,20 @@ func relay[Answer transport.Message](c *Console, from transport.Peer, r relayed,
 	return carryOut(c, from, order{r.GetAsker(), &api.Repair{Fault: name, Shard: r.GetShard(), Replica: r.GetReplica().GetId()}}, call)
 }
 
-func (c *Console) relayBackup(from transport.Peer, r *api.RelayBackupRequest) (*api.BackupReport, error) {
+func (c backupAPI) relayBackup(from transport.Peer, r *api.RelayBackupRequest) (*api.BackupReport, error) {
 	request := cmp.Or(r.GetRequest(), new(api.BackupRequest))
 	request.Target = shard.Identity(c.Config.Fleet, r.GetShard(), r.GetReplica())
-	return relay(c, from, r, "backup", request, new(api.BackupReport))
+	return relay(c.Console, from, r, "backup", request, new(api.BackupReport))
 }
 
-func (c *Console) relayRestoreStep(from transport.Peer, r *api.RelayRestoreStepRequest) (*api.Preparation, error) {
+func (c backupAPI) relayRestoreStep(from transport.Peer, r *api.RelayRestoreStepRequest) (*api.Preparation, error) {
 	request := cmp.Or(r.GetRequest(), new(api.RestoreStepRequest))
 	request.Target = shard.Identity(c.Config.Fleet, r.GetShard(), r.GetReplica())
 	request.Declaration = c.Directory.Spec(r.GetShard()).GetDeclaration()
-	return relay(c, from, r, "restore-"+api.Word(request.GetStep()), request, new(api.Preparation))
+	return relay(c.Console, from, r, "restore-"+api.Word(request.GetStep()), request, new(api.Preparation))
 }
 
-func (c *Console) restore(from transport.Peer, request *api.RestoreRequest) (*api.Repair, error) {
+func (c backupAPI) restore(from transport.Peer, request *api.RestoreRequest) (*api.Repair, error) {
 	entry := &api.Repair{Fault: shard.RestoreCause, Shard: request.GetShard(), Detail: "to " + request.GetPoint().Words()}
 	return c.changeTerm(from, order{request.GetAsker(), entry}, func(by string) (*api.Repair, error) {
 		return c.Agent.RestoreShard(request, by)

@@ -131,9 +131,7 @@ func (c *Console) Register(mux *transport.Mux) {
 	transport.Handle(mux, c.removeShard, operator)
 	transport.Handle(mux, c.removeHost, operator)
 	siteAPI{c}.register(mux)
-	transport.Handle(mux, c.relayBackup, operator)
-	transport.Handle(mux, c.relayRestoreStep, operator)
-	transport.Handle(mux, c.restore, operator)
+	backupAPI{c}.register(mux)
 
 	transport.Handle(mux, anyone(c.digest), agent)
 	transport.Handle(mux, anyone(c.cellHistory), agent)

@@ -7,8 +7,8 @@ import (
 )
 
 // Backup passes a request to a shard's primary. With first, the history gets an entry.
-func (c *Client) Backup(ctx context.Context, shard string, primary *api.Member, request *api.BackupRequest, first bool) (*api.BackupReport, error) {
-	relay := &api.RelayBackupRequest{Shard: shard, Replica: primary, Request: request}
+func (c *Client) Backup(ctx context.Context, shard string, to *api.Member, request *api.BackupRequest, first bool) (*api.BackupReport, error) {
+	relay := &api.RelayBackupRequest{Shard: shard, Replica: to, Request: request}
 	if first {
 		relay.Asker = c.asker()
 	}

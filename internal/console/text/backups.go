@@ -18,7 +18,8 @@ func Backups(shards []string, of map[string][]*api.Backup) string {
 				kind = "full"
 			}
 			took := time.Duration(b.GetEndedUnixMs()-b.GetBeganUnixMs()) * time.Millisecond
-			rows = append(rows, []string{name, b.GetLabel(), kind, second(b.GetEndedUnixMs()), took.String(), size(b.GetBytes()), size(b.GetStoredBytes())})
+			ended := second(b.GetEndedUnixMs())
+			rows = append(rows, []string{name, b.GetLabel(), kind, ended, took.String(), size(b.GetBytes()), size(b.GetStoredBytes())})
 		}
 	}
 	if p.table("SHARD BACKUP KIND ENDED TOOK DATA STORED", rows); len(rows) == 0 {

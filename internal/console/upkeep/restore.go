@@ -162,7 +162,9 @@ func (s *ShardRestore) agree(record *api.Record, said map[string]*api.Preparatio
 }
 
 // stepAll sends a request to some replicas at once.
-func (j *Job) stepAll(ctx context.Context, name string, to []*api.Member, request *api.RestoreStepRequest) (map[string]*api.Preparation, map[string]error) {
+func (j *Job) stepAll(
+	ctx context.Context, name string, to []*api.Member, request *api.RestoreStepRequest,
+) (map[string]*api.Preparation, map[string]error) {
 	var asking sync.WaitGroup
 	var mu sync.Mutex
 	said, errs := map[string]*api.Preparation{}, map[string]error{}
