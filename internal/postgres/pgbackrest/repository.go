@@ -148,7 +148,8 @@ func (r Repository) Delete(ctx context.Context, label string) error {
 
 // Restore puts a backup's files in the empty data directory, and syncs them.
 func (r Repository) Restore(ctx context.Context, label string) error {
-	return r.do(ctx, "restore", nil, r.onData(), r.copying(), []string{"--set=" + label, "--type=none"})
+	// It empties a spool first. The machine's own belongs to another user, and perhaps to another cluster.
+	return r.do(ctx, "restore", nil, r.onData(), r.copying(), []string{"--set=" + label, "--type=none", "--spool-path=" + r.Home.Arg("run")})
 }
 
 // Fetch copies a file of the archive to a name in the home, or returns ErrAbsent.
