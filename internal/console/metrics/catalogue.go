@@ -59,8 +59,6 @@ func Catalogue() []Metric {
 		of(farLagSeconds, "gauge", "How long ago the furthest behind of those replicas was last known to have all of its primary's log."),
 		of(openFaults, "gauge", "Open faults that the agent sees, by what they wait for.", "scope", "fault", "wait"),
 		of(oldestFault, "gauge", "Age of the oldest open fault that the agent sees.", "scope", "wait"),
-		of(copyLeft, "gauge", "Bytes still to do of each reseed that the agent sees.", "shard", "replica"),
-		of(copyTimeLeft, "gauge", "Time left of each reseed that the agent sees, at its recent speed. It is 0 while that is unknown.", "shard", "replica"),
 		of(stuckFaults, "gauge", "Open faults whose remedy keeps failing."),
 		of(longestOutage, "gauge", "The longest that a shard which the agent watches has taken no writes, or 0. It covers every shard that `status` calls down."),
 		of(exposedShards, "gauge", "Shards of the fleet whose term is older than the global store's reopening, so that their failover needs every cell."),

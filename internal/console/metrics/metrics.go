@@ -157,10 +157,6 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		gauge(openFaults, scope, f.GetName(), wait).Inc()
 		gauge(oldestFault, scope, wait).Set(age(f.GetSinceUnixMs()))
 		stuck.Add(truth(f.GetStuck()))
-		if c := f.GetCopy(); c != nil {
-			gauge(copyLeft, f.GetShard(), f.GetReplica()).Set(float64(max(c.GetTotalBytes(), c.GetDoneBytes()) - c.GetDoneBytes()))
-			gauge(copyTimeLeft, f.GetShard(), f.GetReplica()).Set(float64(c.GetLeftMs()) / 1000)
-		}
 	}
 	var longest time.Duration
 	for _, o := range g.outages(reading) {

@@ -38,6 +38,10 @@ func ShardCatalogue() []Metric {
 		of(backupAge, "Time since the last good backup began, of a shard whose primary the agent watches.", "shard"),
 		of(backupOverdue, "1 for such a shard that has no good backup from its last two periods. Otherwise absent.", "shard"),
 		of(backupFailing, "1 for such a shard whose latest attempt at a backup failed. Otherwise absent.", "shard"),
+		of(copyLeft, "Bytes still to do of each reseed that the agent sees.",
+			"shard", "replica"),
+		of(copyTimeLeft, "Time left of each reseed that the agent sees, at its recent speed. It is 0 while that is unknown.",
+			"shard", "replica"),
 		of(hostTrouble, "1 for a host that is down, or whose machine is full, sick or silent.", "host", "state"),
 		of(holdAge, "Age of a hold (kind repairs) or a drain (kind primaries).", "kind", "scope"),
 	}
@@ -87,6 +91,10 @@ func (g shardGauges) collectFaults(s scrape, reading *console.Reading) {
 		}
 		scope, wait, stuck := api.Word(f.GetScope()), api.Word(f.GetWait()), strconv.FormatBool(f.GetStuck())
 		s.gauge(shardFault, f.GetShard(), f.GetReplica(), scope, f.GetName(), wait, stuck, cause).Set(since(reading, f.GetSinceUnixMs()).Seconds())
+		if c := f.GetCopy(); c != nil {
+			s.gauge(copyLeft, f.GetShard(), f.GetReplica()).Set(float64(max(c.GetTotalBytes(), c.GetDoneBytes()) - c.GetDoneBytes()))
+			s.gauge(copyTimeLeft, f.GetShard(), f.GetReplica()).Set(float64(c.GetLeftMs()) / 1000)
+		}
 		if f.GetReplica() == "" {
 			wide[f.GetShard()] = f.GetName()
 		}
