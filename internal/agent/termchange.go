@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"slices"
 
 	"cellmend/api"
@@ -74,7 +75,7 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, plan *
 		s.givenUp = max(s.givenUp, entry.GetToken().GetTerm()) // if it was committed, it is not open
 		if done = true; s.episode != nil && s.record() == seen.Record {
 			wait = s.episode.tried(a, c, entry, err, backoff)
-			if err != nil && entry.GetLock() != "" {
+			if err != nil && entry.GetLock() != "" && !errors.Is(err, repair.ErrCopyNeedless) {
 				s.noteFailure(seen, finding, plan, c)
 			}
 		}

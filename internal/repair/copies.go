@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +10,9 @@ import (
 	"cellmend/internal/shard"
 	"cellmend/internal/timing"
 )
+
+// ErrCopyNeedless ends a term change that another could finish sooner. It is no fault of the member that was to lead.
+var ErrCopyNeedless = errors.New("the next term need not wait for this copy")
 
 // The shard takes no writes while step 3 copies, so a copy that lasts is done without where some record needs none.
 
@@ -39,7 +43,7 @@ func (c *termChange) awaitCopies(round *Round, fenced Answers, next *api.Record,
 			return true, nil // a copy that failed may work now, and be the quicker. The others go on where they are
 		}
 		if back := c.relief(fenced, round.Answers, missed.Answers, until); back != "" {
-			return false, fmt.Errorf("%s is back with the whole log, so the next term need not wait for this copy", back)
+			return false, fmt.Errorf("%s is back with the whole log, so %w", back, ErrCopyNeedless)
 		}
 		if c.Sched.Now().Sub(asked) >= patience {
 			unseen := slices.DeleteFunc(c.plan.Involved(), func(m *api.Member) bool { return c.seen.has(m.GetId()) })

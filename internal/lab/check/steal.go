@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,15 +19,17 @@ const (
 type theft struct {
 	from, to int64
 	percent  int
+	// early spans are from before the history began. The records of that time all come at its beginning.
+	early bool
 }
 
 // thefts is what the drill itself has read from each machine's kernel, by the name of a host there.
 type thefts map[string][]theft
 
 func (t thefts) add(at int64, steal *history.Steal) {
-	old := func(one theft) bool { return one.to < at-int64(2*commitLag+aftermath) }
+	old := func(one theft) bool { return !one.early && one.to < at-int64(2*commitLag+aftermath) }
 	for _, host := range steal.Hosts {
-		t[host] = append(slices.DeleteFunc(t[host], old), theft{steal.From, at, steal.Percent})
+		t[host] = append(slices.DeleteFunc(t[host], old), theft{steal.From, cmp.Or(steal.Until, at), steal.Percent, steal.Until != 0})
 	}
 }
 
@@ -43,6 +46,12 @@ func (t thefts) before(host string, at int64) (robbed, lost time.Duration) {
 
 // drains reports whether a record is a named drain's, from a machine that was sick to one that had lost less.
 func (t thefts) drains(was, is *history.Record, at int64) bool {
+	preceded := func(one theft) bool {
+		return one.early && one.from <= is.Committed && is.Committed <= one.to+int64(aftermath)
+	}
+	if slices.ContainsFunc(t[was.Host], preceded) {
+		at = min(at, is.Committed) // the drill was not watching yet, so only the record says when that was
+	}
 	robbed, lost := t.before(was.Host, at)
 	_, lostThere := t.before(is.Host, at)
 	return is.Cause == "machine-sick" && robbed >= stolenFor && lostThere < lost

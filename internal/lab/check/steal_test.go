@@ -46,3 +46,17 @@ func TestOnlyTheKernelsCountExcusesADrain(t *testing.T) {
 		})
 	}
 }
+
+func TestDrainBeforeTheHistoryIsJudgedByTheStealOfItsOwnTime(t *testing.T) {
+	const begins = 200_000
+	early := thefts{}
+	for second := int64(40); second < 50; second++ {
+		early.add(ms(begins), &history.Steal{Hosts: []string{"b"}, From: ms(0) + second*1e9, Until: ms(0) + (second+1)*1e9, Percent: 40})
+	}
+	for committed, excused := range map[int64]bool{ms(30_000): false, ms(41_000): false, ms(47_000): true, ms(120_000): false} {
+		was, is := &history.Record{Host: "b"}, &history.Record{Host: "c", Cause: "machine-sick", Committed: committed}
+		if early.drains(was, is, ms(begins)) != excused {
+			t.Errorf("a drain at %d is not judged to be excused=%t", committed, excused)
+		}
+	}
+}

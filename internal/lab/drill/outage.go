@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -158,7 +159,12 @@ func (k *strike) timeWrites(ctx context.Context) {
 // witnessProbe times a fault whose exact moment this machine can't know.
 func (k *strike) witnessProbe(primary lab.Process, cause string) probe {
 	return func(time.Time) func() {
-		return func() { k.timePause(primary.Shard, cause, witnessEvery, func() { k.awaitSilence(primary) }) }
+		return func() {
+			// If the fault lands first, the first write lasts the whole outage, and the replica may be back by then.
+			var silence sync.WaitGroup
+			silence.Go(func() { k.awaitSilence(primary) })
+			k.timePause(primary.Shard, cause, witnessEvery, silence.Wait)
+		}
 	}
 }
 

@@ -59,6 +59,8 @@ type run struct {
 	history  *history.Writer
 	ops      *history.OpWriter
 	start    time.Time
+	// earlySteal stops gathering the steal from before the history, and returns it.
+	earlySteal func() []*history.Steal
 	// rejoined is when this machine was started again, after a loss of power.
 	rejoined time.Time
 	// doomed are the machines that faults from outside take down, and survivors
@@ -123,6 +125,8 @@ func (r *run) perform(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, removeRepository()) }()
+	r.earlySteal = gatherSteal(ctx)
+	defer r.earlySteal()
 	r.lab, err = lab.Up(ctx, lab.Options{
 		Dir: r.Work, DataDir: r.dataDir(), Topology: r.Topology, Isolated: r.Isolated, Programs: r.Programs, From: r.From,
 		Prepared: r.Prepared, Machine: r.Machine, Progress: r.Progress, SparedCores: r.clientCores(),

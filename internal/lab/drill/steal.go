@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -14,13 +15,42 @@ import (
 // leastSteal is the percentage below which a second's steal is not worth a line of the history.
 const leastSteal = 5
 
-// recordSteal notes what the hypervisor takes from this machine, until ctx ends. It reads the kernel's
-// counts itself, and shares no code with the hosts, since the checker must not take the fleet's word for them.
+// gatherSteal watches the steal while the fleet comes up, when there is no history yet. Agents may drain a machine then too.
+func gatherSteal(ctx context.Context) (stop func() []*history.Steal) {
+	ctx, cancel := context.WithCancel(ctx)
+	var gathered []*history.Steal
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		watchSteal(ctx, func(steal *history.Steal) {
+			steal.Until, gathered = time.Now().UnixNano(), append(gathered, steal)
+		})
+	})
+	return func() []*history.Steal {
+		cancel()
+		watching.Wait()
+		return gathered
+	}
+}
+
+// recordSteal puts the steal so far in the history, and then all until ctx ends.
 func (r *run) recordSteal(ctx context.Context) {
 	var hosts []string
 	for _, p := range filter(r.roster.byKind[lab.Host], func(p lab.Process) bool { return p.Local }) {
 		hosts = append(hosts, p.Name)
 	}
+	record := func(steal *history.Steal) {
+		steal.Hosts = hosts
+		r.history.Add(history.Event{Steal: steal})
+	}
+	for _, steal := range r.earlySteal() {
+		record(steal)
+	}
+	watchSteal(ctx, record)
+}
+
+// watchSteal tells of what the hypervisor takes from this machine, until ctx ends. It reads the kernel's
+// counts itself, and shares no code with the hosts, since the checker must not take the fleet's word for them.
+func watchSteal(ctx context.Context, tell func(*history.Steal)) {
 	for stolen, all := processorTimes(); ; {
 		from, stolenBefore, allBefore := time.Now(), stolen, all
 		if !sched.Rest(ctx, time.Second) {
@@ -30,7 +60,7 @@ func (r *run) recordSteal(ctx context.Context) {
 			continue
 		}
 		if percent := int(100 * (stolen - stolenBefore) / (all - allBefore)); percent >= leastSteal {
-			r.history.Add(history.Event{Steal: &history.Steal{Hosts: hosts, From: from.UnixNano(), Percent: percent}})
+			tell(&history.Steal{From: from.UnixNano(), Percent: percent})
 		}
 	}
 }

@@ -326,6 +326,8 @@ type Steal struct {
 	Hosts   []string `json:"hosts"`
 	From    int64    `json:"from"`
 	Percent int      `json:"percent"`
+	// Until takes the place of the event's time, for a span that ended before the history began.
+	Until int64 `json:"until,omitempty"`
 }
 
 // Problem is something that went wrong with the drill or the fleet, apart from
