@@ -336,8 +336,13 @@ func TestRestoreOutlastsKills(t *testing.T) {
 	args := round("b")
 	args[1] = "cohort-of-3"
 	b.write("s0002", "wrong")
-	command, said, _ := b.begin(args...)
-	awaitText(t, said, "s0001-b1 is copying the backup")
+	command, _, _ := b.begin(append(args, "--prepare-only")...)
+	eventually(t, func() error {
+		if len(b.inHomes("s0001-b1", "restoring/result/data/base")) == 0 {
+			return errors.New("s0001-b1 has not begun to copy a backup")
+		}
+		return nil
+	})
 	must(t, command.Process.Kill())
 	b.strike(lab.Kill, "s0001-b1")
 	b.run(args...)
