@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// lapsPerTimeout is how often a timeout looks at the server. An answer within the first lap costs no look.
-	lapsPerTimeout = 10
+	// lapsPerTimeout is how often a timeout looks at the server. An answer within the first freeLaps costs no look.
+	lapsPerTimeout, freeLaps = 10, 2
 	// dilation is how much slower a Clock runs during a wait that may never end, and that nothing else would put an end to.
 	dilation = 8
 	// busyAfter is how long a goroutine must wait for its turn, for the guard to count as busy. Go preempts after twice that.
@@ -161,9 +161,9 @@ func countEach(pids []int, count func(int) cpu.Counts) map[int]cpu.Counts {
 func WithTimeout(parent context.Context, server Server, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
 	lap := timeout / lapsPerTimeout
-	late := time.AfterFunc(lap, func() {
+	late := time.AfterFunc(freeLaps*lap, func() {
 		clock := NewClock(server)
-		left := timeout - lap
+		left := timeout - freeLaps*lap
 		for left > 0 && sched.Rest(ctx, min(lap, max(left, lap/4))) {
 			left -= min(clock.Lap().Had, 2*lap) // a longer lap is a pause of the guard's own, or of the whole machine
 		}
