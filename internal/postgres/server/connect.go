@@ -83,8 +83,8 @@ type Connector struct {
 	// running is the latest server to be started. loginAbandoned says that a Login to it was given up.
 	running        atomic.Pointer[Process]
 	loginAbandoned atomic.Bool
-	// unadmitted is the count that Unadmitted returns.
-	unadmitted atomic.Int64
+	// These are the counts that Unadmitted and Admitted return.
+	unadmitted, admitted atomic.Int64
 }
 
 // Dial opens a connection for a client, in its turn. The server has started a process for it, which waits for a startup packet.
@@ -104,6 +104,7 @@ func (c *Connector) Dial(ctx context.Context) (net.Conn, error) {
 func (c *Connector) NoteLogin(admitted bool) {
 	if admitted {
 		c.unadmitted.Add(-1)
+		c.admitted.Add(1)
 	} else {
 		c.unadmitted.Add(1)
 	}
@@ -111,6 +112,9 @@ func (c *Connector) NoteLogin(admitted bool) {
 
 // Unadmitted returns a count that is higher than before if a client's login has failed since, or is still waiting.
 func (c *Connector) Unadmitted() int64 { return c.unadmitted.Load() }
+
+// Admitted counts the clients that have got in.
+func (c *Connector) Admitted() int64 { return c.admitted.Load() }
 
 // DialPort connects to one of the home's sockets. It may overlap with Close,
 // since a driver sends its cancel requests in the background.

@@ -31,8 +31,28 @@ type trial struct {
 	// Each counts the logins in a row that have gone wrong in that way.
 	failures, blocks, freezes int
 	found                     Trials
-	// unadmitted is Connector.Unadmitted at the last round.
-	unadmitted int64
+	clients                   clientLogins
+}
+
+// clientLogins decides when what has become of clients' logins calls for a trial.
+type clientLogins struct {
+	// These are the connector's counts at the last round.
+	unadmitted, admitted int64
+	// putOff counts the rounds since one in which some got in and some did not, with no trial since.
+	putOff int
+}
+
+// castDoubt takes the counts. In a storm some login is always under way, and a trial in each round would add half as many again.
+// So while others get in, the trial is put off for a few rounds.
+func (c *clientLogins) castDoubt(unadmitted, admitted int64) bool {
+	const mostPutOff = 4
+	doubt, gotIn := unadmitted > c.unadmitted || c.putOff > 0, admitted > c.admitted
+	if c.unadmitted, c.admitted = unadmitted, admitted; doubt && gotIn && c.putOff < mostPutOff {
+		c.putOff++
+		return false
+	}
+	c.putOff = 0
+	return doubt
 }
 
 // TryLogins runs until ctx ends.
@@ -76,8 +96,7 @@ const (
 // clientsCastDoubt reports whether a client has not got in, or has a transaction that may keep the next one out. It also makes way for
 // a transaction that waits for the guard's session to end.
 func (t *trial) clientsCastDoubt(ctx context.Context) bool {
-	before := t.unadmitted
-	t.unadmitted = t.Connector.Unadmitted()
+	doubt := t.clients.castDoubt(t.Connector.Unadmitted(), t.Connector.Admitted())
 	may := func(query string) bool {
 		row, err := t.Session.Routine(ctx, query)
 		return err != nil || row[0] == "t"
@@ -87,7 +106,7 @@ func (t *trial) clientsCastDoubt(ctx context.Context) bool {
 			return true
 		}
 	}
-	return t.unadmitted > before
+	return doubt
 }
 
 // persists counts one more try in a row, or starts again, and reports whether that is enough.
