@@ -189,3 +189,24 @@ func TestALoadedPrimaryTellsSlowLinksFromFullOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestAPipelineThatShrinksStillAcknowledgesAtOnce(t *testing.T) {
+	const roundTrip = 10 * time.Millisecond
+	c, primary, f := roomy(t)
+	c.far(roundTrip, 1<<30, 0)
+	c.world.Run(5 * time.Second)
+	_, piped := c.underWay(f)
+	for i := range 200 {
+		began := c.world.Elapsed()
+		if i%3 == 0 && !primary.reads() || i%3 > 0 && !primary.write("key") {
+			t.Fatal(primary.status())
+		}
+		if took := c.world.Elapsed() - began; took > 3*roundTrip {
+			t.Fatalf("request %d took %v", i, took)
+		}
+		c.world.Run(time.Duration(i%5/4) * 4 * roundTrip)
+	}
+	if *piped == 0 {
+		t.Error("there was no pipeline")
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"cellmend/internal/guard/revert"
 	"cellmend/internal/guard/transfer"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 	"cellmend/internal/timing"
 )
 
@@ -26,6 +27,11 @@ type pipeline struct {
 	// fetchers counts the coroutines, and busy has the numbers that they go by.
 	fetchers int
 	busy     [revert.MostUnstamped]bool
+	// wanted is how many there should be.
+	wanted int
+	// The latest fetch gave the primary this position and this round.
+	acknowledged shard.Position
+	echoed       uint64
 	// early wakes the fetchers whose answers wait for an earlier one, by the numbers of their stamps.
 	early [revert.MostUnstamped]sched.Signal
 	// waiting lists those numbers, and taking is set while an answer has its turn.
@@ -41,8 +47,8 @@ type pipeline struct {
 
 // pipeline returns once one fetch at a time will do again, or has to.
 func (s *stream) pipeline() error {
-	p := &pipeline{stream: s, first: s.stampNumber}
-	p.deepen(2)
+	p := &pipeline{stream: s, first: s.stampNumber, wanted: 2}
+	p.deepen()
 	sched.Until(s.Sched, &p.rested, sched.Forever, func() bool { return p.ended && !p.taking })
 	if p.failure == nil || errors.Is(p.failure, errGap) {
 		return nil
@@ -50,8 +56,8 @@ func (s *stream) pipeline() error {
 	return s.outlast(p.failed, p.failure)
 }
 
-func (p *pipeline) deepen(to int) {
-	for number := 0; p.fetchers < min(to, len(p.busy)); number++ {
+func (p *pipeline) deepen() {
+	for number := 0; p.fetchers < min(p.wanted, len(p.busy)); number++ {
 		if !p.busy[number] {
 			p.fetchers, p.busy[number] = p.fetchers+1, true
 			p.Sched.Go(func() { p.keepFetching(number) })
@@ -77,15 +83,18 @@ func (p *pipeline) keepFetching(number int) {
 			p.end(made, err)
 			return
 		}
-		wanted := p.depth.wanted(p.fetchers, made, batch)
+		p.wanted = p.depth.wanted(p.fetchers, made, batch)
+		// The other fetches may all be held, so it is for this fetcher to acknowledge its batch, unless more is on its way.
+		owes := p.Promise.Position() != p.acknowledged || p.round != p.echoed
+		more := batch.GetChunk() != nil && batch.GetEnd().GetIndex() > p.Promise.Position().Index
 		switch {
-		case wanted == 1 && p.fetchers == 1:
+		case p.wanted == 1 && p.fetchers == 1:
 			p.end(made, nil)
-		case wanted < p.fetchers:
+		case p.wanted < p.fetchers && (!owes || more):
 			p.fetchers, p.busy[number] = p.fetchers-1, false
 			return
 		default:
-			p.deepen(wanted)
+			p.deepen()
 		}
 	}
 }

@@ -176,7 +176,8 @@ func (s *stream) fetch(by *fetcher, among *pipeline) (transfer.Request, *api.Bat
 	position := s.Promise.Position()
 	r, batch := by.request.Between(s.Member, s.target), by.answer.Blank()
 	if among != nil {
-		r.Continues, r.Depth = among.first, uint32(among.fetchers)
+		r.Continues, r.Depth = among.first, uint32(among.wanted)
+		among.acknowledged, among.echoed = position, s.round
 	}
 	made := s.Receiver.LogIntake.BeginAmong(int(max(r.GetDepth(), 1)), s.Timing, s.Peers.BeginCall(s.wait), s.Peers.RoundTrip())
 	made.Lane = made.Lane.Stream(by.stream)

@@ -94,6 +94,9 @@ func (l *Leader) answerAlone(f *follower, holds bool, request *api.FetchRequest,
 // answerInTurn answers one of a pipeline's fetches. One whose time runs out before its turn comes gets only a heartbeat.
 func (l *Leader) answerInTurn(f *follower, p *pipeline, request *api.FetchRequest, deadline time.Time, answer *transfer.BatchBuffer,
 ) (*api.Batch, error) {
+	if len(p.queue) >= int(request.GetDepth()) {
+		return l.answer(f, request, p.place, true, answer) // it was sent only for its acknowledgement
+	}
 	turn := new(sched.Signal)
 	p.queue = append(p.queue, turn)
 	defer p.leave(turn)
