@@ -51,4 +51,34 @@ Nothing in a whole region has a reason to call its observers. I built both ways 
 | Replace the replica | It needs a spare host, and a term change cannot name the new one. |
 | **The host moves the data aside, and the replica starts empty** | One rename, for every engine, and the operator gets a database to query. |
 
-The price is a whole copy and twice the disk for each replica that went past the fork. One that did not goes on from its own data. A copy that reused the blocks of the data that was set aside would save most of the bytes; it is not built.
+The price is twice the disk for each replica that went past the fork. One that did not goes on from its own data. At first the price was also a whole copy over the long link.
+The copy now takes the blocks that match from the data that was set aside. In one run of each, on nearly empty databases:
+
+| Engine | Size of the copy | Received |
+| --- | --- | --- |
+| PostgreSQL | 40.5 MB | 0.86 MB |
+| MySQL | 76.9 MB | 2.5 MB, against 29.5 MB for a first copy |
+
+## What the operator is shown
+
+The first version showed `loses nothing` from the survey, and then promoted under a full waiver. If the old primary fell silent in between, that line was false. Such a promotion now needs a true cover at the fence.
+
+## Speed
+
+The goal was 100 shards in 10 s. The plain waiver waits for each lost cell's store and each lost member, for every shard. The command instead asks no lost store, waits a second for lost hosts once,
+asks only the replicas that it showed, and keeps 64 term changes in flight, which the agent packs into few transactions. I did not time these apart.
+
+`cellmend drill drills/region-loss.yaml --packed --shards 100 --rate 300`, with 612 simdb replicas on 3 cores, and seeds 1 to 3:
+
+| | | | |
+| --- | --- | --- | --- |
+| from the command to the last commit | 1.1 s | 1.7 s | 1.3 s |
+| to the last shard's first write | 1.7 s | 2.1 s | 2.2 s |
+| moving all of them back | 9.6 s | 14.1 s | 14.2 s |
+
+With the region cut off and not switched off, the last commit came after 2.5 s, in one run. That run broke P5, rightly: the drill's probe could still reach the old region, as a client would that the operator had overlooked.
+On the one shard that I looked at, all seven of the probe's writes there were in the data that was set aside.
+
+## A fault that regions showed elsewhere
+
+With their primaries' region off, 30 hung followers were not all restarted within 30 s. Each came back parked, which the repair budget took for a failure of the restart. A replica that lacks only a primary now counts as having come through.

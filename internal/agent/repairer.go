@@ -166,6 +166,9 @@ func (r *repairer) see(observed *fault.Replica, finding *fault.Finding) {
 	if works && finding.Scope == api.Scope_SCOPE_REPORT && finding.Name != r.reported() {
 		r.cured()
 	}
+	if finding.Wait == api.Wait_WAIT_PARKED && observed.Status.GetDatabaseError() == "" && observed.Status.GetUnusable() == "" {
+		r.creditRemedies() // it has come through them, and lacks only a primary
+	}
 	if r.retries == nil {
 		r.retries = retries{}
 	}

@@ -122,3 +122,13 @@ func TestAnAbandonedLogIsNotTakenThoughItIsTheLongest(t *testing.T) {
 		d.restartAgents(d.home)
 	})
 }
+
+// No follower can follow while its primary's region is off, and that must not count against the restarts that bring them back.
+func TestHungFollowersAreAllRestartedWhileTheirPrimariesRegionIsOff(t *testing.T) {
+	shape := spanning("abc")
+	shape.OtherShards = rackOfShards - 1
+	passes(t, Run(Scenario{Seed: 1, Shape: shape, Storm: 1500 * time.Millisecond, Events: []Event{
+		{At: 800 * time.Millisecond, Action: PowerOffRegion, Target: Primary, Stands: true},
+		{At: 1200 * time.Millisecond, Action: HangMachine, Target: Follower, Pick: 1, Stands: true},
+	}}, true))
+}
