@@ -60,7 +60,8 @@ To finish a run that failed or was cut short, run the same command again.`,
 	flags.StringVar(&f.database, "database", server.UsualDatabase, "the database of each shard")
 	flags.StringVar(&f.Name, "name", "", "let the SQL write, and run it only on shards that have no record of this `name`")
 	flags.StringVar(&f.Role, "role", "", "run it as this `role`, which then owns what it makes")
-	flags.BoolVar(&f.NoTransaction, "no-transaction", false, "for one statement that can't run in a transaction, such as CREATE INDEX CONCURRENTLY")
+	flags.BoolVar(&f.NoTransaction, "no-transaction", false,
+		"for one statement that can't run in a transaction, such as CREATE INDEX CONCURRENTLY")
 	flags.BoolVar(&f.Again, "again", false, "also run it where it was cut short outside a transaction")
 	flags.BoolVar(&f.KeepGoing, "keep-going", false, "go on to the other shards after a failure")
 	flags.IntVar(&f.AtOnce, "at-once", 8, "the most shards at a time")

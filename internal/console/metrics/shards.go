@@ -90,7 +90,8 @@ func (g shardGauges) collectFaults(s scrape, reading *console.Reading) {
 			cause = label(f.GetEvidence())
 		}
 		scope, wait, stuck := api.Word(f.GetScope()), api.Word(f.GetWait()), strconv.FormatBool(f.GetStuck())
-		s.gauge(shardFault, f.GetShard(), f.GetReplica(), scope, f.GetName(), wait, stuck, cause).Set(since(reading, f.GetSinceUnixMs()).Seconds())
+		age := since(reading, f.GetSinceUnixMs())
+		s.gauge(shardFault, f.GetShard(), f.GetReplica(), scope, f.GetName(), wait, stuck, cause).Set(age.Seconds())
 		if c := f.GetCopy(); c != nil {
 			s.gauge(copyLeft, f.GetShard(), f.GetReplica()).Set(float64(max(c.GetTotalBytes(), c.GetDoneBytes()) - c.GetDoneBytes()))
 			s.gauge(copyTimeLeft, f.GetShard(), f.GetReplica()).Set(float64(c.GetLeftMs()) / 1000)

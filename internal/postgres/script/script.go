@@ -111,7 +111,8 @@ func (s *Script) runOn(ctx context.Context, conn *pgconn.PgConn) (Result, error)
 		case finished:
 			return Result{}, refusal{errors.New("other SQL has run here under this name: give this script a name of its own")}
 		case !s.Again:
-			return Result{}, refusal{errors.New("it was cut short outside a transaction, so some of it may have taken effect: look, and add --again")}
+			const why = "it was cut short outside a transaction, so some of it may have taken effect: look, and add --again"
+			return Result{}, refusal{errors.New(why)}
 		}
 	}
 	if !s.NoTransaction {

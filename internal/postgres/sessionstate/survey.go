@@ -59,8 +59,10 @@ select kind, name, pg_catalog.left(value, $2::pg_catalog.int4), types from (
 	union all select 'has', 'a temporary object', '', '', 6 where exists (select from pg_catalog.pg_depend
 		where refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass and refobjid = pg_catalog.pg_my_temp_schema())
 	union all select 'asynchronous', '', '', '', 6 where pg_catalog.current_setting('synchronous_commit') in ('off', 'local')
-	union all select case when kind = 'asks' and language <> 14 and source ~ '` + catchesMiss + `|except[^i]|catch|eval' then 'catches' else kind end,
-		case when exists (select from pg_catalog.pg_depend where refclassid = 1255 and refobjid = id) then '' else name end, '', '', 7 from callers
+	union all select case when kind = 'asks' and language <> 14 and source ~ '` + catchesMiss + `|except[^i]|catch|eval'
+			then 'catches' else kind end,
+		case when exists (select from pg_catalog.pg_depend where refclassid = 1255 and refobjid = id)
+			then '' else name end, '', '', 7 from callers
 	union all select 'function', '', source, '', 7 from code
 		where source ~ 'set_config|synchronous_commit|set[[:space:]][^;=]*[.]|[''$;][[:space:]]*set[[:space:]]'
 	union all select 'function', '', pg_catalog.pg_get_ruledef(oid), '', 7 from pg_catalog.pg_rewrite
