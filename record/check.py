@@ -6,6 +6,8 @@ from collections import defaultdict
 
 INF, RULES = float("inf"), []
 MEND, FENCE, SYNC, FOLLOW, PROMOTE, RESEED, START, KILL, RETIRE = range(1, 10)
+# These kinds of request build on all the earlier ones, so they are not judged in a shard whose history has forked.
+UNBROKEN = "ordered", "once", "published", "decoded", "slot-there", "slot-missing"
 
 
 def rule(promises, engine="simdb postgres mysql", timed=False):
@@ -32,6 +34,21 @@ def by(events, *keys):
 
 def ok(events):
     return [e for e in events if e.get("r") == "ok"]
+
+
+def at_site(e):
+    """Whether a replica in the west is known to have answered."""
+    return (e.get("on") or e.get("via", ""))[5:7] == "-c" and not e.get("may_have_moved")
+
+
+def old_history_ends(fork, e):
+    """Until when the old history may answer a request. A region that returns has 5 s to be fenced. A standby that
+    missed a restore is stale until it is reseeded, which a gateway's reader may see for 5 s."""
+    if fork["cause"] == "region":
+        return fork["t1"] if at_site(e) else fork["returned"] + 5
+    if e.get("standby") or e["kind"] == "look":
+        return fork["t1"] + 5 if e.get("via") == "gateway" else fork["reseeded"]
+    return fork["t1"]
 
 
 class Record:
@@ -76,9 +93,30 @@ class Record:
         ]
         self.probes, self.looks = by(events["probe"], "s"), by(events["look"], "s")
         self.injected = [i for i in events["inject"] if not i["why"]]
+        self.forks = by([dict(fork, kept=self.kept_until(fork)) for fork in events["fork"]], "s")
+
+    def kept_until(self, fork):
+        """A restore keeps what was acknowledged before its point, and a promotion whatever its site was seen to have."""
+        if fork["cause"] == "restore":
+            return fork["since"]
+        return max((e.get("beat", 0) for e in self.looks[fork["s"]] if at_site(e) and e["t1"] < fork["t0"]), default=0)
+
+    def given_up(self, e):
+        """Whether a request may belong to a history that an operator gave up."""
+        began = e.get("t0", e["t1"] - 1)
+        return any(fork["kept"] < e["t1"] and began < old_history_ends(fork, e) for fork in self.forks.get(e["s"], ()))
 
     def ops(self, *kinds):
-        return [e for kind in kinds for e in self.e[kind] if e["s"] in self.final]
+        """The requests to judge. In a history that was given up, a write counts as unknown, and nothing else counts."""
+        judged = []
+        for e in (e for kind in kinds for e in self.e[kind] if e["s"] in self.final):
+            if e["s"] in self.forks and (e["kind"] in UNBROKEN or e.get("key") == "go"):
+                continue
+            if not self.given_up(e):
+                judged.append(e)
+            elif e["kind"] in ("put", "incr", "write", "rollback"):
+                judged.append(e if e["r"] == "refused" else dict(e, r="unknown", out=None, why="given up", given_up=True))
+        return judged
 
     def at(self, t):
         return f"{t - self.began:.2f} s"
@@ -230,8 +268,9 @@ def primary_reads_are_current(r):
 @rule("PG-6", "postgres mysql")
 def answers_without_rows_are_current(r):
     """Each asked after a row that had been acknowledged. An empty result, a count of zero, a bare tag or an error can deny it."""
+    given_up = {e["key"] for e in r.ops("put") if e.get("given_up")}
     for e in r.ops("sight"):
-        if e["r"] != "unknown" and not e.get("standby"):
+        if e["r"] != "unknown" and not e.get("standby") and e["key"] not in given_up:
             yield e["absent"] in (e.get("tag"), e.get("code")) and r.say(e, f"{e['what']} gave {e['absent']} for {e['key']}")
 
 
@@ -349,7 +388,7 @@ def go_client_keeps_its_order(r):
     calls = sorted((e for kind in ("put", "incr", "write", "count") for e in r.e[kind] if e["via"] == "go"), key=lambda e: e["n"])
     for n, e in enumerate(calls):
         yield (e["r"] == "neither" or e["n"] != n) and r.say(e, f"call {n} ended twice, never, or with an error of no kind")
-    for s, own in by([e for e in calls if e["key"] == "go"], "s").items():
+    for s, own in by([e for e in calls if e["key"] == "go" and e["s"] not in r.forks], "s").items():
         total = unknown = 0
         for e in own:
             if e["r"] == "ok":
@@ -362,7 +401,7 @@ def go_client_keeps_its_order(r):
 @rule("SIM-12", "simdb", timed=True)
 def go_client_rides_through_failovers(r):
     for e in r.ops("put", "incr", "write"):
-        if e["via"] == "go" and e["deadline"] - e["t0"] > 9 and "closed" not in e.get("why", ""):
+        if e["via"] == "go" and e["deadline"] - e["t0"] > 9 and "closed" not in e.get("why", "") and not e.get("given_up"):
             yield e["r"] != "ok" and r.next_write(e["s"], e["t0"]) < e["deadline"] - 3 and r.say(e, e["why"])
 
 
@@ -446,7 +485,7 @@ def acknowledged_settings_are_kept(r):
                 )
 
 
-@rule("PG-3", "postgres")
+@rule("PG-3 MY-1", "postgres mysql")
 def decoding_gives_nothing_that_is_lost(r):
     for e in r.ops("decoded"):
         for key in e["out"]:
@@ -459,7 +498,7 @@ def slots_follow_the_primary(r):
         yield e["kind"] == "slot-missing" and r.say(e, e["key"] + " is gone")
 
 
-@rule("PG-9 PG-26", "postgres")
+@rule("PG-9 PG-26 MY-1", "postgres mysql")
 def consumers_miss_no_change(r):
     """Only a poll may lose changes: those that were there to be taken by one whose answer never came."""
     for (s, how), answers in by(r.ops("decoded"), "s", "how").items():
@@ -477,7 +516,7 @@ def taken_by_a_lost_poll(write, polls):
 
 @rule("BK-1 BK-2 BK-4", "postgres")
 def the_archive_restores_every_write(r):
-    for restored in r.ops("restored"):
+    for restored in r.e["restored"]:
         yield "why" in restored and "the restore failed: " + restored["why"]
         keys = set(restored.get("keys", ()))
         for key in keys:
@@ -489,12 +528,9 @@ def the_archive_restores_every_write(r):
 
 @rule("PG-8", "postgres")
 def subscriptions_lose_no_row(r):
-    """Rows that are merely still on their way are those after the last one to arrive."""
-    rows = sorted(r.ops("published"), key=lambda e: e["t1"])
-    last = max((e["t1"] for e in rows if e["key"] in r.final[e["s"]]), default=0)
-    yield rows and rows[-1]["t1"] - last > 20 and "the subscription stopped at " + r.at(last)
-    for e in rows:
-        yield e["t1"] < last and e["key"] not in r.final[e["s"]] and r.say(e, f"{e['key']} never arrived")
+    """The data is read back only once the subscription has caught up, or has stood still for 20 s."""
+    for e in r.ops("published"):
+        yield e["key"] not in r.final[e["s"]] and r.say(e, f"{e['key']} never arrived")
 
 
 @rule("GW-1", "postgres")
@@ -525,12 +561,37 @@ def gateway_waits_for_its_shard(r):
             )
 
 
-@rule("GW-4", "postgres")
+@rule("GW-4 MY-2", "postgres mysql")
 def gateway_ends_a_deposed_primarys_sessions(r):
     for e in r.ops("put", "incr", "write", "count", "read"):
-        if e["via"] == "gateway" and not e.get("standby") and e["r"] == "unknown":
+        if e["via"] == "gateway" and not e.get("standby") and e["r"] == "unknown" and not e.get("given_up"):
             other = next((p["t1"] for p in r.promotions[e["s"]] if p["t1"] > e["t0"] and p["on"] != e["on"]), INF)
             yield e["t1"] - other > 3 and r.say(e, f"the session ended {e['t1'] - other:.1f} s after another was promoted")
+
+
+@rule("RG-2 BK-6")
+def forks_keep_a_prefix(r):
+    """If a write of the old history was kept, so is each that was acknowledged before it began."""
+    for s, forks in r.forks.items():
+        for fork in forks:
+            old = [e for e in ok(r.e["put"]) if e["s"] == s and fork["kept"] < e["t1"] < fork["t0"]]
+            first_lost = min((e["t1"] for e in old if e["key"] not in r.final[s]), default=INF)
+            for e in old:
+                yield e["t0"] > first_lost and e["key"] in r.final[s] and r.say(e, f"{e['key']} was kept, and an earlier write was not")
+
+
+@rule("BK-6", "postgres")
+def restores_keep_no_later_write(r):
+    for fork in (fork for fork in r.e["fork"] if fork["cause"] == "restore"):
+        for e in r.e["put"]:
+            if e["s"] == fork["s"] and fork["since"] < e["t0"] and e["t1"] < fork["t0"]:
+                yield e["key"] in r.final[e["s"]] and r.say(e, f"{e['key']} outlasted a restore to {r.at(fork['since'])}")
+
+
+@rule("RG-1 RG-4 BK-5")
+def commands_finish_when_run_again(r):
+    for c in r.commands("region") + r.commands("backup") + r.commands("restore"):
+        yield c["code"] and r.say(c, f"{c['args']}: {c['said']}")
 
 
 # What replicas say and did
@@ -545,7 +606,7 @@ def sound_data_is_not_called_damaged(r):
         yield not harmed and ("damaged" in e["unusable"] or e["disk"] == "DISK_DAMAGED") and r.say(e, e["unusable"] or e["disk"])
 
 
-@rule("P5 CORE-1 CORE-10 CORE-12 SIM-7 SIM-16 PG-17")
+@rule("P5 CORE-1 CORE-10 CORE-12 SIM-7 SIM-16 PG-17 CORE-31 RG-3")
 def replicas_agree_at_the_end(r):
     yield not r.e["end"][0]["healthy"] and "not healthy 60 s after the last fault: " + " ".join(r.e["end"][0]["said"].split()[-80:])
     for s, copies in r.copies.items():
@@ -775,7 +836,7 @@ def reports_are_no_more_than_4_s_old(r):
 @rule("MON-8")
 def load_balancers_get_the_primary(r):
     """A check may be 4 s out of date, as any report may."""
-    for e in r.e["balancer"]:
+    for e in r.ops("balancer"):
         if e["code"] == 200:
             yield (
                 r.leader(e["s"], e["t0"] - 4).get("on") != e["on"]

@@ -1,6 +1,6 @@
 """The clients and observers. Each writes what it sent and got back to the record; none judges anything."""
 
-import contextlib, glob, itertools, json, os, random, re, select, struct, threading, time, urllib.error, urllib.request
+import contextlib, glob, hashlib, itertools, json, os, random, re, select, struct, threading, time, urllib.error, urllib.request
 from wire import Postgres, Redis, Refused
 
 now, FAILS = time.time, (OSError, Refused, IndexError)  # the last if a shard has no replica left
@@ -43,7 +43,8 @@ class World:
 
     @staticmethod
     def rest(mean):
-        time.sleep(random.expovariate(1 / mean))
+        if mean:
+            time.sleep(random.expovariate(1 / mean))
 
     def loop(self, connect, step, rest, sessions=None):
         """Calls step(conn) until the load ends, and connects again after any failure."""
@@ -55,6 +56,19 @@ class World:
                     step(conn)
                     self.rest(rest)
             time.sleep(0.05)
+
+
+def filling():
+    """A row of ballast: about 1 KiB, which compresses by half."""
+    return os.urandom(500).hex()
+
+
+def churn(w, load):
+    """Rewrites rows all over the last shard's ballast, so that its files change under each copy."""
+    while w.running():
+        with contextlib.suppress(*FAILS):
+            load(w, sorted(random.sample(range(w.meta["ballast"]), 30)))
+        w.rest(0.3)
 
 
 # simdb
@@ -251,13 +265,21 @@ def sim_beat(w, s, addr):
         conn("SET", "{@%s}beat" % s, repr(now()))
 
 
+def sim_load(w, rows):
+    with contextlib.closing(sim_gateway(w)) as conn:
+        conn.send(*(("SET", "{@%s}ballast%d" % (w.shards[-1], n), filling()) for n in rows))
+        for _ in rows:
+            conn.reply()
+
+
 def sim_final(w, replica):
     conn, cursor, data, tag = Redis(replica["addr"], w.password, 30), 0, {}, "{@%s}" % replica["shard"]
     while True:
         cursor, pairs = conn("LOCALSCAN", cursor, 500)
         data.update((k.removeprefix(tag), v.rstrip("#")) for k, v in zip(pairs[::2], pairs[1::2]))
         if not int(cursor):
-            return data
+            ballast = "".join(key + data.pop(key) for key in sorted(data) if key.startswith("ballast"))
+            return dict(data, ballast=hashlib.md5(ballast.encode()).hexdigest())
 
 
 def simdb(w):
@@ -272,7 +294,7 @@ SCHEMA = """create table log (id bigserial, key text primary key, pad text); cre
 create table kv (key text primary key, n bigint default 0, v text); create sequence draws; create sequence cached cache 5;
 insert into kv (key) select p || n from unnest(array['c', 'r']) p, generate_series(0, 3) n; insert into kv (key) values ('beat');
 create table bank as select n, 100 as balance from generate_series(0, 9) n;
-create table copied (key text primary key)"""
+create table copied (key text primary key); create table ballast (n int primary key, v text); create extension amcheck"""
 # A gateway takes sessions along to a new primary, so some requests have this as a second column.
 WHERE = "current_setting('data_directory')"
 WHO = f"select {WHERE}, pg_is_in_recovery(), pg_postmaster_start_time()"
@@ -580,7 +602,7 @@ def pg_streamer(w, s):
         if body[:1] == b"k":
             conn.put("d", b"r" + body[1:9] * 3 + struct.pack("!q?", 0, False))
 
-    w.loop(connect, step, 1e-6)
+    w.loop(connect, step, 0)
 
 
 def pg_publisher(w):
@@ -614,11 +636,24 @@ def pg_beat(w, s, addr):
         conn(f"update kv set v = '{now()!r}' where key = 'beat'")
 
 
+def pg_load(w, rows):
+    values = ", ".join(f"({n}, '{filling()}')" for n in rows)
+    with contextlib.closing(pg_open(w, w.shards[-1], "direct")) as conn:
+        conn(f"insert into ballast values {values} on conflict (n) do update set v = excluded.v")
+        if random.random() < 0.03:
+            conn("vacuum ballast")
+
+
 def pg_final(w, replica):
     conn = Postgres(replica["addr"], w.password, timeout=30)
     data = {k: k for (k,) in conn("select key from log union all select key from copied")}
     data.update((k, n if k[0] == "c" else v) for k, n, v in conn("select key, n, v from kv"))
     data.update(("prepared " + k, k) for (k,) in conn("select gid from pg_prepared_xacts"))
+    data["ballast"] = conn("select count(*), sum(hashtextextended(v, n)) from ballast")
+    try:
+        conn("select bt_index_check(name::regclass, true) from unnest(array['ballast_pkey', 'log_pkey', 'log_id_idx', 'kv_pkey']) name")
+    except Refused as e:
+        data["corrupt"] = f"{replica['name']}: {e}"
     return dict(data, sum=conn("select sum(balance) from bank")[0][0])
 
 
@@ -790,7 +825,7 @@ def observers(w, beat, look):
 
 def serve(out, name, jobs, part=0, parts=1):
     w = World(out, name)
-    threads = [threading.Thread(target=f, args=(w, *args)) for f, *args in jobs(w)[part::parts]]
+    threads = [threading.Thread(target=f, args=(w, *args), daemon=True) for f, *args in jobs(w)[part::parts]]
     for t in threads:
         t.start()
     for t in threads:

@@ -269,6 +269,40 @@ def commit_said_to_be_turned_away(e):
     middle(e["put"], r="ok").update(r="unknown", code="57P01", why="moved", t1=middle(e["fault"], name="switchover")["t0"] + 0.001)
 
 
+def given_up_writes(e, cause):
+    """The last writes before a fork, which it gave up."""
+    fork = middle(e["fork"], cause=cause)
+    before = [put for put in check.ok(e["put"]) if put["s"] == fork["s"] and fork["since"] < put["t0"] and put["t1"] < fork["t0"]]
+    return sorted(before, key=lambda put: put["t1"])
+
+
+def bring_back(e, put):
+    for data in finals(e, put["s"]):
+        data[put["key"]] = put["key"]
+
+
+@lie("restores_keep_no_later_write", "final")
+def restore_goes_too_far(e):
+    bring_back(e, given_up_writes(e, "restore")[0])
+
+
+@lie("forks_keep_a_prefix", "final")
+def lost_region_leaks_a_write(e):
+    bring_back(e, given_up_writes(e, "region")[5:][-1])
+
+
+@lie("acknowledged_writes_are_kept", "final")
+def fork_gives_up_too_much(e):
+    fork = sorted(e["fork"], key=lambda fork: fork["t0"])[0]
+    earlier = [put for put in check.ok(e["put"]) if put["s"] == fork["s"] and put["t1"] < fork["since"] - 2]
+    [data.pop(sorted(earlier, key=lambda put: put["t1"])[-1]["key"]) for data in finals(e, fork["s"])]
+
+
+@lie("replicas_agree_at_the_end", "final")
+def copy_has_a_wrong_block(e):
+    finals(e, max(f["s"] for f in e["final"]))[0]["ballast"] = "other"
+
+
 missed = 0
 for path in sys.argv[1:]:
     meta, events = check.load(path)

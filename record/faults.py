@@ -4,18 +4,18 @@ harmless  no term may change and writes go on      repair   a replica's fault, t
 failover  the primary is lost                      other    only the safety promises are judged
 """
 
-import contextlib, json, random, subprocess, threading, time
+import contextlib, datetime, json, random, subprocess, threading, time
 from clients import FAILS, alter_system, now, pg_open, sql
 
 KINDS = {}
 
 
-def fault(expect, engines=("simdb", "postgres", "mysql"), loses=False, alone=False, weight=1):
+def fault(expect, engines=("simdb", "postgres", "mysql"), loses=False, alone=False, weight=1, needs=None):
     """loses: it destroys synced data, so only one may be unrepaired at a time. alone: it is left out when faults overlap.
-    One with no weight runs only if --only names it."""
+    needs: the flag of record.py without which it can't run. One with no weight runs only if --only names it."""
 
     def add(f):
-        KINDS[f.__name__] = dict(run=f, expect=expect, engines=engines, loses=loses, alone=alone, weight=weight)
+        KINDS[f.__name__] = dict(run=f, expect=expect, engines=engines, loses=loses, alone=alone, weight=weight, needs=needs)
 
     return add
 
@@ -559,3 +559,145 @@ def cancel_waits_then_kill(t):
             time.sleep(0.7)
             t.do("kill", primary["name"])
             time.sleep(1)
+
+
+def copy_under_way(t, done_bytes):
+    """Waits for a copy of the shard to get beyond so many bytes, and records it. Returns nothing if there is none within 15 s."""
+    end = now() + 15
+    while now() < end:
+        with contextlib.suppress(ValueError, KeyError):
+            for seen in json.loads(t.site.call("status", t.s, "--json")[1])["inspection"]["replicas"]:
+                copy = seen.get("copy") or (seen.get("status") or {}).get("copy")
+                if copy and int(copy["done_bytes"]) > done_bytes:
+                    t.w.log("copy", s=t.s, on=seen["member"]["id"], t1=now(), **copy)
+                    return seen["member"]["id"], copy["source"]
+        time.sleep(0.3)
+
+
+@fault("other", loses=True, weight=6, needs="ballast")
+def interrupt_copy(t):
+    """A follower loses or damages its data. While it takes a copy, either end or the primary fails, up to three times."""
+    t.s = t.w.shards[-1]
+    t.do(random.choice(["disk-empty", "disk-empty", "disk-corrupt"]), t.follower()["name"])
+    for share in sorted(some(0.1, 1) for _ in range(random.randint(1, 3))):
+        if not (ends := copy_under_way(t, share * 1024 * t.w.meta["ballast"])):
+            return
+        how, where = random.choice(["kill", "kill", "power-loss", "keep-down", "freeze", "partition", "switchover"]), random.choice(ends)
+        if how == "switchover":
+            t.run("switchover", t.s)
+        elif how in ("kill", "power-loss"):
+            t.do(how, random.choice([where, where, t.primary()["name"]]))
+        else:
+            t.hold(some(2, 6), how, where)
+
+
+EAST = [f"{cell}/{kind}" for cell in "ab" for kind in ("host", "replica", "agent", "cell-store")]
+
+
+def killed_halfway(t, *words, within=1.5):
+    """Half the time, a command is first started and killed."""
+    if random.random() < 0.5:
+        t.site.call(*words, timeout=some(0.05, within))
+    return t.run(*words)
+
+
+def promote_west_and_return(t, *loss, meanwhile=lambda: None, afterwards=lambda: None):
+    """Promotes the site while the east is lost, fails over there, gets the east back, and moves back."""
+    forked, since = t.w.shards[:-1], now()
+    t.s = random.choice(forked)
+    with t.during(*loss):
+        time.sleep(some(2, 4))
+        meanwhile()
+        asked = now()
+        killed_halfway(t, "region", "promote", "west", "--lost", "east", "--yes")
+        promoted = now()
+        time.sleep(3)
+        with contextlib.suppress(LookupError):
+            t.do("kill", random.choice([p for p in t.site.ps(t.s) if p["cell"] == "c"])["name"])
+        time.sleep(4)
+    for s in forked:
+        t.w.log("fork", s=s, cause="region", since=since, t0=asked, t1=promoted, returned=now())
+    time.sleep(random.choice([5, 10]))
+    afterwards()
+    killed_halfway(t, "region", "move-back", "--wait", "80s")
+
+
+@fault("other", alone=True, weight=4, needs="regions")
+def lose_region(t):
+    """The link to the site is slow beforehand, so that the site lacks some writes."""
+    with t.during("delay", "c/replica", "--peers", "a/replica,b/replica", "--delay", "80ms"):
+        time.sleep(1)
+        promote_west_and_return(t, "power-loss", *EAST)
+
+
+@fault("other", alone=True, weight=4, needs="regions")
+def cut_off_region(t):
+    """The east goes on acknowledging to the clients that reach it, until it is fenced on its return."""
+    promote_west_and_return(t, "partition", *EAST)
+
+
+@fault("other", alone=True, weight=0, needs="regions")
+def cut_off_region_with_its_store(t):
+    """The east keeps the global store, and fails over under it. The lab does not know the west's, so no other fault may follow this."""
+    snapshot = t.site.lab + "/global.db"
+    t.run("store", "snapshot", snapshot)
+    t.run("switchover", t.w.shards[0])
+
+    def meanwhile():
+        t.do("kill", "c/global-store", t.w.shards[0] + "/primary")
+        t.site.restore_global_store_in_west(snapshot)
+        t.hold(0, "kill", "c/agent")
+        time.sleep(6)
+
+    def afterwards():
+        t.do("kill", "a/global-store", "b/global-store")
+        t.hold(0, "kill", "a/agent", "b/agent")
+
+    promote_west_and_return(t, "partition", *EAST, "a/global-store", "b/global-store", meanwhile=meanwhile, afterwards=afterwards)
+
+
+@contextlib.contextmanager
+def killing_meanwhile(t, within):
+    """Kills the primary, a follower or every agent at some moment."""
+
+    def kill():
+        with contextlib.suppress(LookupError):
+            t.hold(0.5, "kill", random.choice([t.s + "/primary", t.pick(t.s)["name"], "agent"]))
+
+    timer = threading.Timer(some(0, within), kill)
+    timer.start()
+    try:
+        yield
+    finally:
+        timer.join()
+
+
+@fault("other", ["postgres"], weight=2, needs="backups")
+def back_up(t):
+    t.s = t.w.shards[-1]
+    with killing_meanwhile(t, 3):
+        killed_halfway(t, "backup", t.s, *random.choice([(), ("--full",)]))
+
+
+@fault("other", ["postgres"], alone=True, weight=4, needs="backups")
+def restore(t):
+    """Goes back a few seconds, perhaps to before a failover. Either a replica is away throughout, or something is killed meanwhile."""
+    t.s = t.w.shards[-1]
+    if "a restore can go back to" not in t.site.call("status", t.s)[1]:
+        t.run("backup", t.s)
+    time.sleep(2)
+    point = now()
+    time.sleep(1)
+    if random.random() < 0.5:
+        t.do("kill", t.primary()["name"])
+        t.site.healthy(30)
+    away = t.during(random.choice(["partition", "keep-down"]), t.pick(t.s)["name"])
+    with random.choice([away, killing_meanwhile(t, 15)]):
+        time.sleep(5)
+        asked, to = now(), datetime.datetime.fromtimestamp(point, datetime.timezone.utc).isoformat()
+        failed = killed_halfway(t, "restore", t.s, "--to", to, "--yes", within=12)
+        restored = now()
+    t.site.healthy(45)
+    if not failed:
+        t.w.log("fork", s=t.s, cause="restore", since=point, t0=asked, t1=restored, reseeded=now())
+    t.site.call("restore", t.s, "--discard-old")

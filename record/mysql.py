@@ -1,7 +1,7 @@
 """The clients of a MySQL shard. They record the same kinds of request as PostgreSQL's, so the same rules judge them."""
 
-import contextlib, random
-from clients import FAILS, now, sql
+import contextlib, random, re, struct
+from clients import FAILS, filling, now, sql
 from wire import MySQL
 
 SCHEMA = """create database shop; use shop;
@@ -9,7 +9,8 @@ create table log (id bigint auto_increment primary key, k varchar(40) unique, pa
 create table kv (k varchar(40) primary key, n bigint default 0, v text);
 insert into kv (k) values ('c0'), ('c1'), ('c2'), ('c3'), ('r0'), ('r1'), ('r2'), ('r3'), ('beat');
 create table bank (n int primary key, balance int default 100); insert into bank (n) values (0), (1), (2), (3), (4), (5), (6), (7), (8), (9);
-create table sightings (id bigint auto_increment primary key, k varchar(40))"""
+create table sightings (id bigint auto_increment primary key, k varchar(40)); create table ballast (n int primary key, v text);
+create role binlog_reader; grant binlog_reader to admin"""
 
 
 def connect(w, s, read_only=False):
@@ -28,6 +29,12 @@ def connect(w, s, read_only=False):
             return conn
         conn.close()
     raise failure
+
+
+def through_gateway(w, s):
+    conn = MySQL(w.meta["gateways"][s], w.password, "shop", 12)
+    conn.on, conn.via, conn.s, conn.standby = re.search(r"replicas/([^/]+)", conn("select @@datadir")[0][0])[1], "gateway", s, False
+    return conn
 
 
 def must(result):
@@ -70,8 +77,19 @@ def step(w, conn):
         read(w, conn)
 
 
-def mixed(w, s):
-    w.loop(lambda: connect(w, s), lambda conn: step(w, conn), 0.025, 400)
+def mixed(w, s, way=connect):
+    w.loop(lambda: way(w, s), lambda conn: step(w, conn), 0.025, 400)
+
+
+def impatient(w, s):
+    """Hangs up on a commit that has not returned in 50 ms."""
+
+    def put(conn):
+        conn.sock.settimeout(0.05)
+        token = w.token()
+        sql(w, conn, "put", f"insert into log (k) values ('{token}')", key=token, impatient=True)
+
+    w.loop(lambda: connect(w, s), put, 0.1)
 
 
 def reader(w, s, read_only):
@@ -127,6 +145,11 @@ CHANGES = [
     "rename table A to spare, B to A, spare to B",
     "alter table A add column more datetime(6) default now(6)",
     "alter table A drop column more, algorithm = copy",
+    "alter table A partition by hash (id) partitions 3",
+    "alter table A coalesce partition 1",
+    "alter table A remove partitioning",
+    "alter table A add fulltext words (note)",
+    "rename table A to B.moved",
     "optimize table A",
     "analyze table A",
     "create trigger on_A before insert on A for each row set new.note = uuid()",
@@ -148,6 +171,41 @@ def migrator(w, s):
     w.loop(lambda: connect(w, s), change, 0.1, 100)
 
 
+QUERY, XID, TABLE_MAP, WRITE_ROWS, GTID = 2, 16, 19, 30, 33
+
+
+def binlog_reader(w, s):
+    """Reads the log by GTIDs, and goes on at any replica after a failure. It records the keys that were committed to the table `log`."""
+    has = {}  # by a server's UUID, the number of its last transaction that has been read whole
+
+    def subscribe():
+        conn = connect(w, s, random.random() < 0.5)
+        conn("set @source_binlog_checksum = @@global.binlog_checksum, @source_heartbeat_period = 1000000000")
+        known = struct.pack("<Q", len(has)) + b"".join(uuid + struct.pack("<QQQ", 1, 1, last + 1) for uuid, last in has.items())
+        conn.number, conn.gtid = 0, {}
+        conn.put(struct.pack("<BHIIQI", 0x1E, 4, 4711, 0, 4, len(known)) + known)
+        return conn
+
+    def take(conn):
+        event = conn.message()
+        if event[0]:
+            raise OSError("ended")
+        kind, body = event[5], event[20:]
+        prepared = kind == QUERY and re.search(rb"XA COMMIT X'(\w+)'", body)
+        if kind == GTID:
+            has.update(conn.gtid)
+            conn.gtid, conn.keys = dict([struct.unpack_from("<16sQ", body, 1)]), []
+        elif kind == TABLE_MAP:
+            conn.in_log = b"\x04shop\0\x03log\0" in body
+        elif kind == WRITE_ROWS and conn.in_log:
+            conn.keys.append(body[22 : 22 + body[21]].decode())  # the key follows the event's head, the row's nulls and its id
+        elif kind == XID or prepared:
+            keys = [bytes.fromhex(prepared[1].decode()).decode()] if prepared else conn.keys
+            w.log("decoded", s=s, t1=now(), on=conn.on, r="ok", how="binlog", out=keys)
+
+    w.loop(subscribe, take, 0)
+
+
 def look(w, replica):
     with contextlib.closing(MySQL(replica["addr"], w.password, "shop", 1)) as conn:
         rows = {k: (n, v) for k, n, v in conn("select k, n, v from kv")}
@@ -164,6 +222,11 @@ def beat(w, s, addr):
         conn(f"update kv set v = '{now()!r}' where k = 'beat'")
 
 
+def load(w, rows):
+    with contextlib.closing(connect(w, w.shards[-1])) as conn:
+        conn("replace into ballast values " + ", ".join(f"({n}, '{filling()}')" for n in rows))
+
+
 def final(w, replica):
     conn = MySQL(replica["addr"], w.password, "shop", 30)
     data = {k: k for (k,) in conn("select k from log")}
@@ -175,5 +238,6 @@ def final(w, replica):
 
 
 def jobs(w):
-    each = [(mixed,)] * 4 + [(reader, False), (reader, True), (inquirer,), (idle_writer,), (janitor,), (migrator,)]
+    each = [(mixed,), (mixed, through_gateway)] * 2 + [(impatient,)]
+    each += [(reader, False), (reader, True), (inquirer,), (idle_writer,), (janitor,), (migrator,), (binlog_reader,)]
     return [(f, s, *args) for s in w.shards for f, *args in each]

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs a lab under load and faults, and writes a record of it to OUT. check.py judges that."""
 
-import argparse, contextlib, glob, json, multiprocessing, os, random, shutil, signal, subprocess, sys, tempfile, threading, time
+import argparse, contextlib, glob, json, multiprocessing, os, random, re, shutil, signal, subprocess, sys, tempfile, threading, time
 
 sys.dont_write_bytecode = True
 import clients, faults
@@ -13,6 +13,12 @@ def background(job, *args):
     thread = threading.Thread(target=job, args=args, daemon=True)
     thread.start()
     return thread
+
+
+def term_number(text):
+    """The number of a term that is written as COUNT, EPOCH:COUNT or ERA.EPOCH:COUNT."""
+    era, epoch, count = [0, 0, *map(int, re.split("[.:]", text))][-3:]
+    return count + ((1 << 62) + (((era - 1 << 30) + epoch) << 22) if era else epoch << 32)
 
 
 class Run:
@@ -27,6 +33,7 @@ class Run:
         names = []
         for name, kind in faults.KINDS.items():
             chosen = name in self.args.only.split(",") if self.args.only else kind["weight"]
+            chosen = chosen and (not kind["needs"] or getattr(self.args, kind["needs"]))
             if chosen and self.site.engine in kind["engines"] and (self.alone or not kind["alone"]):
                 names += [name] * (1 if self.alone else max(1, round(2 * kind["weight"])))
         return random.sample(names, len(names))
@@ -75,8 +82,7 @@ class Run:
         command = CELLMEND, "routes", "--watch", "--json", "--config", self.site.config
         for line in self.site.spawn(*command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True).stdout:
             route = json.loads(line)
-            *epoch, count = route["term"].split(":")
-            term, primary = (int(*epoch) << 32) + int(count), route.get("primary") or {}
+            term, primary = term_number(route["term"]), route.get("primary") or {}
             self.site.w.log("route", t1=now(), s=route["shard"], term=term, primary=primary.get("replica"), addr=primary.get("addr"))
 
     def start_clients(self, *share):
@@ -86,11 +92,15 @@ class Run:
 
     def record(self):
         site = self.site
-        site.prepare(self.args.at_once, self.args.lease)
+        site.prepare()
         observers = self.start_clients("seen", lambda w: clients.observers(w, site.beat, site.look))
         workers = [self.start_clients(name, site.jobs, part, 2) for part, name in enumerate("xy")]
+        if self.args.ballast:
+            workers.append(self.start_clients("churn", lambda w: [(clients.churn, site.load)]))
         background(self.watch_routes)
         background(self.keep_publishing)
+        for cells in ("ab", "ac", "bc") if self.args.delay else ():
+            faults.Turn(site).do("delay", cells[0] + "/replica", "--peers", cells[1] + "/replica", "--delay", self.args.delay)
         self.began = now()
         time.sleep(3)
         for stream in [background(self.trouble, self.began + self.args.seconds) for _ in range(self.args.at_once)]:
@@ -100,6 +110,7 @@ class Run:
         open(site.out + "/stop", "w").close()
         for worker in workers:
             worker.join(50)
+        site.drain()
         time.sleep(5)
         site.w.log("end", began=self.began, healed=healed, t1=now(), healthy=well, said=site.call("status")[1] + site.call("faults")[1])
         site.read_back()
@@ -137,13 +148,17 @@ def main():
     parser.add_argument("--at-once", type=int, default=1, help="streams of faults; with 1, times are judged too")
     parser.add_argument("--only", help="names from faults.py, with commas; `none` for no fault")
     parser.add_argument("--lease", action="store_true", help="give the last group `reads: lease`")
+    parser.add_argument("--ballast", type=int, default=0, metavar="MIB", help="give the last shard this much data, and limit copies' rate")
+    parser.add_argument("--regions", action="store_true", help="put cells a and b in the east, and c in the west")
+    parser.add_argument("--backups", action="store_true", help="give PostgreSQL's last shard backups, which needs pgBackRest")
+    parser.add_argument("--delay", metavar="DURATION", help="delay the calls between different cells' replicas throughout")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--inside", metavar="LAB", help=argparse.SUPPRESS)
     args = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     if args.inside:
         random.seed(args.seed)
-        with contextlib.closing(SITES[args.engine](args.inside, args.out)) as site:
+        with contextlib.closing(SITES[args.engine](args)) as site:
             return Run(site, args).record()
     os.makedirs(args.out)
     with tempfile.TemporaryDirectory() as scratch:

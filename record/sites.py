@@ -1,6 +1,6 @@
 """A lab of either engine, and the programs that the recorder runs beside it."""
 
-import contextlib, json, os, shutil, signal, subprocess, threading, time
+import contextlib, json, os, re, shutil, signal, subprocess, threading, time
 import clients, mysql, sessions
 from clients import FAILS, now
 from wire import MySQL, Postgres
@@ -18,10 +18,10 @@ class Site:
 
     cellmend = CELLMEND
 
-    def __init__(self, lab, out):
-        self.lab, self.out = lab, out
-        self.config, self.fleet_file = lab + "/cellmend.yaml", out + "/fleet.yaml"
-        self.meta, self.children = dict(engine=self.engine, lab=lab, never_promote={}), []
+    def __init__(self, args):
+        self.args, self.lab, self.out = args, args.inside, args.out
+        self.config, self.fleet_file = self.lab + "/cellmend.yaml", self.out + "/fleet.yaml"
+        self.meta, self.children = dict(engine=self.engine, lab=self.lab, never_promote={}, ballast=1024 * args.ballast), []
 
     def ps(self, *targets):
         done = subprocess.run([CELLMEND, "lab", "ps", "--dir", self.lab, "--json", *targets], capture_output=True, text=True)
@@ -69,7 +69,8 @@ class Site:
         seen = json.loads(self.call("status", "--shards", "--json")[1])
         faults = [f["fault"] for f in seen["faults"]]
         alerted = {f["shard"] for f in faults}
-        if any(f["name"] != "database-alert" for f in faults):
+        expected = ["database-alert"] + ["declaration-refused"] * self.args.backups  # backups are declared, and a client uses ALTER SYSTEM
+        if any(f["name"] not in expected for f in faults):
             return False
         if any(s["health"] != "HEALTH_HEALTHY" and s["name"] not in alerted for s in seen["shards"]):
             return False
@@ -84,23 +85,67 @@ class Site:
                 streak = streak + 1 if self.well() else 0
         return streak == 2
 
-    def prepare(self, at_once, lease):
-        groups = self.groups()
+    def restart(self, kind):
+        run(CELLMEND, "lab", "fault", "--dir", self.lab, "kill", kind)
+        time.sleep(1.5)
+
+    def add_regions(self, groups):
+        """The last group's commits reach both regions. The others live in the east, and have a site in the west."""
+        text = open(self.config).read()
+        for cell, region in dict(a="east", b="east", c="west").items():
+            text = text.replace(f"\n  - name: {cell}\n", f"\n  - name: {cell}\n    region: {region}\n")
+        with open(self.config, "w") as file:
+            file.write(text)
+        self.meta["never_promote"] = {}
+        for group in groups:
+            for key in "k", "observers", "never-promote":
+                group.pop(key, None)
+            group.update(placement=dict(a=2, b=1), policy="any", sites=dict(west=3))
+        groups[-1].update(placement=dict(a=1, b=1, c=2), policy="cross-region", sites={})
+
+    def restore_global_store_in_west(self, snapshot):
+        """Follows docs/regions.md. The east's agents go on with the first store until they are restarted."""
+        member = dict(name="global-west", cell="c", addr="127.0.0.1:6510", peer="127.0.0.1:6511")
+        text = re.sub(r"(?ms)^global-store:.*?(?=^\S)", f"global-store: {json.dumps(dict(members=[member]))}\n", open(self.config).read())
+        with open(self.config, "w") as file:
+            file.write(text)
+        run(CELLMEND, "init", "--dir", self.lab)
+        flags = "--config", self.config, "--name", member["name"], "--data-dir", self.lab + "/global-west"
+        run(CELLMEND, "store", "restore", *flags, snapshot)
+        self.spawn(CELLMEND, "store", *flags, stderr=open(self.lab + "/logs/global-west.log", "w"))
+
+    def limit_copies(self):
+        """A copy of the ballast then takes about six seconds, which leaves time to interrupt it."""
+        with open(self.config, "a") as file:
+            file.write(f"copy-limits: {{host: {max(1, self.args.ballast // 10)}MB/s}}\n")
+        self.restart("host")
+
+    def prepare(self):
+        groups, lease = self.groups(), self.args.lease
+        if self.args.regions:
+            self.add_regions(groups)
+        if self.args.ballast:
+            self.limit_copies()
         if lease:
             groups[-1]["reads"] = "lease"
         with open(self.fleet_file, "w") as file:
             json.dump(dict(groups=groups), file, indent=1)
         self.set_up()
-        self.meta.update(at_once=at_once, shards=sorted({p["shard"] for p in self.ps("replica")}))
+        self.meta.update(at_once=self.args.at_once, shards=sorted({p["shard"] for p in self.ps("replica")}))
         self.meta["lease"] = self.meta["shards"][-groups[-1]["shards"] :] if lease else []
         with open(self.out + "/meta.json", "w") as file:
             json.dump(self.meta, file)
         self.publish()
         self.w = clients.World(self.out, "events")
+        for first in range(0, self.meta["ballast"], 2048):
+            self.load(self.w, range(first, first + 2048))
 
     def apply(self):
         applied = self.call("apply", self.fleet_file)
         assert not applied[0], applied
+
+    def drain(self):
+        """Waits for whatever goes on writing after the clients have stopped."""
 
     def read_back(self):
         """Records all the data of each replica."""
@@ -116,6 +161,11 @@ class SimdbSite(Site):
     engine, first_shards = "simdb", 3
     jobs, final = staticmethod(clients.simdb), staticmethod(clients.sim_final)
     beat, look = staticmethod(clients.sim_beat), staticmethod(clients.sim_look)
+    load = staticmethod(clients.sim_load)
+
+    def __init__(self, args):
+        super().__init__(args)
+        self.meta["never_promote"] = {"s0004": "c"}
 
     def groups(self):
         return [
@@ -125,7 +175,6 @@ class SimdbSite(Site):
         ]
 
     def set_up(self):
-        self.meta["never_promote"] = {"s0004": "c"}
         self.apply()
         assert self.healthy(60), "the fleet did not become healthy"
         shards = sorted({p["shard"] for p in self.ps("replica")})
@@ -136,11 +185,11 @@ class PostgresSite(Site):
     """The first shard has an archive, a subscription, and consent to unlogged tables and polls. The second declares nothing."""
 
     engine, first_shards = "postgres", 1
-    beat, look, final = map(staticmethod, (clients.pg_beat, clients.pg_look, clients.pg_final))
+    beat, look, final, load = map(staticmethod, (clients.pg_beat, clients.pg_look, clients.pg_final, clients.pg_load))
     settings = "wal_level=logical", "max_prepared_transactions=50", "max_wal_size=128MB", "shared_buffers=32MB"
 
-    def __init__(self, lab, out):
-        super().__init__(lab, out)
+    def __init__(self, args):
+        super().__init__(args)
         self.meta.update(gateways=["127.0.0.1:6501", "127.0.0.1:6502"], publisher="127.0.0.1:6500")
         self.gateways, self.restarting = {}, threading.Lock()
         self.programs = run("pg_config", "--bindir").strip()
@@ -156,9 +205,10 @@ class PostgresSite(Site):
             "archive_mode": "on",
             "archive_command": f"cellmend-postgres archive {self.lab}/archive/{{shard}} %p",
         }
+        backups = dict(postgres=dict(backup=dict(repository=dict(path=self.lab + "/archive")))) if self.args.backups else {}
         return [
             dict(name="cohort-of-3", shards=1, engine="postgres", postgres=dict(settings=settings)),
-            dict(name="strict", shards=1, engine="postgres"),
+            dict(name="strict", shards=1, engine="postgres", **backups),
         ]
 
     def session(self, s):
@@ -190,10 +240,6 @@ class PostgresSite(Site):
             file.write(f"{text}gateways: {json.dumps(gateways)}\n")
         run(CELLMEND, "init", "--dir", self.lab)
 
-    def restart(self, kind):
-        run(CELLMEND, "lab", "fault", "--dir", self.lab, "kill", kind)
-        time.sleep(1.5)
-
     def start_plain(self, name, port, *more):
         """Starts a plain server on the data in the lab's folder of that name."""
         settings = *self.settings, f"port={port}", "unix_socket_directories=", "fsync=off", "dynamic_shared_memory_type=mmap", *more
@@ -224,6 +270,17 @@ class PostgresSite(Site):
             command = BIN + "/cellmend-postgres", "gateway", "--config", self.config, "--name", f"gateway{n}"
             self.gateways[n] = self.spawn(*command, stderr=open(f"{self.lab}/logs/gateway{n}.log", "a"))
 
+    def drain(self):
+        """A subscription applies one commit at a time, so it falls behind on a slow machine. It is waited for while it advances."""
+        count = "select count(*) from copied"
+        published, arrived, advanced = Postgres(self.meta["publisher"], self.password, timeout=40)(count), None, now()
+        while arrived != published and now() - advanced < 20:
+            with contextlib.suppress(*FAILS), contextlib.closing(self.session("s0001")) as conn:
+                if (seen := conn(count)) != arrived:
+                    arrived, advanced = seen, now()
+                    self.w.log("backlog", t1=now(), rows=int(published[0][0]) - int(seen[0][0]))
+            time.sleep(0.5)
+
     def read_back(self):
         super().read_back()
         try:
@@ -253,7 +310,7 @@ class PostgresSite(Site):
 
 class MysqlSite(Site):
     engine, first_shards = "mysql", 1
-    jobs, beat, look, final = map(staticmethod, (mysql.jobs, mysql.beat, mysql.look, mysql.final))
+    jobs, beat, look, final, load = map(staticmethod, (mysql.jobs, mysql.beat, mysql.look, mysql.final, mysql.load))
 
     def groups(self):
         return [dict(name=name, shards=1, engine="mysql") for name in ("cohort-of-3", "second")]
@@ -263,6 +320,9 @@ class MysqlSite(Site):
         assert self.healthy(90), "the fleet did not become healthy"
         for primary in self.ps("s0001/primary", "s0002/primary"):
             MySQL(primary["addr"], open(self.lab + "/password").read().strip())(mysql.SCHEMA)
+        self.meta["gateways"] = dict(s0001="127.0.0.1:6501", s0002="127.0.0.1:6502")
+        ports = [f"{s}={addr}" for s, addr in self.meta["gateways"].items()]
+        self.spawn(BIN + "/cellmend-mysql", "gateway", "--config", self.config, *ports, stderr=open(self.lab + "/logs/gateway.log", "w"))
 
 
 SITES = {site.engine: site for site in (SimdbSite, PostgresSite, MysqlSite)}
