@@ -167,7 +167,9 @@ type RestoreRequest struct {
 	Shard string                 `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	Point *RestorePoint          `protobuf:"bytes,3,opt,name=point,proto3" json:"point,omitempty"`
 	// The term of the shard's last restore as the operator was shown it, or 0. Consent holds only for that history.
-	LastRestore   uint64 `protobuf:"varint,4,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`
+	LastRestore uint64 `protobuf:"varint,4,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`
+	// The operator says that the members which do not answer are gone for good. Replicas that have prepared the data take their places.
+	Lost          bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *RestoreRequest) GetLastRestore() uint64 {
 	return 0
 }
 
+func (x *RestoreRequest) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 var File_restore_proto protoreflect.FileDescriptor
 
 const file_restore_proto_rawDesc = "" +
@@ -244,12 +253,13 @@ const file_restore_proto_rawDesc = "" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12-\n" +
 	"\areplica\x18\x03 \x01(\v2\x13.cellmend.v1.MemberR\areplica\x129\n" +
-	"\arequest\x18\x04 \x01(\v2\x1f.cellmend.v1.RestoreStepRequestR\arequest\"\xa4\x01\n" +
+	"\arequest\x18\x04 \x01(\v2\x1f.cellmend.v1.RestoreStepRequestR\arequest\"\xb8\x01\n" +
 	"\x0eRestoreRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12/\n" +
 	"\x05point\x18\x03 \x01(\v2\x19.cellmend.v1.RestorePointR\x05point\x12!\n" +
-	"\flast_restore\x18\x04 \x01(\x04R\vlastRestoreB\x0eZ\fcellmend/apib\x06proto3"
+	"\flast_restore\x18\x04 \x01(\x04R\vlastRestore\x12\x12\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lostB\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_restore_proto_rawDescOnce sync.Once

@@ -68,6 +68,7 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 	r.Shard = m.Shard
 	r.Point = m.Point.CloneVT()
 	r.LastRestore = m.LastRestore
+	r.Lost = m.Lost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -151,6 +152,9 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 		return false
 	}
 	if this.LastRestore != that.LastRestore {
+		return false
+	}
+	if this.Lost != that.Lost {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -333,6 +337,16 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lost {
+		i--
+		if m.Lost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.LastRestore != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRestore))
 		i--
@@ -440,6 +454,9 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	}
 	if m.LastRestore != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRestore))
+	}
+	if m.Lost {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -979,6 +996,26 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

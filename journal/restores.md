@@ -44,8 +44,8 @@ The simulation does not make restores, since simdb has no backups. `internal/rep
 
 ## A reseed from a backup
 
-The first try put the backup's files where a whole copy looks for blocks to reuse. It was forty lines, and safe by the copy's own hashes. It reused only 24 of 380 MB:
-the backup is the primary's, the copy's source is a follower, and few of their pages are the same byte for byte.
+The first try put the backup's files where a whole copy looks for blocks to reuse. It was short, and safe by the copy's own hashes. It reused only 24 of 380 MB:
+the backup is the primary's, the copy's source is a follower, and few of their pages were the same byte for byte. Hint bits are the likely cause.
 
 The second recovers the backup to the end of the archive, as a restore does, takes the log's terms from the primary, and follows. A shard of 330 MB, from emptying the disk until the data was in place, in turn:
 
@@ -55,5 +55,5 @@ The second recovers the backup to the end of the archive, as a restore does, tak
 | the backup as blocks to reuse (an earlier run) | 1.94, 2.34, 1.86 | 308 MiB |
 | the backup, recovered | 1.47, 1.27, 1.39 | 0.5 KiB |
 
-The first is worse than one of the others in every way, so it is not kept. Here the backup was fresh. A day's WAL must be read twice and replayed, which a copy is spared, so `reseed` is off by default.
+Reusing blocks was no quicker than recovering, and spared almost nothing, so it is not kept. Here the backup was fresh. A day's WAL must be read twice and replayed, which a copy is spared, so `reseed` is off by default.
 A shard with logical slots is always copied, since slots need older log and mapping files that the recovery does not keep.

@@ -285,13 +285,7 @@ func TestBackupsStandInForOneLostDiskAndForAll(t *testing.T) {
 
 	b.run("switchover", "s0001", "--to", emptied)
 	b.write("s0001", "b")
-	segment := b.ask("s0001", "select pg_walfile_name(pg_switch_wal())")
-	eventually(t, func() error {
-		if b.ask("s0001", "select count(*) from pg_ls_archive_statusdir() where name = '"+segment+".done'") != "1" {
-			return errors.New("the last segment is not archived")
-		}
-		return nil
-	})
+	b.awaitArchive()
 	b.run("hold", "s0001", "--reason", "no replica is to be reseeded meanwhile")
 	b.strike(lab.DiskEmpty, "s0001")
 	b.run("release", "s0001")
@@ -349,6 +343,15 @@ func TestRestoreOutlastsKills(t *testing.T) {
 	b.shows("s0001", rows)
 	b.shows("s0002", "a")
 
+	// The primary has just died, with the last writes not yet archived.
+	args = round("bb")
+	back := b.strike(lab.Freeze, b.record(t, "s0001").GetPrimary())
+	_, said, wait := b.begin(args...)
+	awaitText(t, said, " is ")
+	back()
+	wait()
+	b.shows("s0001", rows)
+
 	// Every agent dies after the fence, after one member has taken the data, and after the commit.
 	for _, cut := range []struct {
 		row, method string
@@ -364,5 +367,42 @@ func TestRestoreOutlastsKills(t *testing.T) {
 		killAgents(len(cut.to))
 		wait()
 		b.shows("s0001", rows)
+	}
+}
+
+// awaitArchive waits until the archive has all of the first shard's writes.
+func (b backedUp) awaitArchive() {
+	segment := b.ask("s0001", "select pg_walfile_name(pg_switch_wal())")
+	eventually(b.t, func() error {
+		if b.ask("s0001", "select count(*) from pg_ls_archive_statusdir() where name = '"+segment+".done'") != "1" {
+			return errors.New("the last segment is not archived")
+		}
+		return nil
+	})
+}
+
+func TestRestoreOntoReplacementsOfEveryMember(t *testing.T) {
+	b := startBackedUp(t)
+	b.write("s0001", "b")
+	b.awaitArchive()
+	var hosts []string
+	for _, m := range b.record(t, "s0001").GetCohort() {
+		hosts = append(hosts, m.GetHost())
+	}
+	powerOn := b.strike(lab.PowerLoss, hosts...)
+	eventually(t, func() error {
+		if said := b.run("status", "s0001"); strings.Count(said, "lost data") < len(hosts) {
+			return fmt.Errorf("not every member has a replacement:\n%s", said)
+		}
+		return nil
+	})
+	b.refused("add --lost", "restore", "s0001", "--yes", "--to", "latest", "--timeout", "1s")
+	b.run("restore", "s0001", "--yes", "--to", "latest", "--lost")
+	b.write("s0001", "c")
+	powerOn()
+	b.awaitHealth(t)
+	b.shows("s0001", "a b c")
+	if cohort := b.record(t, "s0001").GetCohort(); len(cohort) != len(hosts) {
+		t.Errorf("the cohort is %v", cohort)
 	}
 }

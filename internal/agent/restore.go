@@ -1,7 +1,10 @@
 package agent
 
 import (
+	"slices"
+
 	"cellmend/api"
+	"cellmend/internal/repair"
 	"cellmend/internal/shard"
 )
 
@@ -11,9 +14,14 @@ func (a *Agent) RestoreShard(request *api.RestoreRequest, by string) (*api.Repai
 	if err := a.mayChangeTerm(name); err != nil {
 		return nil, err
 	}
-	seen := a.inspector.inspectAll(name, a.Timing.Answer())
+	var registered []*api.Registration
+	if request.GetLost() {
+		registered, _ = a.Global.Registered(name) // a cell whose store is down has no replica to offer
+	}
+	seen := a.inspector.inspectAll(name, a.Timing.Answer(), repair.Members(registered)...)
+	seen.Registered = slices.Concat(seen.Registered, registered)
 	entry := &api.Repair{Fault: shard.RestoreCause, Scope: api.Scope_SCOPE_SHARD, Shard: name, By: by, Detail: "to " + point.Words()}
 	return entry, a.ledger.record(entry, func() error {
-		return a.Restore(entry, a.planner(seen), a.attempt(seen), point, request.GetLastRestore())
+		return a.Restore(entry, a.planner(seen), a.attempt(seen), request)
 	})
 }

@@ -23,14 +23,38 @@ type restore struct {
 	ready map[string]bool
 }
 
-// Restore puts the data that a shard's members have prepared for a point in the place of the shard's.
-// lastRestore is the term of the shard's previous one, as the operator knew it.
-func (t *Tools) Restore(entry *api.Repair, p Planner, try Attempt, point *api.RestorePoint, lastRestore uint64) error {
-	plan := p.plan(command(shard.RestoreCause, fault.Elect), false, p.presentTeam())
-	plan.Options = slices.DeleteFunc(plan.Options, func(o Option) bool { return o.WholeCopy })
-	r := &restore{termChange: &termChange{Tools: t, Attempt: try, plan: *plan, watch: t.stopwatch(entry), seen: Answers(p.Answers).Fenceable()}}
-	entry.OldPrimary = plan.Record.GetPrimary()
-	if err := r.checkPrepared(point, lastRestore); err != nil {
+// restore plans one. With lost it is a waiver too: the members that do not answer leave, and their replacements join.
+func (p Planner) restore(lost bool) *Plan {
+	team, answers := p.presentTeam(), Answers(p.Answers)
+	var waiver *Waiver
+	if lost {
+		waiver = &Waiver{Term: p.Record.GetTerm()}
+		for _, m := range team.Cohort {
+			if !answers.has(m.GetId()) {
+				waiver.Replicas = append(waiver.Replicas, m.GetId())
+			}
+		}
+		joiners := slices.DeleteFunc(slices.Clone(p.Registered), func(reg *api.Registration) bool {
+			return !waiver.waives(reg.GetReplaces()) || !answers[reg.GetMember().GetId()].GetBackups().GetPrepared()
+		})
+		team.Cohort = Union(Without(team.Cohort, waiver.Replicas...), withoutFormer(p.Record, Members(joiners), p.Registered))
+	}
+	plan := p.begin(command(shard.RestoreCause, fault.Elect), false, team)
+	plan.Waiver, plan.Options = waiver, slices.DeleteFunc(plan.Options, func(o Option) bool { return o.WholeCopy })
+	return plan
+}
+
+// Restore puts the data that a shard's members have prepared in the place of the shard's.
+func (t *Tools) Restore(entry *api.Repair, p Planner, try Attempt, order *api.RestoreRequest) error {
+	r := &restore{termChange: &termChange{Tools: t, Attempt: try, plan: *p.restore(order.GetLost()), watch: t.stopwatch(entry), seen: p.Answers}}
+	entry.OldPrimary = p.Record.GetPrimary()
+	// A waived member keeps its place unless a replacement takes that. It is then retired if it returns, with its data.
+	for _, reg := range p.Registered {
+		if m := reg.GetMember(); r.plan.joins(m) && len(Without(r.plan.Involved(), m.GetId())) < len(r.plan.Involved()) {
+			r.placeless = append(r.placeless, reg.GetReplaces())
+		}
+	}
+	if err := r.checkPrepared(order.GetPoint(), order.GetLastRestore()); err != nil {
 		return api.Refuse(api.Code_CODE_UNAVAILABLE, "refused: %v. Nothing was changed", err)
 	}
 	if err := r.reserve(); err != nil {
@@ -38,9 +62,8 @@ func (t *Tools) Restore(entry *api.Repair, p Planner, try Attempt, point *api.Re
 	}
 	defer r.lock.Release()
 	defer func() { r.ended = true }()
-	if r.lock.Reopened() {
-		return api.Refuse(api.Code_CODE_UNAVAILABLE,
-			"refused: the global store was reopened, so %s may have a newer cohort than is known. Try again once it is no longer exposed", plan.Shard)
+	if r.reopenedSince() {
+		return errEveryone
 	}
 	r.token = &api.Token{Term: r.lock.Term(), Holder: r.lock.Holder()}
 	entry.Lock, entry.Token = "global", r.token
@@ -50,6 +73,13 @@ func (t *Tools) Restore(entry *api.Repair, p Planner, try Attempt, point *api.Re
 
 // checkPrepared is step 0. Of the members that are ready, the one with the highest log knows most of the old history, so its lineage is used.
 func (r *restore) checkPrepared(point *api.RestorePoint, lastRestore uint64) error {
+	if blocked := r.askEveryone(r.Timing.Answer()); blocked != nil {
+		return blocked
+	}
+	if err := r.keepConfirmation(); err != nil {
+		return err
+	}
+	r.seen = r.seen.Fenceable()
 	members := r.seen.of(r.plan.Involved())
 	slices.SortStableFunc(members, func(x, y *api.Member) int { return position(r.seen[y.GetId()]).Compare(position(r.seen[x.GetId()])) })
 	if i := slices.IndexFunc(members, func(m *api.Member) bool { return r.seen[m.GetId()].GetBackups() == nil }); i >= 0 {
@@ -68,12 +98,14 @@ func (r *restore) checkPrepared(point *api.RestorePoint, lastRestore uint64) err
 		for _, other := range members {
 			r.ready[other.GetId()] = said.GetPrepared().Same(preparations[other.GetId()].GetPrepared())
 		}
-		if r.plan.allows(r.asRestored(r.seen)) {
+		if next, blocked := r.plan.Next(r.asRestored(r.seen)); blocked == nil && r.plan.complete(next, r.isReady) {
 			return r.superseded(r.seen)
 		}
 	}
-	return errors.New("too few members answer with the restored data ready")
+	return fmt.Errorf("too few replicas answer, or have the restored data ready: %w", r.plan.blocked(r.asRestored(r.seen)))
 }
+
+func (r *restore) isReady(id string) bool { return r.ready[id] }
 
 func (r *restore) askPreparations(members []*api.Member) map[string]*api.Preparation {
 	preparations := map[string]*api.Preparation{}
@@ -95,7 +127,9 @@ func (r *restore) asRestored(answers Answers) Answers {
 	for _, m := range answers.of(r.plan.Involved()) {
 		a := answers[m.GetId()].CloneVT()
 		a.Proven, a.LostData, a.Disk, a.Unready, a.Damage = true, false, api.Disk_DISK_OK, "", ""
-		if !r.ready[m.GetId()] {
+		if r.ready[m.GetId()] {
+			a.Position = &api.Position{Term: r.token.GetTerm(), Index: r.order.GetPrepared().GetIndex()}
+		} else {
 			a.Unready = "it lacks the restored data"
 			a.Damage = a.Unready
 		}

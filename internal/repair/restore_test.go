@@ -22,6 +22,9 @@ type restoringFleet struct {
 	grantedLock
 	scene    scene
 	prepared map[string]uint64
+	lost     bool
+	// epoch is the global store's, which lists the scene's members and an observer, d1.
+	epoch uint64
 	// fails has the requests that are refused, each as "replica method".
 	fails []string
 	// installed names the replicas that have taken the data.
@@ -33,9 +36,17 @@ func (f *restoringFleet) Reserve(store.Claim) (store.Reservation, error) { retur
 func (f *restoringFleet) Commit(r *api.Record) error                     { f.committed = r; return nil }
 func (f *restoringFleet) Holder() string                                 { return "x" }
 
+func (f *restoringFleet) Epoch() uint64 { return f.epoch }
+
+func (f *restoringFleet) Vouched(*api.Record, uint64) bool { return false }
+
+func (f *restoringFleet) Registered(string) ([]*api.Registration, error) {
+	return []*api.Registration{{Member: member("d1"), Observer: true}}, nil
+}
+
 func (f *restoringFleet) Call(to transport.Endpoint, request, answer transport.Message, _ time.Duration) error {
 	replica := f.scene.Answers[to.Name]
-	if slices.Contains(f.fails, to.Name+" "+transport.Method(request)) {
+	if replica == nil || slices.Contains(f.fails, to.Name+" "+transport.Method(request)) {
 		return transport.ErrDown
 	}
 	switch request := request.(type) {
@@ -51,6 +62,15 @@ func (f *restoringFleet) Call(to transport.Endpoint, request, answer transport.M
 	}
 	proto.Merge(answer.(*api.Status), replica)
 	return nil
+}
+
+// replaceMembers leaves only two replacements, which have prepared the data.
+func replaceMembers(f *restoringFleet) {
+	clear(f.scene.Answers)
+	for _, id := range []string{"a2", "b2"} {
+		f.scene.Answers[id], f.prepared[id] = &api.Status{LostData: true, Backups: &api.Backups{Prepared: true}}, 3
+		f.scene.Registered = append(f.scene.Registered, &api.Registration{Member: member(id), Replaces: id[:1] + "1"})
+	}
 }
 
 func TestARestoreReplacesNoLogUntilEveryWriteQuorumIsFenced(t *testing.T) {
@@ -71,6 +91,13 @@ func TestARestoreReplacesNoLogUntilEveryWriteQuorumIsFenced(t *testing.T) {
 		"too few take the data": {
 			func(f *restoringFleet) { f.fails = []string{"a1 InstallRequest", "b1 InstallRequest"} }, "[a1 b1 c1] [c1]", "completed the restore",
 		},
+		"the store was reopened": {func(f *restoringFleet) { f.epoch = 1 }, "[a1 b1 c1] [a1 b1 c1] leads", "<nil>"},
+		"a forgotten cohort may be silent": {func(f *restoringFleet) {
+			f.epoch = 1
+			delete(f.scene.Answers, "a1")
+		}, "[] []", "reopened"},
+		"the members are silent":   {replaceMembers, "[] []", "too few"},
+		"the members are given up": {func(f *restoringFleet) { replaceMembers(f); f.lost = true }, "[a2 b2] [a2 b2] leads", "<nil>"},
 		"another restore came first": {func(f *restoringFleet) {
 			for _, a := range f.scene.Answers {
 				a.Backups.Restored = &api.Restored{Term: 1}
@@ -90,7 +117,9 @@ func TestARestoreReplacesNoLogUntilEveryWriteQuorumIsFenced(t *testing.T) {
 		turns := sched.NewReal()
 		tools := &repair.Tools{Sched: turns, Net: f, Directory: noSpecs{}, Global: f, Timing: f.scene.Timing}
 		var err error
-		if stopped := turns.Enter(func() { err = tools.Restore(new(api.Repair), *f.scene.Planner, repair.Attempt{}, nil, 0) }); stopped != nil {
+		if stopped := turns.Enter(func() {
+			err = tools.Restore(new(api.Repair), *f.scene.Planner, repair.Attempt{}, &api.RestoreRequest{Lost: f.lost})
+		}); stopped != nil {
 			t.Fatal(stopped)
 		}
 		turns.Stop()

@@ -24,7 +24,8 @@ func (c *Client) RestoreStep(ctx context.Context, shard string, replica *api.Mem
 	return report[api.Preparation](ctx, c, relay)
 }
 
-// Restore puts the data that a shard's members have prepared in the place of the shard's, if its last restore is still that of a term.
-func (c *Client) Restore(ctx context.Context, shard string, point *api.RestorePoint, lastRestore uint64) (*api.Repair, error) {
-	return change[api.Repair](ctx, c, anyCell, &api.RestoreRequest{Asker: c.asker(), Shard: shard, Point: point, LastRestore: lastRestore})
+// Restore puts the data that a shard's members have prepared in the place of the shard's. It fills in the request's asker.
+func (c *Client) Restore(ctx context.Context, request *api.RestoreRequest) (*api.Repair, error) {
+	request.Asker = c.asker()
+	return change[api.Repair](ctx, c, anyCell, request)
 }

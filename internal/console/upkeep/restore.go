@@ -17,6 +17,8 @@ import (
 const (
 	// restoreTries is how often a restore is begun before a shard that keeps its old history is given up on.
 	restoreTries = 3
+	// failoverTime is how long a shard gets to show a primary that archives.
+	failoverTime = 15 * time.Second
 	// outcomeTime is how long a shard that shows no sign of a restore gets to serve, before that is tried again.
 	outcomeTime = 5 * time.Second
 )
@@ -27,6 +29,8 @@ type Restoring struct {
 	Point *api.RestorePoint
 	// Again restores a shard whose present history began with a restore to the same point.
 	Again bool
+	// Lost says that the members which do not answer are gone for good, so that their replacements are restored.
+	Lost bool
 }
 
 // ShardRestore says how the restore of one shard stands.
@@ -66,7 +70,10 @@ func (r *Restoring) Prepare(ctx context.Context, shards []string) ([]*ShardResto
 		s := &ShardRestore{Shard: name, Prepared: []string{}}
 		var report *api.ShardReport
 		err := r.awaitShard(ctx, name, func(now *api.ShardReport) error {
-			report, s.lastRestore, s.Already = now, restoredOf(now).GetTerm(), r.isOwn(restoredOf(now)) && !r.Again
+			report, s.lastRestore = now, restoredOf(now).GetTerm()
+			// No agent can finish a restore that needs a waiver.
+			unfinished := r.Lost && s.lastRestore > now.GetInspection().GetRecord().GetTerm()
+			s.Already = r.isOwn(restoredOf(now)) && !r.Again && !unfinished
 			if s.Already && serving(now) == nil {
 				return waitFor("%s to serve the data of an earlier run: see `cellmend explain %[1]s`, or add --again", name)
 			}
@@ -82,15 +89,28 @@ func (r *Restoring) Prepare(ctx context.Context, shards []string) ([]*ShardResto
 	})
 }
 
-// archive has a primary that serves put all that it has committed in the archive. If that fails, the archive may still have enough.
-func (r *Restoring) archive(ctx context.Context, report *api.ShardReport) {
-	primary := serving(report).GetMember()
-	if primary == nil {
-		return
+// archive has the primary put all that it has committed in the archive, and outlasts a failover. If it fails, the archive may still have enough.
+func (r *Restoring) archive(ctx context.Context, name string) {
+	began := time.Now()
+	err := r.awaitShard(ctx, name, func(report *api.ShardReport) error {
+		err := errors.New("it has no primary. If it gets one, run this again")
+		if primary := serving(report); primary != nil {
+			err = r.archiveAt(ctx, name, primary.GetMember())
+		}
+		if err != nil && !final(err) && time.Since(began) < failoverTime {
+			return waitFor("a primary of %s to archive its last WAL", name)
+		}
+		return err
+	})
+	if err != nil && !final(err) {
+		r.say("the archive of %s may lack its last writes: %v", name, err)
 	}
+}
+
+func (r *Restoring) archiveAt(ctx context.Context, name string, primary *api.Member) error {
 	request := &api.RestoreStepRequest{Step: api.RestoreStep_RESTORE_STEP_ARCHIVE, Id: rand.Uint64()}
-	err := r.await(ctx, func() error {
-		said, err := r.Client.RestoreStep(ctx, report.GetShard(), primary, request)
+	return r.await(ctx, func() error {
+		said, err := r.Client.RestoreStep(ctx, name, primary, request)
 		if said.GetWork() != nil {
 			return waitFor("%s to archive its last WAL", primary.GetId())
 		} else if said.GetFailure() != "" {
@@ -98,9 +118,6 @@ func (r *Restoring) archive(ctx context.Context, report *api.ShardReport) {
 		}
 		return err
 	})
-	if err != nil && !final(err) {
-		r.say("the archive of %s may lack its last writes: %v", report.GetShard(), err)
-	}
 }
 
 // prepare waits until no member is at work, and a write quorum has the same data. Any other is reseeded after the restore.
@@ -109,7 +126,18 @@ func (r *Restoring) prepare(ctx context.Context, s *ShardRestore, report *api.Sh
 	if record == nil {
 		return errors.New("it has never had a primary")
 	}
-	r.archive(ctx, report)
+	if r.Lost {
+		record = &api.Record{Policy: record.GetPolicy()}
+		for _, seen := range shard.Answering(report.GetInspection().GetReplicas()) {
+			record.Cohort = append(record.Cohort, seen.GetMember())
+		}
+	}
+	if len(record.GetCohort()) <= shard.K(record) {
+		return errors.New("too few of its replicas answer: wait for the lost ones to be replaced, or run `cellmend replace` for each")
+	}
+	if !r.Point.Latest() {
+		r.archive(ctx, s.Shard)
+	}
 	request := &api.RestoreStepRequest{Step: api.RestoreStep_RESTORE_STEP_PREPARE, Id: rand.Uint64(), Point: r.Point}
 	return r.await(ctx, func() error {
 		said, errs := r.stepAll(ctx, s.Shard, record.GetCohort(), request)
@@ -119,7 +147,7 @@ func (r *Restoring) prepare(ctx context.Context, s *ShardRestore, report *api.Sh
 			case final(errs[id]):
 				return errs[id]
 			case errs[id] != nil:
-				silence = waitFor("%s (%v)", id, errs[id])
+				silence = waitFor("%s (%v). If it is gone for good, add --lost", id, errs[id])
 			case said[id].GetWork() != nil:
 				working = work.wait(id, said[id].GetWork())
 			case said[id].GetPrepared() == nil:
@@ -211,7 +239,7 @@ func (r *Restoring) commit(ctx context.Context, s *ShardRestore) error {
 			return err
 		}
 		r.say("%s is being fenced and restored", s.Shard)
-		_, failure = r.Client.Restore(ctx, s.Shard, r.Point, s.lastRestore)
+		_, failure = r.Client.Restore(ctx, &api.RestoreRequest{Shard: s.Shard, Point: r.Point, LastRestore: s.lastRestore, Lost: r.Lost})
 		if err := r.awaitOutcome(ctx, s); err != nil || s.Restored {
 			return err
 		}
