@@ -48,8 +48,9 @@ func strained(now, usual time.Duration) bool { return now > usual+max(usual/2, t
 
 const (
 	yieldPeriod = 200 * time.Millisecond
-	// A copy that yields keeps at least 1/deepestYield of its speed.
-	deepestYield = 16
+	// A copy that yields keeps at least 1/deepestYield of its speed, and harmlessRate bytes a second. No
+	// machine is strained by so little, and a small shard's repair stays well within its time.
+	deepestYield, harmlessRate = 16, 32e6
 	// recovery is how much quicker it gets in each period without strain. It is small, since each overshoot costs some commits.
 	recovery = 1.06
 	// If the strain outlasts blameless periods at that speed, the copy is not its cause, and goes on unhindered for excusedFor.
@@ -79,13 +80,14 @@ func (y *yielder) note(now time.Time, t trip) {
 }
 
 func (y *yielder) adjust(now time.Time, measured float64, strained bool) {
-	switch floor := y.unhindered / deepestYield; {
+	switch floor := max(y.unhindered/deepestYield, harmlessRate); {
 	case !strained:
 		if y.rate, y.atFloor = y.rate*recovery, 0; y.rate > y.unhindered {
 			y.rate = 0
 		}
+	case y.rate == 0 && measured <= harmlessRate:
 	case y.rate == 0:
-		y.unhindered, y.rate = measured, measured/2
+		y.unhindered, y.rate = measured, max(measured/2, harmlessRate)
 	case y.rate > floor:
 		y.rate = max(y.rate/2, floor)
 	case y.atFloor < blameless:

@@ -34,3 +34,14 @@ func TestACopyIsNotStarvedByStrainThatItDoesNotCause(t *testing.T) {
 		t.Errorf("it ran at %.0f", rate)
 	}
 }
+
+func TestACopyThatBeganSlowlyIsNotHeldToThatSpeed(t *testing.T) {
+	now := time.Unix(1, 0)
+	y := yielder{since: now}
+	for i := range 100 {
+		now = now.Add(yieldPeriod)
+		if y.note(now, trip{covered: leastAnswer, strained: i%4 < 3}); y.rate != 0 {
+			t.Fatalf("it is held to %.0f bytes a second", y.rate)
+		}
+	}
+}
