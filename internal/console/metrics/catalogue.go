@@ -21,8 +21,6 @@ const (
 	farLagSeconds  = "far_lag_seconds"
 	openFaults     = "open_faults"
 	oldestFault    = "oldest_fault_seconds"
-	copyLeft       = "copy_left_bytes"
-	copyTimeLeft   = "copy_left_seconds"
 	stuckFaults    = "stuck_faults"
 	longestOutage  = "longest_outage_seconds"
 	exposedShards  = "exposed_shards"

@@ -14,6 +14,8 @@ import (
 const (
 	replicaWorking = "replica_working"
 	replicaLag     = "replica_lag_seconds"
+	copyLeft       = "copy_left_bytes"
+	copyTimeLeft   = "copy_left_seconds"
 	shardOutage    = "shard_outage_seconds"
 	shardFault     = "shard_fault_seconds"
 	hostTrouble    = "host_trouble"
@@ -32,6 +34,8 @@ func ShardCatalogue() []Metric {
 			"shard", "replica", "host", "role", "version"),
 		of(replicaLag, "Age of the oldest entry that a follower or an observer is known to have yet to apply. Absent while it does not answer.",
 			"shard", "replica"),
+		of(copyLeft, "Bytes still to do of the whole copy that a replica takes.", "shard", "replica"),
+		of(copyTimeLeft, "Time left of that copy, at its recent speed. It is 0 while that is unknown.", "shard", "replica"),
 		of(shardOutage, "How long a shard has taken no writes. The fault is its shard-wide one, if it has any.", "shard", "fault", "cause"),
 		of(shardFault, "Age of an open fault. The cause is given for what a database itself reports.",
 			"shard", "replica", "scope", "fault", "wait", "stuck", "cause"),
@@ -64,6 +68,10 @@ func (g shardGauges) Collect(out chan<- prometheus.Metric) {
 		s.gauge(replicaWorking, r.GetShard(), m.GetId(), m.GetHost(), r.Role, r.GetStatus().GetDatabaseVersion()).Set(truth(r.Working))
 		if r.GetStatus() != nil && r.GetUnreachable() == "" && !r.GetStatus().GetLeading() {
 			s.gauge(replicaLag, r.GetShard(), m.GetId()).Set(float64(r.GetLagMs()) / 1000)
+		}
+		if c := r.GetStatus().GetCopy(); c != nil && r.GetUnreachable() == "" {
+			s.gauge(copyLeft, r.GetShard(), m.GetId()).Set(float64(max(c.GetTotalBytes(), c.GetDoneBytes()) - c.GetDoneBytes()))
+			s.gauge(copyTimeLeft, r.GetShard(), m.GetId()).Set(float64(c.GetLeftMs()) / 1000)
 		}
 	}
 	g.collectFaults(s, reading)
