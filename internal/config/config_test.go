@@ -197,3 +197,16 @@ func TestTabsAndFoldedLinesKeepTheirMeaning(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyLimitsAreRatesInBytesBetweenKnownCells(t *testing.T) {
+	for text, want := range map[string]config.Rate{
+		"host: 50MB/s": 50e6, "host: 1.5 GiB/s": 3 << 29, `host: "200 mb"`: 200e6,
+		"host: 50": 0, "host: 50Mb/s": 0, "host: 400Mbit": 0, `host: "1,5GB"`: 0, "host: -1MB": 0,
+		"pairs: [{cells: [a, b], limit: 5MB/s}]": 0, "pairs: [{cells: [a], limit: 5MB/s}]": 0,
+	} {
+		c, err := load(t, t.TempDir(), clean+"copy-limits: {"+text+"}\n")
+		if (err != nil) != (want == 0) || err == nil && c.CopyLimits.Host != want {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}

@@ -76,7 +76,7 @@ func (r *Rate) UnmarshalYAML(node ast.Node) error {
 		return err
 	}
 	bytes, err := humanize.ParseBytes(regexp.MustCompile(`(?i)/s$`).ReplaceAllString(text, ""))
-	if err != nil || bytes < leastRate || regexp.MustCompile(`,|[KMGT]i?b`).MatchString(text) {
+	if err != nil || bytes < leastRate || regexp.MustCompile(`,|[KMGT]i?b`).MatchString(node.GetToken().Value) {
 		message := fmt.Sprintf("%q is not a rate in bytes, such as 50MB/s or 1GiB/s, of at least 1MB/s: for no limit, leave the key out", text)
 		return &yaml.SyntaxError{Message: message, Token: node.GetToken()}
 	}

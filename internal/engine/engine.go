@@ -91,6 +91,8 @@ type State struct {
 	Conditions []Condition
 	// NeedsCopy says that the log is empty, and that only a whole copy can begin it.
 	NeedsCopy bool
+	// WantsCopy comes with the condition Unready. It asks for a reseed, which would end that sooner than the engine's own means.
+	WantsCopy bool
 	// Crowded says that the database's own clients want far more processors than it has.
 	Crowded bool
 	// BulkLoad says that a primary has lately had megabytes of log on their way to its followers.

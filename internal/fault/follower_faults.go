@@ -65,8 +65,11 @@ func followerFaults(p timing.Policy) Faults {
 		},
 		{
 			Name: "too-far-behind", Scope: replica, Remedy: Reseed, Replaceable: true, Relapses: true,
-			Test: "the entries that a follower needs have been trimmed, or an operator waived it", Advice: retries,
+			Test: "the entries that a follower needs have been trimmed, or its large data can't be rewound, or an operator waived it", Advice: retries,
 			ofReplica: func(r *Replica) string {
+				if r.Status.GetStreaming() && r.Status.GetUnready() != "" {
+					return when(r.follower() && r.Status.GetNeedsReseed(), "its data can't be rewound, and needs a whole copy")
+				}
 				return when(r.follower() && r.Status.GetNeedsReseed(), "its log can't be joined to the primary's")
 			},
 		},

@@ -98,22 +98,34 @@ func (c giver) giveBackup(ctx context.Context) (start wal.LSN, led bool, err err
 	if err := c.offer.While(ctx, func() error { return e.awaitServer(starting, ready) }, e.rebuilder.Advances()); err != nil {
 		return 0, false, fmt.Errorf("waiting for the server: %w", err)
 	}
-	ctx, giveUp := context.WithCancel(ctx)
-	defer giveUp()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
 	var watcher task
 	defer watcher.stop()
-	if !led {
-		watcher.start(ctx, func(ctx context.Context) {
-			if e.await(ctx, func() bool { return e.ledger != nil && e.ledger.Led }) == nil {
-				giveUp()
-			}
-		})
-	}
-	start, err = e.rebuilder.OfferBackup(ctx, c.offer, closed)
+	watcher.start(ctx, func(ctx context.Context) {
+		if !led && e.await(ctx, func() bool { return e.ledger != nil && e.ledger.Led }) == nil {
+			giveUp(errChangedInCopy)
+		}
+	}, func(ctx context.Context) { giveUp(c.awaitShortDisk(ctx)) })
+	start, err = e.rebuilder.OfferBackup(ctx, c.offer.Within(ctx), closed)
 	if v := e.look(); v.ledger == nil || v.Led != led {
 		err = errChangedInCopy
 	}
-	return start, led, err
+	return start, led, cmp.Or(context.Cause(ctx), err)
+}
+
+// awaitShortDisk returns once ctx ends, or the log that has been held since the call is about to fill the disk.
+// The receiver keeps what it has, so the next copy holds the log for less long.
+func (c giver) awaitShortDisk(ctx context.Context) error {
+	const reserve = 1 << 30
+	e := c.e
+	for from := e.look().end; sched.Rest(ctx, upkeepEvery); {
+		held := uint64(max(e.look().end, from) - from)
+		if free, err := e.opts.FreeSpace(e.home.Name()); err == nil && free < min(held, reserve) {
+			return errors.New("the log that is kept for the copy would fill this replica's disk")
+		}
+	}
+	return ctx.Err()
 }
 
 // giveMappings gives the mapping files that are kept for slots, and that the server has removed.
@@ -205,7 +217,7 @@ func (e *Engine) TakeCopy() (engine.CopyTarget, error) {
 		return &fileset.Dir{Sched: e.opts.Sched, Open: func() (*os.Root, error) { return e.home.OpenRoot(name) }}
 	}
 	present := dir(current).OrIn(e.opts.AbandonedDir, filepath.Join(homeDir, current))
-	return engine.CopyTarget{Installer: installer{e}, Incoming: dir(incoming), Present: present}, e.outside(func() error {
+	err := e.outside(func() error {
 		if _, err := e.home.Lstat(incoming); err != nil {
 			if err := e.home.MakeDir(incoming); err != nil {
 				return err
@@ -213,6 +225,8 @@ func (e *Engine) TakeCopy() (engine.CopyTarget, error) {
 		}
 		return errors.Join(e.home.MkdirAll(filepath.Join(incoming, logDir), 0o700), e.home.MkdirAll(filepath.Join(incoming, dataDir), 0o700))
 	})
+	e.rebuilder.NoteCopy(err == nil)
+	return engine.CopyTarget{Installer: installer{e}, Incoming: dir(incoming), Present: present}, err
 }
 
 // DiscardCopy implements engine.Engine.
@@ -281,9 +295,10 @@ func (c installer) mendLog(copied view) error {
 }
 
 func (c installer) Finish() error {
+	defer c.e.rebuilder.NoteCopy(false)
 	return c.e.change("putting the copy in place", func() error { return c.e.makeCurrent(incoming) })
 }
 
-func (c installer) Progress() uint64 { return c.e.recovered() }
+func (c installer) Progress() uint64 { return c.e.recovered() + c.e.home.TreeSyncs() }
 
-func (installer) Abort() {}
+func (c installer) Abort() { c.e.rebuilder.NoteCopy(false) }

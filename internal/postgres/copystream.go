@@ -133,5 +133,6 @@ func (w *tarWriter) Abort() {
 		w.pipe.CloseWithError(errors.New("the copy was abandoned"))
 		_ = w.extractor.Wait()
 	})
+	w.installer.Abort()
 	_ = w.e.DiscardCopy() // the guard tries again
 }

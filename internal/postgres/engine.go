@@ -343,6 +343,7 @@ func (e *Engine) State() engine.State {
 		state.BusySince = pulse
 	}
 	state.Report(engine.Unready, e.unready())
+	state.WantsCopy = e.rebuilder.WantsCopy()
 	state.Alerts = e.alerts
 	state.Slots = e.slots.Usable()
 	if e.adoption != nil {

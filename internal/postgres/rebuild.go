@@ -52,6 +52,8 @@ func (r rebuiltReplica) Await(ctx context.Context, done func(rebuild.Snapshot) b
 
 func (r rebuiltReplica) Advance(steps uint64) { r.e.get(func() { r.e.steps += steps }) }
 
+func (r rebuiltReplica) Announce() { r.e.announce(func() {}) }
+
 func (r rebuiltReplica) HoldLog() (release func()) { return r.e.holdLog() }
 
 func (r rebuiltReplica) EndReaders(ctx context.Context) error {

@@ -16,7 +16,7 @@ const nextPatience = 100 * time.Millisecond
 type Offer struct {
 	closed   <-chan struct{}
 	items    chan item
-	progress atomic.Uint64
+	progress *atomic.Uint64
 }
 
 // item is a file or a barrier. One that is neither only waits for the guard's next call.
@@ -33,6 +33,9 @@ func (o *Offer) send(next item) error {
 		return context.Canceled
 	}
 }
+
+// Within returns the same list, whose waits end with a context. That must be derived from the copy's own.
+func (o *Offer) Within(ctx context.Context) *Offer { return &Offer{ctx.Done(), o.items, o.progress} }
 
 // Add lists a file or a directory. It waits until the guard wants another.
 func (o *Offer) Add(file engine.CopyFile) error { return o.send(item{file: file}) }
@@ -73,7 +76,7 @@ func (o *Offer) While(ctx context.Context, work func() error, advances func(cont
 // Give has spawn run fill on a goroutine. Its context ends with life, or when the source is closed.
 func Give(life context.Context, s sched.Scheduler, spawn func(func()), fill func(context.Context, *Offer) error) engine.CopySource {
 	ctx, cancel := context.WithCancel(life)
-	c := &source{sched: s, cancel: cancel, ended: make(chan struct{}), offer: Offer{closed: ctx.Done(), items: make(chan item)}}
+	c := &source{sched: s, cancel: cancel, ended: make(chan struct{}), offer: Offer{ctx.Done(), make(chan item), new(atomic.Uint64)}}
 	spawn(func() {
 		defer close(c.ended)
 		if c.err = fill(ctx, &c.offer); c.err == nil {

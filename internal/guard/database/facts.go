@@ -19,16 +19,16 @@ type Facts struct {
 
 // flags are the facts that compare with ==, so that a new one can't be left out of the comparison.
 type flags struct {
-	Disk                                api.Disk
-	opened                              uint64
-	version                             string
-	hasClientData, backlogged, starting bool
+	Disk                                           api.Disk
+	opened                                         uint64
+	version                                        string
+	hasClientData, backlogged, starting, wantsCopy bool
 }
 
 // FactsOf picks the facts out of a state.
 func FactsOf(state engine.State) Facts {
 	return Facts{
-		flags{state.Disk, state.Opened, state.Version, state.HasClientData, state.Backlogged, state.Applied == 0},
+		flags{state.Disk, state.Opened, state.Version, state.HasClientData, state.Backlogged, state.Applied == 0, state.WantsCopy},
 		state.Settings, state.Conditions, state.Alerts, state.Slots,
 	}
 }
@@ -72,6 +72,7 @@ func (f Facts) Describe(status *api.Status) {
 		return f.first(func(r engine.Reason) bool { return r.Blocks()&ability != 0 && r.Blocks()&graver == 0 })
 	}
 	status.Unready = f.Blocking(engine.Acknowledge)
+	status.NeedsReseed = status.GetNeedsReseed() || f.wantsCopy
 	status.Damage = gravest(engine.Copy, engine.Acknowledge)
 	status.Misordered = gravest(engine.Lead, engine.Acknowledge|engine.Copy)
 	status.Unusable = f.first(func(r engine.Reason) bool { return r.Blocks()&engine.Serve != 0 && r != engine.Stopped })

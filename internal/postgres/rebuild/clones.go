@@ -44,13 +44,39 @@ func (r *Rebuilder) checkClones(ctx context.Context, data string, log *wal.Log, 
 	if err != nil {
 		return err
 	}
-	clones := &wal.Clones{At: start.Redo}
+	clones, rewrites := &wal.Clones{At: start.Redo}, r.opts.Replica.Snapshot().Rewrites
 	made, err := r.readClones(ctx, log, clones, end, end)
 	if made != 0 {
 		r.noteSpoilers(clones)
 		return fmt.Errorf("%w, at %s", ErrCloneSpoiled, made)
 	}
+	if err == nil {
+		r.swapChecked(checkedLog{log, rewrites, start.Redo, clones})
+	}
 	return err
+}
+
+// checkedLog is a search for clones that found none to be spoiled. The start after a rewind goes on with it, and need not read that log again.
+type checkedLog struct {
+	log      *wal.Log
+	rewrites int
+	from     wal.LSN
+	clones   *wal.Clones
+}
+
+func (r *Rebuilder) swapChecked(next checkedLog) (last checkedLog) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	last, r.checked = r.checked, next
+	return last
+}
+
+// searchFrom returns a search of a snapshot's log that began at an address.
+func (r *Rebuilder) searchFrom(v Snapshot, from wal.LSN) *wal.Clones {
+	if last := r.swapChecked(checkedLog{}); last.log == v.Log && last.rewrites == v.Rewrites && last.from == from {
+		return last.clones
+	}
+	return &wal.Clones{At: from}
 }
 
 // passClones gets a standby's replay past any clone of a database before it gives a copy, which a term change may be waiting for.

@@ -60,6 +60,8 @@ type Replica interface {
 	Await(ctx context.Context, done func(Snapshot) bool) error
 	// Advance counts steps of work as progress, for whatever waits for this replica.
 	Advance(steps uint64)
+	// Announce says that WantsCopy has changed.
+	Announce()
 	// HoldLog keeps the log from being trimmed until the result is called.
 	HoldLog() (release func())
 	// EndReaders ends the sessions that hold up replay.
@@ -99,6 +101,8 @@ type Rebuilder struct {
 	mu       sync.Mutex
 	failure  error
 	spoilers spoilers
+	checked  checkedLog
+	wish     copyWish
 }
 
 // New returns one that does nothing until it is called.

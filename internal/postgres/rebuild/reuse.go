@@ -31,7 +31,7 @@ func (r *Rebuilder) fitToLog(ctx context.Context, v Snapshot, start server.Start
 	if start.Redo < v.Log.Start() {
 		return &wal.Clones{At: v.ReplayLimit}, nil // the server has that WAL itself, or the feed finds that it is gone
 	}
-	clones := &wal.Clones{At: start.Redo}
+	clones := r.searchFrom(v, start.Redo)
 	made, err := r.readClones(ctx, v.Log, clones, v.ReplayLimit, v.ReplayLimit)
 	if !v.Sound {
 		// Its checkpoint may have been in the tail that was cut, and so may a change to a template.

@@ -29,6 +29,7 @@ func (r *Rebuilder) Rebuild(ctx context.Context) {
 	var reported, tried string
 	var pause time.Duration
 	var ended time.Time
+	var askedForCopy bool
 	for ; ctx.Err() == nil; sched.Rest(ctx, firstPause) {
 		var addr string
 		if r.opts.Replica.Await(ctx, func(s Snapshot) bool { addr = s.Source; return addr != "" }) != nil {
@@ -41,7 +42,12 @@ func (r *Rebuilder) Rebuild(ctx context.Context) {
 			continue
 		}
 		began := time.Now()
-		how, err := r.try(ctx, addr)
+		how, err := r.try(ctx, addr, !askedForCopy)
+		if errors.Is(err, errTooLargeToFetch) {
+			r.awaitCopy(ctx)
+			askedForCopy = true
+			continue
+		}
 		if how != "" {
 			r.noteFailure(err)
 			ended, pause = time.Now(), min(max(2*pause, firstPause), longestPause)
@@ -57,8 +63,8 @@ func (r *Rebuilder) Rebuild(ctx context.Context) {
 	}
 }
 
-// try rebuilds from one address. Data that is damaged is not rewound.
-func (r *Rebuilder) try(ctx context.Context, addr string) (how means, err error) {
+// try rebuilds from one address. Data that is damaged is not rewound. With onlySmall, it takes no base backup of a large shard.
+func (r *Rebuilder) try(ctx context.Context, addr string, onlySmall bool) (how means, err error) {
 	defer r.opts.Replica.HoldLog()()
 	// A primary that is frozen or gone may never close the connection.
 	ctx, cancel := r.until(ctx, func(s Snapshot) bool { return s.Leading || s.Source != "" && s.Source != addr })
@@ -75,6 +81,8 @@ func (r *Rebuilder) try(ctx context.Context, addr string) (how means, err error)
 	if how = byBackup; before.Diverged && !r.opts.Replica.FilesSuspect() && r.opts.Home.Vacant(ctx) && r.rewindable(ctx) {
 		how, data = byRewind, r.opts.Data
 		err = r.rewind(ctx, source, before)
+	} else if onlySmall && source.large(ctx) {
+		return "", errTooLargeToFetch
 	} else {
 		err = r.fetch(ctx, source, data)
 	}

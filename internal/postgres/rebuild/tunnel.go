@@ -1,8 +1,11 @@
 package rebuild
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -83,7 +86,53 @@ func (t Tunnel) Serve(ctx context.Context, listener net.Listener, addr string) {
 				defer far.Close()
 				_, _ = io.Copy(far, near) // either side left
 			})
-			_, _ = io.Copy(near, &paced{Reader: far, pace: t.Pace})
+			_ = passAnswers(near, &paced{Reader: far, pace: t.Pace})
 		})
 	}
+}
+
+// passAnswers passes a server's messages on, but for those that would tell pg_rewind of a file in its pg_wal. It would fetch
+// them all, which is often most of a rewind, and they would then be deleted: a replica's server takes its WAL from the log.
+func passAnswers(to io.Writer, from io.Reader) error {
+	const headerBytes, buffer = 5, 256 << 10
+	out := bufio.NewWriterSize(to, buffer)
+	in := bufio.NewReaderSize(flushing{from, out}, buffer)
+	for {
+		header, err := in.Peek(headerBytes)
+		if err != nil {
+			return err
+		}
+		left := 1 + int(binary.BigEndian.Uint32(header[1:]))
+		for first, wanted := true, true; left > 0; first = false {
+			part, err := in.Peek(min(left, buffer/4))
+			if err != nil {
+				return err
+			}
+			if wanted = wanted && (!first || !listsWAL(part)); wanted {
+				_, _ = out.Write(part) // the next flush reports a failure
+			}
+			passed, _ := in.Discard(len(part))
+			left -= passed
+		}
+	}
+}
+
+// listsWAL reports whether a message is a row of pg_rewind's list of files, which has a path and three more columns, for one in pg_wal.
+func listsWAL(message []byte) bool {
+	const columnsAt, pathAt, columns = 5, 11, 4
+	return len(message) > pathAt && message[0] == 'D' && binary.BigEndian.Uint16(message[columnsAt:]) == columns &&
+		bytes.HasPrefix(message[pathAt:], []byte("pg_wal/"))
+}
+
+// flushing sends on what has gathered before each read, which may wait.
+type flushing struct {
+	io.Reader
+	out *bufio.Writer
+}
+
+func (f flushing) Read(into []byte) (int, error) {
+	if err := f.out.Flush(); err != nil {
+		return 0, err
+	}
+	return f.Reader.Read(into)
 }

@@ -155,12 +155,18 @@ func (d *Dir) SyncTree(dir string) error {
 	group.SetLimit(parallelSyncs)
 	err := fs.WalkDir(d.FS(), dir, func(path string, _ fs.DirEntry, err error) error {
 		if err == nil {
-			group.Go(func() error { return d.Sync(path) })
+			group.Go(func() error {
+				defer d.treeSyncs.Add(1)
+				return d.Sync(path)
+			})
 		}
 		return err
 	})
 	return errors.Join(err, group.Wait())
 }
+
+// TreeSyncs counts the files that SyncTree has done.
+func (d *Dir) TreeSyncs() uint64 { return d.treeSyncs.Load() }
 
 // Survey returns about how many bytes a data directory holds, less its WAL, and the first few of its
 // strays: links, and other users' files that not everyone may read and write. Files come and go meanwhile.

@@ -23,7 +23,8 @@ type Dir struct {
 	// Lull is told of all that happens to the server and its files, and paces the guard's routine checks.
 	Lull child.Lull
 
-	dir *os.File
+	dir       *os.File
+	treeSyncs atomic.Uint64
 	// sharedRules is the text that ShareRules last gave.
 	sharedRules atomic.Pointer[string]
 	// As root, programs run as uid. Where a user namespace maps no such user,
