@@ -24,18 +24,21 @@ type hush struct {
 	// holds is set while no entries are sent.
 	holds bool
 	due   time.Time
-	// found is the latest such time, if that was too long and the trouble has lasted since.
+	// found is the latest such time, if that was too long and round trips have been since. It lasts until the next is due.
 	found time.Duration
 }
 
 // consider begins one if it is called for. It does not yield.
 func (h *hush) consider(now time.Time) {
-	switch suspect := h.Flow.Current() != api.Flow_FLOW_OK && h.RoundTrip() > h.meter.slowLimit(); {
-	case !suspect:
+	switch {
+	case h.RoundTrip() <= h.meter.slowLimit():
 		h.found = 0
-	case !h.holds && !now.Before(h.due) && h.DB.Engine.State().BulkLoad:
+	case h.holds || now.Before(h.due):
+	case h.Flow.Current() != api.Flow_FLOW_OK && h.DB.Engine.State().BulkLoad:
 		h.holds = true
 		h.Sched.Go(h.run)
+	default:
+		h.found = 0
 	}
 }
 

@@ -11,11 +11,13 @@ import (
 
 const (
 	// The server may be as far ahead of its write quorum as that gets in leadTime and leadTrips round trips, and leastLead in any case.
-	leadTime, leadTrips, leastLead = 250 * time.Millisecond, 4, 1 << 20
+	leadTime, leadTrips, leastLead = 250 * time.Millisecond, 4, 256 << 10
+	// firstLead is allowed before that speed is known.
+	firstLead = 1 << 20
 	// leadGrowth bounds how much further ahead it may be after one pause than before.
 	leadGrowth = 4
 	// Nothing is looked at while the server is under stirringLead ahead.
-	stirringLead = leastLead / 2
+	stirringLead = firstLead / 2
 	// The lead is looked at every busyPace while it nears its limit, every pausedPace while nothing writes, and at least every idlePace.
 	busyPace, pausedPace, idlePace = 500 * time.Microsecond, 5 * time.Millisecond, 25 * time.Millisecond
 	// After each longestPause, a writer is eased for each easeCost that the write quorum has taken meanwhile.
@@ -31,7 +33,9 @@ type pacer struct {
 	writers *server.Writers
 	// allowed is the lead at which writers are paused. They go on at three quarters of it.
 	allowed wal.LSN
-	paused  bool
+	// fitted is the lead that the last pause alone would have allowed. One quick spell may be only a link's burst.
+	fitted float64
+	paused bool
 	// resumed is when they last went on, eased when some were last let go for a moment, and advanced when the write quorum last moved.
 	resumed, eased, advanced progress
 }
@@ -54,7 +58,7 @@ func (g *Gate) keepPace(ctx context.Context, writers *server.Writers) {
 		}
 		log, _ := g.now()
 		if p.advanced = (progress{time.Now(), log.Commit}); time.Since(calm) > bulkLasts {
-			p.allowed = leastLead // the link may have changed
+			p.allowed, p.fitted = firstLead, firstLead // the link may have changed
 		}
 		p.resumed = p.advanced
 		p.followLoad(ctx)
@@ -134,7 +138,7 @@ func (p *pacer) pause(ctx context.Context, now progress, written wal.LSN) {
 func (p *pacer) resume(ctx context.Context, now progress) {
 	distance, _ := sched.Ask(ctx, p.opts.Sched, p.opts.Quorum.Distance)
 	fits := float64(now.commit-p.resumed.commit) * float64(leadTime+leadTrips*distance) / float64(now.at.Sub(p.resumed.at))
-	p.allowed = wal.LSN(max(min(fits, leadGrowth*float64(p.allowed)), leastLead))
+	p.allowed, p.fitted = wal.LSN(max(min(fits, p.fitted, leadGrowth*float64(p.allowed)), leastLead)), fits
 	p.paused, p.resumed = false, now
 	p.writers.Resume()
 }
