@@ -41,4 +41,4 @@ A paused backend that holds a lock which another wants gets less done in each ha
 
 ## Test
 
-`TestBulkLoadThatDrawsIsHeldBackWhileItsFollowerIsBehind`, whose logins have their limit of 2 s again, `TestLoginDoesNotWaitForADraw`, `TestPaceSearchesNoBacklogWhileADrawWaits` and `TestABackendThatOnlyLacksAProcessorGetsLongerToStop`. The cases `bulk-load-leads-slow-link` and `parallel-load-outruns-its-pauses` show what is left.
+`TestBulkLoadThatDrawsIsHeldBackWhileItsFollowerIsBehind`, whose logins have their limit of 2 s again, `TestLoginDoesNotWaitForADraw`, `TestPaceSearchesNoBacklogWhileADrawWaits` and `TestABackendThatOnlyLacksAProcessorGetsLongerToStop`. The cases `bulk-load-leads-slow-link` and `parallel-load-outruns-its-pauses` showed what was left, which has [since been fixed](../bulk-pacing.md).
