@@ -41,7 +41,8 @@ func (p port) Dial(ctx context.Context) (net.Conn, error) { return p.e.home.Dial
 func (p port) newDoor() *door.Door {
 	return door.New(runtime.NumCPU(), func(holding bool) bool {
 		process := gatedReplica{p.e}.Process()
-		return process != nil && process.Crowd.Present() || holding && cpu.Wanted() > runtime.NumCPU()
+		// A crowd is remembered for some seconds, in which its backends may have come to wait for a lock.
+		return (holding || process != nil && process.Crowd.Present()) && cpu.Wanted() > runtime.NumCPU()
 	})
 }
 

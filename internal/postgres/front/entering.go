@@ -1,7 +1,6 @@
 package front
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -61,9 +60,8 @@ func (s *portSession) endWait(admitted bool) error {
 		return s.pump.ToServer(requests)
 	}
 	// A client that overlooked a failed BEGIN would go on outside its transaction, so its session ends. A login is too dear for that to be the rule.
-	text := bytes.ToLower(requests)
-	mayBegin := bytes.Contains(text, []byte("begin")) || bytes.Contains(text, []byte("start"))
-	if mayBegin || !s.requests.answered(s.answers.readies+1) {
+	// The BEGIN may have been prepared long ago.
+	if s.hints.ever&beginsBlock != 0 || !s.requests.answered(s.answers.readies+1) {
 		s.refuse(errOverloaded)
 		return errOverloaded
 	}

@@ -13,6 +13,7 @@ const (
 	chainsTransaction phrases = 1 << iota
 	dropsSlot
 	setsLocally
+	beginsBlock
 	// The rest are the halves of a phrase that a comment splits.
 	andThenComment
 	saysChain
@@ -31,6 +32,8 @@ var spellings = [...]struct {
 	{[]byte("setlocal"), setsLocally},
 	{[]byte("set/*"), setsLocally},
 	{[]byte("set--"), setsLocally},
+	{[]byte("begin"), beginsBlock},
+	{[]byte("starttransaction"), beginsBlock},
 }
 
 // joined puts whole phrases in place of their halves.

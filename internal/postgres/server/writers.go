@@ -106,8 +106,14 @@ func (w *Writers) Ease(count int) {
 	for _, pid := range paused[:min(count, len(paused))] {
 		was, err := w.read(pid)
 		w.signal(pid, syscall.SIGCONT)
-		for now := was; err == nil && now.at.Sub(was.at) < easeWithin && now.bytes < was.bytes+easeBytes; now, err = w.read(pid) {
+		now := was
+		for ; err == nil && now.at.Sub(was.at) < easeWithin && now.bytes < was.bytes+easeBytes; now, err = w.read(pid) {
 			nap()
+		}
+		if now.bytes < was.bytes+easeBytes && cpu.State(pid) != "R" {
+			w.seen[pid] = was // it may be an ordinary session
+			w.resume(pid)
+			continue
 		}
 		w.signal(pid, syscall.SIGSTOP)
 		w.settle([]int{pid})
