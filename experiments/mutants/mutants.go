@@ -75,7 +75,7 @@ func mutants() []mutant {
 			{"internal/guard/leader/lease.go", "answered.Add(l.Timing.Lease(", "answered.Add(3 * l.Timing.Lease("},
 		}},
 		{"pipeline-sent", "the rule that a pipeline's fetch acknowledges only what is on disk, and not all that has been sent", []edit{
-			{"internal/guard/leader/fetch.go", "		return l.answerInTurn(", "if f.counts {\nl.acknowledge(f, p.place.position.Index, request)\n}\nreturn l.answerInTurn("},
+			{"internal/guard/leader/answer.go", "	turn := new(", "if h.from.counts {\nh.acknowledge(h.from, p.place.position.Index, h.request)\n}\nturn := new("},
 		}},
 		{"feeder-term", "the limit of a feeder to the neighbours that follow its own term", []edit{
 			{"internal/guard/site/giver.go", "end.Term == term && ", ""},

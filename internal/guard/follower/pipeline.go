@@ -19,7 +19,8 @@ import (
 var errGap = errors.New("the primary's answers do not follow each other")
 
 // pipeline is a time in which a stream has several fetches under way. The primary gives each what comes after its last answer.
-// They may arrive in any order, and are taken in that of their stamps. After any failure the rest are dropped, and a lone fetch goes on from the log's end.
+// They may arrive in any order, and are taken in that of their stamps.
+// After any failure the rest are dropped, and a lone fetch goes on from the log's end.
 type pipeline struct {
 	*stream
 	// first is the stamp of the answer that it goes on from.

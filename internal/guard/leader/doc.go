@@ -4,7 +4,8 @@
 // disk and on those of k eligible followers (docs/protocol.md, rule 4), and only then may the engine tell a client of it.
 // A read is confirmed in the same way, by a round number that a write quorum sends back.
 //
-//   - leader.go has the commit index and the confirmation of reads, and fetch.go serves the followers. These decide what is safe.
+//   - leader.go has the commit index and the confirmation of reads, fetch.go takes the followers' acknowledgements, and
+//     answer.go gives them the log. These decide what is safe.
 //   - pipeline.go lets a follower have several fetches under way.
 //   - sites.go has the followers at a far site share one stream.
 //   - termcheck.go confirms the term without waiting behind the log.

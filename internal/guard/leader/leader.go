@@ -60,7 +60,8 @@ type Leader struct {
 	// round numbers the reads: each waits for one that was first sent after it arrived.
 	round, confirmedRound uint64
 	roundSent             bool
-	// termChecks counts the calls of ConfirmTerm. race is the last to ask every follower, as it did at raced, and hedged the last to turn to the fetches.
+	// termChecks counts the calls of ConfirmTerm. race is the last to ask every follower, as it did at raced,
+	// and hedged the last to turn to the fetches.
 	termChecks, race, hedged uint64
 	raced                    time.Time
 

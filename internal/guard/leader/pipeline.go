@@ -89,8 +89,9 @@ func pipelineEnded() error {
 }
 
 // space spreads a pipeline's answers over the round trip. They would otherwise leave together, and the next entry would find no fetch.
-func (l *Leader) space(f *follower, p *pipeline, depth uint32) {
-	gap := f.roundTrip / time.Duration(max(depth, 1)) / time.Duration(len(p.queue))
+func (h *heldFetch) space(p *pipeline) {
+	l, f := h.Leader, h.from
+	gap := f.roundTrip / time.Duration(h.request.GetDepth()) / time.Duration(len(p.queue))
 	if left := min(gap, l.Timing.Suspect()/2) - l.Sched.Now().Sub(f.fed); left >= leastGap && !f.backlog {
 		l.Sched.Sleep(left)
 	}

@@ -1,8 +1,6 @@
 package leader
 
 import (
-	"time"
-
 	"cellmend/api"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
@@ -31,8 +29,9 @@ func (f *follower) hearFeeding(request *api.FetchRequest, holds bool) {
 	}
 }
 
-// feederOf returns the neighbour from which a follower is to take the log, or nil. It keeps the one that it has while that will do.
-func (l *Leader) feederOf(f *follower) (feeder *api.Member) {
+// feeder returns the neighbour from which the follower is to take the log, or nil. It keeps the one that it has while that will do.
+func (h *heldFetch) feeder() (feeder *api.Member) {
+	l, f := h.Leader, h.from
 	if !f.shares {
 		return nil
 	}
@@ -51,8 +50,8 @@ func (l *Leader) feederOf(f *follower) (feeder *api.Member) {
 }
 
 // holdFed keeps the fetch of a follower that has a feeder for a heartbeat, unless it is to have another or none.
-func (l *Leader) holdFed(f *follower, deadline time.Time) {
-	sched.Until(l.Sched, &l.StatusChanged, deadline.Sub(l.Sched.Now()), func() bool {
-		return !l.current() || l.feederOf(f).GetId() != f.feeder
+func (h *heldFetch) holdFed() {
+	sched.Until(h.Sched, &h.StatusChanged, h.deadline.Sub(h.Sched.Now()), func() bool {
+		return !h.current() || h.feeder().GetId() != h.from.feeder
 	})
 }

@@ -64,7 +64,8 @@ func (l *Leader) eager(f *follower, at time.Time) bool {
 
 // hold keeps a fetch until there is something that its follower should be told, beyond a place.
 // It reports whether that is only a heartbeat, whatever entries there are.
-func (l *Leader) hold(f *follower, request *api.FetchRequest, at place, deadline time.Time) (bare bool) {
+func (h *heldFetch) hold(at place) (bare bool) {
+	l, f, request, deadline := h.Leader, h.from, h.request, h.deadline
 	s, index := l.Sched, at.position.Index
 	now := s.Now()
 	eager := func() bool { return l.eager(f, now) }
