@@ -27,7 +27,7 @@ type rounds struct {
 	wake                     chan struct{}
 	// running is set while keepConfirming is there to call the waiters. A session has one at most.
 	running bool
-	waiters []waiter
+	waiters waiters
 }
 
 type waiter struct {
@@ -92,7 +92,8 @@ func (g *Gate) keepConfirming(ctx context.Context) {
 		return struct{}{}
 	})
 	g.set(func() { r.running = false })
-	g.endRound(math.MaxUint64, false)
+	due, _ := g.endRound(math.MaxUint64, false)
+	due.resume()
 }
 
 // askers are the coroutines that run rounds, each one at a time. The scheduler's turn guards the counts.
@@ -122,7 +123,13 @@ func (a *askers) keepAsking(ctx context.Context, first bool) {
 			s.Go(func() { a.keepAsking(ctx, false) })
 		}
 		confirmed := a.opts.Quorum.ConfirmTerm(ConfirmTimeout) == nil
-		if s.Outside(func() { a.endRound(number, confirmed) }); !confirmed {
+		// Giving the answers takes as long as a round, so the next does not wait for that.
+		if due, again := a.endRound(number, confirmed); again {
+			s.Go(func() { s.Outside(due.resume) })
+		} else {
+			s.Outside(due.resume)
+		}
+		if !confirmed {
 			s.Sleep(confirmRetry)
 		}
 		a.busy--
@@ -149,9 +156,8 @@ func (g *Gate) beginRound() (number uint64, wanted bool) {
 	return r.begun, wanted
 }
 
-// endRound resumes all that waited for a round, or for an earlier one.
-func (g *Gate) endRound(number uint64, confirmed bool) {
-	due := make([]waiter, 0, 32)
+// endRound returns all that waited for a round, or for an earlier one, and whether another is wanted.
+func (g *Gate) endRound(number uint64, confirmed bool) (due waiters, again bool) {
 	g.set(func() {
 		r := &g.rounds
 		if confirmed {
@@ -159,6 +165,7 @@ func (g *Gate) endRound(number uint64, confirmed bool) {
 		} else if number >= r.begun && r.wanted > r.confirmed {
 			r.wanted = r.begun + 1
 		}
+		due, again = make(waiters, 0, len(r.waiters)), r.wanted > r.begun
 		r.waiters = slices.DeleteFunc(r.waiters, func(w waiter) bool {
 			if w.round <= number {
 				due = append(due, w)
@@ -166,6 +173,12 @@ func (g *Gate) endRound(number uint64, confirmed bool) {
 			return w.round <= number
 		})
 	})
+	return due, again
+}
+
+type waiters []waiter
+
+func (due waiters) resume() {
 	for _, w := range due {
 		w.resume()
 	}
