@@ -183,6 +183,7 @@ func (s *shardWatch) rest() *pause {
 	case s.verdict.Outcome.Chronic():
 		// Every shard may be slow at once, and looking must not add to their load.
 		interval := min(max(s.inspected.Sub(e.since)/8, a.Timing.Stagger()), a.Timing.ChronicPoll())
+		interval = a.delay.PollAfter(interval, e.since)
 		return until(s.inspected.Add(interval), a.Sched.Now(), e.pause.wait, e.pause.reason)
 	}
 	return nil

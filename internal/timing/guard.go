@@ -217,6 +217,14 @@ func (t Guard) LinkProbeGap(age time.Duration) time.Duration {
 	return min(max(age/10, t.policy.Turn), t.policy.Pause)
 }
 
+// SlowDiskRest is the least time between the probes of a replica whose last sync took so long. It is zero unless that is slow.
+func (t Guard) SlowDiskRest(sync time.Duration) time.Duration {
+	if sync < t.usual.Turn {
+		return 0
+	}
+	return min(20*sync, t.usual.ChronicPoll())
+}
+
 // Change is the longest that a change under way holds back an answer.
 func (t Guard) Change() time.Duration { return t.usual.RoundTrip / 2 }
 

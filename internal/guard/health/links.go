@@ -91,15 +91,26 @@ func (p *LinkProbes) Keep(troubled bool) {
 	}
 	s := &probeRun{record: p.Promise.Record(), began: p.Sched.Now()}
 	p.run = s
-	p.repeat(s, p.measureDisk)
+	p.repeat(s, func() time.Duration { return p.measureDisk(s) })
 	for _, m := range s.record.GetCohort() {
 		if m.GetId() != p.ID() {
-			l := &link{peer: m}
-			s.links = append(s.links, l)
-			p.repeat(s, func() time.Duration { return p.measureLink(s, l) })
-			p.Sched.Go(func() { p.measurePort(s, l) })
+			s.links = append(s.links, &link{peer: m})
 		}
 	}
+	p.Sched.Go(func() {
+		// The disk comes first, since it decides how much the links are worth.
+		sched.Until(p.Sched, &s.rested, p.Timing.SlowCommit(), func() bool { return p.Disk.syncs.ended.After(s.began) })
+		for _, l := range s.links {
+			p.repeat(s, func() time.Duration { return max(p.measureLink(s, l), p.slowDiskRest()) })
+			p.Sched.Go(func() { p.measurePort(s, l) })
+		}
+	})
+}
+
+// slowDiskRest is the least rest between the probes of a member whose own disk is slow, and zero for any other. Such a member is
+// of little help, however good its links. And when a machine's disk is slow, the probes of all its replicas would keep it so.
+func (p *LinkProbes) slowDiskRest() time.Duration {
+	return p.Timing.SlowDiskRest(max(p.Disk.syncs.recent[0], p.Waited(p.Disk.probingSince)))
 }
 
 // repeat runs a probe while the run lasts. The probe returns the least rest that it needs.
@@ -173,8 +184,8 @@ func (p *LinkProbes) retest(s *probeRun, l *link) {
 }
 
 // measureDisk probes the disk, and returns how long to rest. It rests least
-// while a primary's disk is slow, since the primary is moved on that evidence.
-func (p *LinkProbes) measureDisk() (rest time.Duration) {
+// while a primary's disk has just turned slow, since the primary is moved on that evidence.
+func (p *LinkProbes) measureDisk(s *probeRun) (rest time.Duration) {
 	syncs, took := &p.Disk.syncs, p.Disk.Probe()
 	for range syncs.recent {
 		if syncs.recovering() {
@@ -182,9 +193,9 @@ func (p *LinkProbes) measureDisk() (rest time.Duration) {
 		}
 	}
 	if p.Parent.Leading() && syncs.lately() > p.Timing.SlowCommit() {
-		return 0
+		return min(p.slowDiskRest(), max(p.Sched.Now().Sub(s.began)-p.Timing.MeanOver(), 0))
 	}
-	return max(took, p.Timing.LinkProbeGap(env.MaxWait)/2)
+	return max(took, p.slowDiskRest(), p.Timing.LinkProbeGap(env.MaxWait)/2)
 }
 
 // measureLink probes a link again and again while it seems sound, to find out whether it is.
@@ -192,7 +203,7 @@ func (p *LinkProbes) measureDisk() (rest time.Duration) {
 func (p *LinkProbes) measureLink(s *probeRun, l *link) (rest time.Duration) {
 	for again := true; again; {
 		rest += p.probeLink(l)
-		if again = l.quick > 0 && p.run == s; again && rest > p.Timing.LinkProbeGap(env.MaxWait) {
+		if again = l.quick > 0 && p.run == s && p.slowDiskRest() == 0; again && rest > p.Timing.LinkProbeGap(env.MaxWait) {
 			break // large probes go on after a rest
 		}
 	}
@@ -261,7 +272,7 @@ func (p *LinkProbes) measurePort(s *probeRun, l *link) {
 		}
 		l.portOpen = p.Peers.DialPort == nil || getsIn() || getsIn()
 		l.tried = true
-		p.Sched.Sleep(max(p.Timing.Look()/2, p.Timing.LinkProbeGap(p.Sched.Now().Sub(s.began))))
+		p.Sched.Sleep(max(p.Timing.Look()/2, p.slowDiskRest(), p.Timing.LinkProbeGap(p.Sched.Now().Sub(s.began))))
 	}
 }
 

@@ -68,3 +68,21 @@ func TestDeferredFailoversCostFewRequests(t *testing.T) {
 		s.expect(failover < 35, "a failover takes %.1f requests", failover)
 	}))
 }
+
+// Where a whole fleet shares a few disks, the probes of its troubled shards could keep those slow for good.
+func TestShardsWhoseDisksAreAllSlowAreProbedLittle(t *testing.T) {
+	t.Parallel()
+	const shards = 40
+	tellOfFleet(t, shards, func(s story) {
+		s.awaitFleet(time.Minute)
+		s.world.Run(6 * time.Second)
+		wait := func() { s.world.Run(20 * time.Second) }
+		calm := logEach(t, "a calm shard, each second", s.requestsDuring(wait), 20*shards)
+		for _, m := range s.machines {
+			defer s.slowDisks(m.placed(), 200*time.Millisecond)()
+		}
+		slow := logEach(t, "one that has just turned slow", s.requestsDuring(wait), 20*shards)
+		logEach(t, "one that stays slow", s.requestsDuring(wait), 20*shards)
+		s.expect(slow < 3*calm, "a slow shard makes %.1f requests a second, and a calm one %.1f", slow, calm)
+	})
+}
