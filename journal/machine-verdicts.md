@@ -39,7 +39,7 @@ In the simulation, with the rule taken out (internal/lab/sim/machines_test.go):
 | The budget | a machine that is 20% idle takes 12 primaries within 0.7 s | 8 at most, from two agents |
 
 On real processes, 36 shards on three shared cores, one run: every replica of one host took 300 ms to sync. For 3 s of that nothing moved. For 15 s, its five primaries left as one drain.
-But in an outside check by a model, with 150 ms for 2 s, a host's primaries were moved as slow in 2 runs of 3. The likely cause is that followers report their syncs only every 2 s, so a shard's own test can come before the verdict.
+An outside check by a model then found that [150 ms for 2 s did move primaries](bugs/passing-slow-disk-moves-primaries.md), which is fixed.
 
 **No real hypervisor's steal has been tried**, and neither has the full fleet. The thresholds, 20% stolen and 10% idle, come from the runs above.
 
@@ -87,7 +87,28 @@ For 9030127 we first had an agent wait after it saw a member return. That left 1
 Primaries were once deposed 1.7 s after a long cut had healed. One drill with a cut of 60 s, and the global store frozen meanwhile, moved none.
 Others were moved as slow while 1,200 replicas started. The rule for starved machines is meant for that, but it was not reproduced.
 
-## An open regression
+## A regression in `drills/sick-primary.yaml`
 
-On eight quiet cores `drills/sick-primary.yaml` passed three times of three with 0.3, and twice with `c7c4fd3`. The other run moved seven primaries of eight.
-It is not traced, and the verdicts are only a suspect. A blocked port was left after 2.8 s in each run, as with 0.3.
+On eight quiet cores the drill passed three times of three with 0.3, and twice with `c7c4fd3`. The other run moved seven primaries of eight. On crowded cores it also missed its 5 s for a blocked port.
+We suspected the verdicts for both, and were wrong about both.
+
+**The primary that stayed.** To see a rare miss often, 24 shards each got the drill's lossy inward links, for 10 s. Each row is one run, on three shared cores.
+
+| Build | Moved within 10 s |
+| --- | --- |
+| 0.3 | 24 |
+| before the fix | 21 |
+| after it | 24 |
+
+Behind lossy links a primary's followers stall by turns. The fix for seed 20014484, above, took a stalled follower for one that is left behind, and so unfit to lead. The other follower needed that one
+for its write quorum, so no member would do better. A stall no longer counts against a follower if all of the primary's links are bad and the follower has a good one.
+
+Two more runs before the fix, on cores that other work had filled, moved only 2 and 9. Machines with no idle time and two slow primaries are starved, and then links are not believed. That is as designed, and is its price.
+
+**The blocked port.** Four tries in a row must fail. One late heartbeat ended the round, and the next began 1.9 s after it. Such a try is now left out of the count, and the round goes on.
+In the simulation, one pause of 0.3 s delayed a move of 2.9 s by up to 2.2 s or more, and now by 1.1 s at most.
+
+## A fleet with a four-hundredth of a core
+
+In `late-repair-on-full-processors` the cell's store itself gets too little of the processor to answer in time, and its agents log it as down again and again. No lock can be had, so no start is sent.
+No rule of the agent's can cure that: the stores need processors of their own.

@@ -46,3 +46,7 @@ At 0.8 s locks are now taken, but their leases run out. I had guessed that a ren
 loop has not ticked for 300 ms, and that loop is the one that syncs. A longer lease would cure it, but a moved store and a hold both wait for that lease.
 
 If every member's disk stops altogether, an agent may now call the store down after 6 s, not 1.5.
+
+The case `global-store-with-slow-syncs` shows it. In one run with three killed primaries, a lock took 2.6 to 8.1 s, since rivals' claims and every agent's probes queued behind the same syncs.
+That is past both the lease of 4 s and a request's limit of 6 s. We had meant to overlap the renewals, but that helps only while a renewal takes under 3 s, so it was not built.
+With syncs of 0.1 s the same failovers took 0.5 to 0.6 s.

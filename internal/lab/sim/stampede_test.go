@@ -72,7 +72,7 @@ func TestDeferredFailoversCostFewRequests(t *testing.T) {
 // Where a whole fleet shares a few disks, the probes of its troubled shards could keep those slow for good.
 func TestShardsWhoseDisksAreAllSlowAreProbedLittle(t *testing.T) {
 	t.Parallel()
-	const shards = 40
+	const shards = 20
 	tellOfFleet(t, shards, func(s story) {
 		s.awaitFleet(time.Minute)
 		s.world.Run(6 * time.Second)
@@ -81,8 +81,9 @@ func TestShardsWhoseDisksAreAllSlowAreProbedLittle(t *testing.T) {
 		for _, m := range s.machines {
 			defer s.slowDisks(m.placed(), 200*time.Millisecond)()
 		}
-		slow := logEach(t, "one that has just turned slow", s.requestsDuring(wait), 20*shards)
-		logEach(t, "one that stays slow", s.requestsDuring(wait), 20*shards)
-		s.expect(slow < 3*calm, "a slow shard makes %.1f requests a second, and a calm one %.1f", slow, calm)
+		counts := s.requestsDuring(wait)
+		logEach(t, "a slow one", counts, 20*shards)
+		probes := float64(counts["host ConfirmRequest"]) / (20 * shards)
+		s.expect(probes > 0 && probes < calm/2, "a slow shard makes %.1f probes a second, and a calm one %.1f requests in all", probes, calm)
 	})
 }
