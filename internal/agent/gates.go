@@ -44,7 +44,7 @@ func (r *repairer) choose(observed *fault.Replica, finding *fault.Finding) (faul
 		return fault.None, p
 	}
 	d.pickRemedy()
-	return d.remedy, firstClosed(d.ordersAndOpenTerm, d.freshView, d.cellStore, d.backoff)
+	return d.remedy, firstClosed(d.ordersAndOpenTerm, d.freshView, d.silentMachine, d.cellStore, d.backoff)
 }
 
 func (d *dueRepair) pickRemedy() {
@@ -81,6 +81,14 @@ func (d *dueRepair) freshView() *pause {
 		return nil
 	}
 	return &pause{api.Wait_WAIT_TURN, "this agent to take in a change to the shard", d.agent.Timing.Turn}
+}
+
+// silentMachine sends no repair to a machine that has gone. Its hundreds of watches take seconds to find that out, each for itself.
+func (d *dueRepair) silentMachine() *pause {
+	if d.remedy == fault.Mend && d.r.machine.Silent() || d.remedy == fault.Retire && d.r.hostSilent() {
+		return &pause{api.Wait_WAIT_HOST, d.r.member().GetHost() + " to answer", d.agent.Timing.Pause}
+	}
+	return nil
 }
 
 func (d *dueRepair) cellStore() *pause {

@@ -166,10 +166,10 @@ func (in *inspector) inspect(name string, request *api.StatusRequest, least time
 	heardAgain := func() bool {
 		return earlier != nil && shard.Count(seen.asked, func(id string) bool { return earlier.Answers[id] != nil && round.Answers[id] == nil }) == 0
 	}
-	// Nor is it waited for during another's term change, or this agent might never look between that one's attempts.
+	// Nor is it waited for long during another's term change, or this agent might never look between that one's attempts.
 	pointless := func() bool { return seen.lacksOnlySilentPrimary() && (early || earlier == nil && seen.Changing()) }
 	decided := round.Await(timeout, func() bool { return enough() || pointless() || heardAgain() }) && enough()
-	if !decided && earlier != nil {
+	if !decided && (earlier != nil || !early) {
 		round.Linger(in.answersWithin(seen.asked, a.Timing.Turn) - a.Sched.Now().Sub(start)) // the others may be back, and far
 	}
 	took := a.Sched.Now().Sub(start)
