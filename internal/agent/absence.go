@@ -43,6 +43,8 @@ type machine struct {
 	*reach.Machine
 	// tried is when the question that is open was sent, on behalf of a primary in doubt, or zero.
 	tried time.Time
+	// reached is when the latest question was sent that its host has answered.
+	reached time.Time
 	// configured is the host as the agent's configuration has it, or nil.
 	configured *api.Host
 }
@@ -232,8 +234,8 @@ func (r *replicaWatch) hostGone() (since time.Time, gone bool) {
 	}
 	since = slices.MaxFunc(quiet, time.Time.Compare).Add(a.Timing.HostGone())
 	lately := since.Add(-a.Timing.HostGone() - a.Timing.Machine().ShortageLingers())
-	if a.delay.LastShortage().After(lately) || a.verdicts.LastStarved(r.member().GetHost()).After(lately) {
-		// It fell silent when processors were short, and replacements would make them shorter. So it gets
+	if a.verdicts.LastStarved(r.member().GetHost()).After(lately) {
+		// It fell silent when it was short of processors, and may only be shorter now. So it gets
 		// as long as any failing replica does, and no longer: a replacement needs the rest of the time all the more.
 		since = since.Add(max(a.Timing.GiveUp()-a.Timing.HostGone()-a.Timing.ReplaceAfter(r.dataBytes), 0))
 	}

@@ -90,9 +90,9 @@ type Agent struct {
 	electiveChanges *sched.Limiter
 	// Each kind of repair is let in apart. Starts, copies and bootstraps wait in
 	// their hosts' queues, so that a mass of them holds up no mend and no failover.
-	mends, firstStarts, failovers *pace.Admission
-	copies, bootstraps            *ticket.Book
-	budgets                       map[fault.Remedy]*repairBudget
+	mends, placements, firstStarts, failovers, deferrals *pace.Admission
+	copies, bootstraps                                   *ticket.Book
+	budgets                                              map[fault.Remedy]*repairBudget
 	// reseeding holds the replicas that receive a whole copy, or are about to.
 	reseeding map[*replicaWatch]bool
 	// queuedCopies holds those that have lately had to wait for the others.
@@ -131,8 +131,11 @@ func New(o Options) *Agent {
 		copies:          ticket.NewBook(tickets, api.Work_WORK_COPY),
 		bootstraps:      ticket.NewBook(tickets, api.Work_WORK_BOOTSTRAP),
 		firstStarts:     pace.NewAdmission(o.Sched, delay, policy, pace.Size{First: 64, Most: 256, Running: 256}),
-		// A failover mostly waits for others, and writes wait for it, so they all start at once until that proves too many.
-		failovers: pace.NewAdmission(o.Sched, delay, policy, pace.Size{First: 64, Most: 64, Running: 128}),
+		placements:      pace.NewAdmission(o.Sched, delay, policy, pace.Size{First: 64, Most: 128, Running: 128}),
+		// A failover that queues must gather its evidence again, so a whole cell's start at once, until that proves too many.
+		failovers: pace.NewAdmission(o.Sched, delay, policy, pace.Size{First: 256, Most: 256, Running: 256}),
+		// Those that waited for the global store queue before they gather any.
+		deferrals: pace.NewAdmission(o.Sched, delay, policy, pace.Size{First: 32, Most: 32, Running: 32}),
 		reseeding: map[*replicaWatch]bool{}, queuedCopies: map[*repairer]queuedCopy{},
 		machines: map[string]*machine{},
 		oldPeers: oldPeers{},

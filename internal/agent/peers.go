@@ -121,7 +121,10 @@ func (l *ledger) advancing() bool {
 
 // queue counts the repairs and inspections that wait to be let in, and says how long the first has.
 func (a *Agent) queue() (waiting int, longest time.Duration) {
-	for _, w := range []*pace.Window{a.inspector.inspections, a.mends.Window, a.firstStarts.Window, a.failovers.Window} {
+	windows := []*pace.Window{
+		a.inspector.inspections, a.mends.Window, a.placements.Window, a.firstStarts.Window, a.failovers.Window, a.deferrals.Window,
+	}
+	for _, w := range windows {
 		n, first := w.Queue()
 		waiting, longest = waiting+n, max(longest, first)
 	}

@@ -312,6 +312,8 @@ func (r *repairer) start(entry *api.Repair, target repair.Target, kill bool) err
 // the shard is new: those can be a hundred thousand at once, and each that waits at a host costs requests.
 func (a *Agent) admissionOfRemedy(remedy fault.Remedy, observed *fault.Replica) *pace.Admission {
 	switch {
+	case remedy == fault.Replace || remedy == fault.Retire:
+		return a.placements // a lost machine's would keep every mend waiting, those of its replacements too
 	case remedy != fault.Start:
 		return a.mends
 	case observed.Record == nil:

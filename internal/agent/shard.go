@@ -200,7 +200,7 @@ func (s *shardWatch) step(place *pace.Permit) *pause {
 		return p
 	}
 	// Of a backlog, only those that can be acted on are inspected, since a look from before a queue is of no use after it.
-	if e.pause.wait == api.Wait_WAIT_GLOBAL_STORE && a.globalUp && s.verdict.Outcome == fault.Leaderless && !e.takeAtOnce(place, a.failovers) {
+	if e.pause.wait == api.Wait_WAIT_GLOBAL_STORE && a.globalUp && s.verdict.Outcome == fault.Leaderless && !e.takeAtOnce(place, a.deferrals) {
 		return nil
 	}
 	if s.inspected.Before(e.since) {

@@ -6,6 +6,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/cpu"
+	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
@@ -39,8 +40,12 @@ func countsOf(use *api.ProcessorUse) cpu.Counts {
 // askProcess asks a replica's host about its process.
 func (a *Agent) askProcess(host *api.Host, name string, m *api.Member, timeout time.Duration) (*api.Process, error) {
 	request, process := &api.ProcessRequest{Target: shard.Identity(a.Fleet, name, m)}, new(api.Process)
+	sent := a.Sched.Now()
 	if err := a.Net.Call(repair.HostEndpoint(host), request, process, timeout); err != nil {
 		return nil, err
+	}
+	if on := a.machine(host.GetName()); sent.After(on.reached) {
+		on.reached = sent
 	}
 	return process, nil
 }
@@ -97,6 +102,9 @@ func (s *shardWatch) awaitStarvedPrimary(seen *inspection) *pause {
 	}
 	due := asked.Add(a.inspector.answersWithin([]*api.Member{primary}, a.Timing.Turn/4) + max(a.delay.Slack(), seen.Slack()))
 	sched.Until(a.Sched, &s.changed, due.Sub(a.Sched.Now()), func() bool { return !p.asking })
+	if s.mayBeRobbed(p) {
+		return &pause{api.Wait_WAIT_DELAY, "the primary, whose machine's processors are being taken", a.Timing.Turn}
+	}
 	// A process that had questions to answer would not sleep. One that is awake is given the time to get through them.
 	awake := p.first.GetRunnable() || p.latest.GetRunnable()
 	// It is given the longer the shorter its followers are, since they would then do no better.
@@ -104,4 +112,14 @@ func (s *shardWatch) awaitStarvedPrimary(seen *inspection) *pause {
 		return nil
 	}
 	return &pause{api.Wait_WAIT_DELAY, "the primary, which is waiting for a processor", a.Timing.Turn}
+}
+
+// mayBeRobbed reports whether a hypervisor may be all that keeps the primary silent. That holds up its packets too, so it need
+// not be waiting for a processor. Its host must have answered during the silence, and must not show it to stand still.
+func (s *shardWatch) mayBeRobbed(p *primaryHost) bool {
+	a, host := s.agent, shard.Primary(p.record).GetHost()
+	now := a.Sched.Now()
+	alive := now.Sub(a.machine(host).reached) < a.Timing.Pause
+	still := p.latest != p.first && p.latest.GetRanNanos() == p.first.GetRanNanos()
+	return fault.Stolen(a.verdicts.Of(host)) && alive && !still && now.Sub(p.since) < a.Timing.Watch()
 }

@@ -194,10 +194,10 @@ func when(present bool, evidence string) string {
 
 // Patience is how long a fault must last before it is acted on. That is longer while something that may pass could explain it.
 func (s *Shard) Patience(f *Finding) time.Duration {
-	switch {
-	case f.Name == primarySlow && s.sharesSlowDisk():
+	switch robbed := Stolen(s.primaryMachine()) && Strained(s.primaryMachine()); {
+	case f.Name == primarySlow && (s.sharesSlowDisk() || robbed):
 		return f.Patience + s.Timing.Machine().SickAfter() + s.Timing.Watch() // if it lasts, the machine's drain comes first
-	case f.Name == primarySlow && s.Starved():
+	case f.Name == primarySlow && s.Starved(), f.Name == primaryDiskStalled && robbed:
 		return f.Patience + s.Timing.Watch()
 	case f.Name == primarySlow && Short(s.primaryMachine()):
 		return f.Patience + s.Timing.Machine().Look() // the next verdict may be that it is full

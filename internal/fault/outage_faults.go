@@ -19,6 +19,8 @@ const (
 	// MembersSilent names the report that consoles make from every cell's word. No one agent has the evidence for it.
 	MembersSilent = "members-silent"
 
+	primaryDiskStalled = "primary-disk-stalled"
+
 	wide  = api.Scope_SCOPE_SHARD
 	needs = "A term change needs the global store, and answers from enough of the cohort. `cellmend explain` names those that are missing."
 )
@@ -64,7 +66,7 @@ func outageFaults(p timing.Policy) Faults {
 				return s.desertion(s.primary() == nil && s.deserted(), " had no answer from it", api.Contact_CONTACT_SILENT)
 			},
 		},
-		primaryDisk("primary-disk-stalled", "a write to the primary's disk does not return, and the other members' disks are not as slow", (*Shard).stalledAlone),
+		primaryDisk(primaryDiskStalled, "a write to the primary's disk does not return, and the other members' disks are not as slow", (*Shard).stalledAlone),
 		primaryDisk("primary-disk-full", "the primary's disk is full", func(s *Shard) bool { return s.primary().GetDisk() == api.Disk_DISK_FULL }),
 		{
 			Name: CutOff, Scope: wide, Remedy: Depose, Down: true, Suspect: true, Advice: needs,

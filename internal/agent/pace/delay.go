@@ -27,8 +27,6 @@ type Delay struct {
 	replicas, hosts answerTimes
 	// queued is when a repair was last let in after a long wait.
 	queued time.Time
-	// short is when answers last showed a grave shortage.
-	short time.Time
 	// polling counts the replicas and shards that wait to be asked about again.
 	polling int
 }
@@ -41,9 +39,6 @@ func (d *Delay) NoteReplica(took time.Duration) { d.note(&d.replicas, took) }
 
 // NoteHost takes the time that a host took to answer.
 func (d *Delay) NoteHost(took time.Duration) { d.note(&d.hosts, took) }
-
-// LastShortage is when answers last showed a grave shortage of processors, or zero.
-func (d *Delay) LastShortage() time.Time { return d.short }
 
 // answerTimes is the least of some delays, and the mean of what they have lately added to that, as it was at noted.
 type answerTimes struct {
@@ -65,9 +60,6 @@ func (d *Delay) note(t *answerTimes, took time.Duration) {
 		t.ceiling, t.raised = max(4*added, minHold), now
 	}
 	t.added, t.noted = added+(min(took-t.least, t.ceiling)-added)/meanOf, now
-	if d.Slack() > d.timing.Announce() {
-		d.short = now
-	}
 }
 
 // added fades with time as well as with answers, since an agent that waits for longer asks less often.

@@ -200,6 +200,10 @@ func (r *run) readBack(shard string) {
 	for tries := 0; !v.whole() && tries < 10 && sched.Rest(ctx, surveyEvery); tries++ {
 		v = r.survey(ctx, shard)
 	}
+	// A replacement may be taking its place just now.
+	for end := time.Now().Add(check.RepairLimit / 2); len(v.serving()) == 0 && time.Now().Before(end) && sched.Rest(ctx, surveyEvery); {
+		v = r.survey(ctx, shard)
+	}
 	var replicas []load.Direct
 	for _, member := range v.serving() {
 		direct := r.database.Dial(member, "")

@@ -9,6 +9,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/agent"
 	"cellmend/internal/fault"
+	"cellmend/internal/transport"
 )
 
 // manyShards has every primary on a-host1.
@@ -252,4 +253,57 @@ func TestSlowDiskThatPassesMovesNoPrimaryOfAMachineWithManyFollowers(t *testing.
 			}
 		})
 	}
+}
+
+// Its packets are held up, so its replicas sleep and do not wait for a processor. Its host goes first, and still answers.
+func TestRobbedMachineKeepsItsPrimariesThroughAShortSilence(t *testing.T) {
+	t.Parallel()
+	tell(t, manyShards("abc", 3), func(s story) {
+		s.loadEveryShard()
+		m := s.primary().machine
+		robHalf := func(tenths int) {
+			for range tenths {
+				m.rob(50 * time.Millisecond)
+				s.run(100 * time.Millisecond)
+			}
+		}
+		robHalf(12)
+		until := s.world.Elapsed() + 1700*time.Millisecond
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			ofReplica := s.net.nodes[p.Server.Name] == &m.node && p.Server.Name != m.name
+			return []time.Duration{until - s.world.Elapsed()}, ofReplica && s.world.Elapsed() < until
+		})
+		robHalf(17)
+		s.run(10 * time.Second)
+		s.expectNoTermChange()
+	})
+}
+
+func TestRobbedMachinesPrimaryIsReplacedAtOnceIfItFreezesOrLosesPower(t *testing.T) {
+	t.Parallel()
+	for _, harm := range []Action{Pause, PowerOff} {
+		tell(t, spread("abc"), func(s story) {
+			s.loadEveryShard()
+			defer s.press(RobMachine, 5*time.Millisecond, s.primary().machine)()
+			s.run(1200 * time.Millisecond)
+			s.hit(harm, "a1", 0)
+			s.until(1600*time.Millisecond, "another member leads", s.servesAfter(1))
+		})
+	}
+}
+
+func TestLostMachineIsReplacedOnTimeThoughItsNeighbourAnswersLate(t *testing.T) {
+	t.Parallel()
+	shape := withSpares("abbc")
+	shape.OtherShards = 11
+	tell(t, shape, func(s story) {
+		s.run(3 * time.Second)
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			late := s.net.nodes[p.Server.Name] == &s.replica("b1").machine.node && p.Method == "StatusRequest"
+			return []time.Duration{200 * time.Millisecond}, late
+		})
+		s.run(10 * time.Second)
+		s.hit(PowerOff, "b2", 0)
+		s.until(10*time.Second, "a replacement is placed", func() bool { return len(s.replicas) > 4 })
+	})
 }
