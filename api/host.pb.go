@@ -412,7 +412,9 @@ type ProcessorUse struct {
 	RanNanos    uint64 `protobuf:"varint,1,opt,name=ran_nanos,json=ranNanos,proto3" json:"ran_nanos,omitempty"`
 	WaitedNanos uint64 `protobuf:"varint,2,opt,name=waited_nanos,json=waitedNanos,proto3" json:"waited_nanos,omitempty"`
 	// One of them is on a processor or in that queue now.
-	Runnable      bool `protobuf:"varint,3,opt,name=runnable,proto3" json:"runnable,omitempty"`
+	Runnable bool `protobuf:"varint,3,opt,name=runnable,proto3" json:"runnable,omitempty"`
+	// A signal has stopped it.
+	Stopped       bool `protobuf:"varint,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +466,13 @@ func (x *ProcessorUse) GetWaitedNanos() uint64 {
 func (x *ProcessorUse) GetRunnable() bool {
 	if x != nil {
 		return x.Runnable
+	}
+	return false
+}
+
+func (x *ProcessorUse) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
 	}
 	return false
 }
@@ -753,11 +762,12 @@ const file_host_proto_rawDesc = "" +
 	"\rprocessor_use\x18\a \x01(\v2\x19.cellmend.v1.ProcessorUseR\fprocessorUse\x12\x16\n" +
 	"\x06queued\x18\n" +
 	" \x01(\bR\x06queuedJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-	"\"j\n" +
+	"\"\x84\x01\n" +
 	"\fProcessorUse\x12\x1b\n" +
 	"\tran_nanos\x18\x01 \x01(\x04R\branNanos\x12!\n" +
 	"\fwaited_nanos\x18\x02 \x01(\x04R\vwaitedNanos\x12\x1a\n" +
-	"\brunnable\x18\x03 \x01(\bR\brunnable\"\x85\x01\n" +
+	"\brunnable\x18\x03 \x01(\bR\brunnable\x12\x18\n" +
+	"\astopped\x18\x04 \x01(\bR\astopped\"\x85\x01\n" +
 	"\fStartRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04kill\x18\x02 \x01(\bR\x04kill\x12\x17\n" +

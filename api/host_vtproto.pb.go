@@ -125,6 +125,7 @@ func (m *ProcessorUse) CloneVT() *ProcessorUse {
 	r.RanNanos = m.RanNanos
 	r.WaitedNanos = m.WaitedNanos
 	r.Runnable = m.Runnable
+	r.Stopped = m.Stopped
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -356,6 +357,9 @@ func (this *ProcessorUse) EqualVT(that *ProcessorUse) bool {
 		return false
 	}
 	if this.Runnable != that.Runnable {
+		return false
+	}
+	if this.Stopped != that.Stopped {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -805,6 +809,16 @@ func (m *ProcessorUse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stopped {
+		i--
+		if m.Stopped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Runnable {
 		i--
 		if m.Runnable {
@@ -1181,6 +1195,9 @@ func (m *ProcessorUse) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitedNanos))
 	}
 	if m.Runnable {
+		n += 2
+	}
+	if m.Stopped {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2083,6 +2100,26 @@ func (m *ProcessorUse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Runnable = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stopped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -224,7 +224,8 @@ func (d *dueChange) earlierFailures() *pause {
 	const mostCounted = 2
 	t, failures := d.agent.Timing, d.s.episode.attempts
 	idle, open := d.seen.OpenIdle()
-	if !open || failures < 2 {
+	// A copy in the open term counts as progress, and may go on long after its term change has failed.
+	if !open || failures < 2 || d.now.Sub(d.s.promisedAt) > t.LongestBackoff() {
 		return nil
 	}
 	rest := t.Abandoned() + d.seen.DiskAllowance() + time.Duration(min(failures-1, mostCounted))*t.Pause - idle

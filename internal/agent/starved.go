@@ -115,11 +115,10 @@ func (s *shardWatch) awaitStarvedPrimary(seen *inspection) *pause {
 }
 
 // mayBeRobbed reports whether a hypervisor may be all that keeps the primary silent. That holds up its packets too, so it need
-// not be waiting for a processor. Its host must have answered during the silence, and must not show it to stand still.
+// not be waiting for a processor. Its host must have answered during the silence, and must not find it stopped.
 func (s *shardWatch) mayBeRobbed(p *primaryHost) bool {
 	a, host := s.agent, shard.Primary(p.record).GetHost()
 	now := a.Sched.Now()
 	alive := now.Sub(a.machine(host).reached) < a.Timing.Pause
-	still := p.latest != p.first && p.latest.GetRanNanos() == p.first.GetRanNanos()
-	return fault.Stolen(a.verdicts.Of(host)) && alive && !still && now.Sub(p.since) < a.Timing.Watch()
+	return fault.Stolen(a.verdicts.Of(host)) && alive && !p.latest.GetStopped() && now.Sub(p.since) < a.Timing.Watch()
 }

@@ -58,6 +58,7 @@ func TestFollowerThatStallsOnThePrimarysLossyLinksCanStillRelieveIt(t *testing.T
 	for _, m := range cohort {
 		s.Answers[m.GetId()] = &api.Status{
 			Identity: &api.Identity{Replica: m.GetId()}, Record: record, Proven: true, Streaming: m.GetId() != "a", Vitals: new(api.Vitals),
+			Settings: &api.Settings{Source: "a:1"},
 		}
 	}
 	primary, toC := s.Answers["a"], &api.Link{Peer: "c", RoundTripMicros: 900_000}

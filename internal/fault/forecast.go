@@ -37,7 +37,9 @@ func WouldAcknowledge(a *api.Status) bool {
 func (s *Shard) leftBehind(a *api.Status) bool {
 	stuck := func(a *api.Status) bool {
 		old := a.GetPosition().GetTerm() < s.Record.GetTerm() && s.TermAge > s.Timing.Watch()
-		stalled := a.GetFlow() == api.Flow_FLOW_STALLED && !s.network().primarysLinksExplain(a.GetIdentity().GetReplica())
+		// One that has no source lacks only what a term change gives it.
+		stalled := a.GetSettings().GetSource() != "" && a.GetFlow() == api.Flow_FLOW_STALLED &&
+			!s.network().primarysLinksExplain(a.GetIdentity().GetReplica())
 		return a != s.primary() && (stalled || a.GetNeedsReseed() || old)
 	}
 	moving := s.eligible(func(other *api.Status) bool {

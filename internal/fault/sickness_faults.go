@@ -72,7 +72,8 @@ func sicknessFaults(p timing.Policy) Faults {
 				}) > 0
 				working := s.eligible(func(a *api.Status) bool {
 					streams := a.GetStreaming() && (a.GetProven() || !idle)
-					return a.GetReseeding() || streams && a.GetSettings().GetAck() && a.GetDisk() == api.Disk_DISK_OK
+					copies := a.GetReseeding() && a.GetReseedError() == "" // after one failure, all may fail
+					return copies || streams && a.GetSettings().GetAck() && a.GetDisk() == api.Disk_DISK_OK
 				})
 				k := shard.K(s.Record)
 				// A primary with a slow disk calls its commits slow and stalled by turns.

@@ -26,7 +26,9 @@ func (h *Host) process(_ transport.Peer, request *api.ProcessRequest) (*api.Proc
 	process.Queued = queued
 	if process.GetRunning() {
 		use := h.opts.Machine.ProcessorUse(request.GetTarget().GetReplica())
-		process.ProcessorUse = &api.ProcessorUse{RanNanos: uint64(use.Ran), WaitedNanos: uint64(use.Waited), Runnable: use.Runnable}
+		process.ProcessorUse = &api.ProcessorUse{
+			RanNanos: uint64(use.Ran), WaitedNanos: uint64(use.Waited), Runnable: use.Runnable, Stopped: use.Stopped,
+		}
 	}
 	return process, nil
 }

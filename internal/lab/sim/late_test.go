@@ -66,3 +66,27 @@ func TestReplacementJoinsThoughItsCellIsCutFromTheGlobalStore(t *testing.T) {
 		s.until(30*time.Second, "the cohort changes", func() bool { return s.term() > 1 })
 	})
 }
+
+func TestFollowerWhoseCopiesKeepFailingIsNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	endure(t, Shape{Cohort: "abcd", K: 2, Agents: 1, SyncTime: 25 * time.Millisecond}, func(s story) {
+		s.hit(DropLarge, "d1", 10)
+		s.hit(EmptyDisk, "d1", 0)
+		s.run(time.Second)
+		s.hit(KillAgent, "b1", 0)
+		s.hit(EmptyDisk, "b1", 0)
+		s.writesWithin(25 * time.Second)
+	})
+}
+
+func TestFollowerWithNoSourceCountsTowardTheNextPrimarysQuorum(t *testing.T) {
+	t.Parallel()
+	endure(t, Shape{Cohort: "abca", K: 2, Agents: 1}, func(s story) {
+		s.hit(CutAgents, "a1", 0)
+		s.hit(KillAgent, "a1", 0)
+		s.hit(Restart, "a2", 0)
+		s.run(4 * time.Second)
+		s.hit(Misconfigure, "a1", applyOff)
+		s.writesWithin(25 * time.Second)
+	})
+}

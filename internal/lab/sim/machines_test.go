@@ -295,9 +295,13 @@ func TestRobbedMachinesPrimaryIsReplacedAtOnceIfItFreezesOrLosesPower(t *testing
 func TestLostMachineIsReplacedOnTimeThoughItsNeighbourAnswersLate(t *testing.T) {
 	t.Parallel()
 	shape := withSpares("abbc")
-	shape.OtherShards = 11
+	shape.OtherShards = 19
 	tell(t, shape, func(s story) {
-		s.run(3 * time.Second)
+		s.run(time.Second)
+		for _, sh := range s.shards { // so that their watches end at different times
+			story{sh, t}.hit(Misconfigure, sh.replicas[1].id(), applyOff)
+			s.run(110 * time.Millisecond)
+		}
 		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
 			late := s.net.nodes[p.Server.Name] == &s.replica("b1").machine.node && p.Method == "StatusRequest"
 			return []time.Duration{200 * time.Millisecond}, late

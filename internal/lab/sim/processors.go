@@ -38,6 +38,7 @@ func queueOf(p *sched.Process) cpu.Queue {
 // ProcessorUse implements host.Machine.
 func (m *machine) ProcessorUse(id string) (counts cpu.Counts) {
 	counts.Ran, counts.Waited, counts.Runnable = m.fleet.replica(id).process.ProcessorUse()
+	counts.Stopped = m.fleet.replica(id).process.Paused()
 	return counts
 }
 
