@@ -69,8 +69,22 @@ At an eighth of its size (412 packed shards, 375 failovers), the last shard wrot
 - The three cores that were then left were too few. The calm fleet used 2.4 of them, the failovers took 9.1 s, and repairs really did wait for up to 4 s.
 - While they only wait for the store, agents use 1.0 cores in place of 0.45. The profile has no one cause: watches, inspections and the consoles' digests take like parts.
 
-So four cores can't show whether the goals hold on 32.
+So four cores can't show whether the goals hold on 32. [stampede.md](stampede.md) has the runs at full size.
 
 ## On a quiet machine
 
 Version 0.3 and `c7c4fd3` ran the return beside silent machines in turn, on four cores. From the cut until the last replica was back took 13.1, 11.9 and 12.7 s, against 5.8, 5.4 and 6.2 s.
+
+## The full fleet on 32, 24 and 16 machines
+
+One run each, at about `cb4bed6a`, offered 410,000 writes a second. This is what each miss was made of, by the agents' logs.
+
+| Miss | Made of | What was done |
+| --- | --- | --- |
+| Two destroyed machines' replicas were replaced after 23 s on 32 machines, and 30.7 s on 24, which broke P1 | Nothing began for 15 s, not 6. Any late answers in a cell counted as a shortage, and lengthened the wait for every machine there | That rule is gone. Only the lost machine's own verdict counts |
+| | The new replicas' mends then waited behind the placements still to come | Placements have a window of their own |
+| A cut-off cell's slowest shard took 3.1 s | Each agent began 64 failovers at once, and the rest 0.7 to 1.6 s later, though the first had taken only 0.35 s. One that has queued must inspect its shard again | 256 begin at once. The simulation had shown no gain from that, above |
+| Replicas took up to 8.9 s to return from a power cut | The four hosts came back 2.5 s apart. Each began its starts at once, and needed 3.2 to 5.5 s for 375 | Nothing |
+| 1,028 mends of deposed primaries failed | They were sent to machines with no power, whose watches had yet to run out | None is sent once a machine is known to be silent |
+| 58 primaries were deposed as silent on a machine with 56% steal | It had just been found starved. But only a process that the kernel shows waiting for a processor was excused | A robbed machine whose host answers gets 2 s more, unless the process is stopped. A stalled disk there does too |
+| On 16 machines a killed primary took 24 s | The global store, whose members' machines had no idle time. Locks took 1 to 2 s, and twice it was down for 10 s or more. Fences took under 0.25 s | Nothing. The logs don't say whether its disks or its network were the cause |

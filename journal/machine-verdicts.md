@@ -60,6 +60,9 @@ The plan was for the verdict to replace the agent's three older rules. It did no
 | Waiting out the slack that replicas report | pass | [Real starts on two cores](bugs/start-on-two-cores.md) needed it, and those were not run without it. A verdict says whether to act, and not how long an answer may take. |
 | Stretching waits by the delay of answers | pass | The same. It also sees the agent's own machine, which may have no host. |
 
+One use of that delay did go later. Late answers anywhere in a cell gave each of its silent machines 9 s more, which [broke P1 in the full fleet](by-machine.md#the-full-fleet-on-32-24-and-16-machines).
+The machine's own verdict now decides that.
+
 A full cell still replaces a lost replica, on a starved machine last. To replace nothing would break P1 for as long as the load lasted, with the shard one failure from stopping.
 
 ## Wrong guesses
