@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -91,9 +92,12 @@ type Bulk struct {
 	ValueBytes int
 }
 
-// Preload writes data to a shard, before Run.
+// Preload writes data to a shard, before Run. It goes on through a failover, whose failed writes are recorded like any other.
 func (l *Load) Preload(ctx context.Context, shard string, bulk Bulk) error {
 	const bytesAtOnce, mostAtOnce = 512 << 10, 512
+	const patience = time.Minute
+	var acknowledged atomic.Int64
+	acknowledged.Store(l.now())
 	size := bulk.ValueBytes
 	s := l.byName[shard]
 	group, ctx := errgroup.WithContext(ctx)
@@ -105,7 +109,12 @@ func (l *Load) Preload(ctx context.Context, shard string, bulk Bulk) error {
 			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 			defer cancel()
 			_, err := s.perform(ctx, l.prober, op, size)
-			return err
+			if err == nil {
+				acknowledged.Store(l.now())
+			} else if time.Duration(l.now()-acknowledged.Load()) > patience {
+				return err
+			}
+			return nil
 		})
 	}
 	return group.Wait()
