@@ -95,6 +95,9 @@ func (f *restoreFlags) restore(ctx context.Context, op *operation, job *upkeep.R
 		return op.conclude(report, "The restore is prepared. Run it without --prepare-only to make it, or with --cancel to free its room.", nil)
 	}
 	warning := fmt.Sprintf("This GIVES UP every write that %s has acknowledged after %s, and drops its replication slots.", name, to)
+	if f.lost {
+		warning += " You vouch that the members which do not answer take no more writes."
+	}
 	if err := f.confirm(ctx, op, name, warning); err != nil {
 		return op.conclude(report, "", err)
 	}
