@@ -359,3 +359,19 @@ func TestACopyIsOneStreamIfEitherEndKnowsNoOther(t *testing.T) {
 	f.copyFrom(source)
 	c.within(time.Second, "following", func() bool { return f.healthy() && f.has("large") })
 }
+
+func TestATermChangesCopyStandsStillIfOnlyItsListArrives(t *testing.T) {
+	c, primary, f, other := serving(t)
+	f.set("fetch", "no")
+	primary.outrun()
+	c.lose = func(p transport.Packet) bool { return len(p.Answer) > 1400 }
+	for _, r := range c.replicas {
+		c.must(r.fence(2))
+	}
+	for _, source := range []*replica{primary, other, primary} {
+		c.must(f.sync(2, source))
+	}
+	if s := f.status(); s.OpenIdleMs < 11_000 {
+		t.Errorf("after 12 s with no block, it has been idle for %d ms", s.OpenIdleMs)
+	}
+}

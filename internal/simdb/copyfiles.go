@@ -95,7 +95,8 @@ func (c *copySource) add(name string, body []byte) {
 	c.ready = append(c.ready, engine.FileOf(name, body))
 }
 
-func (c *copySource) Progress() uint64 { return c.frames }
+// Progress stays 0, since the next file is always ready.
+func (*copySource) Progress() uint64 { return 0 }
 
 // TakeCopy implements engine.Engine.
 func (db *DB) TakeCopy() (engine.CopyTarget, error) {

@@ -258,9 +258,12 @@ func (t *Taking) startClocks() {
 }
 
 func (t *Taking) takePage(page *api.ListPage) error {
-	if len(page.GetFiles()) > 0 || page.GetBarrier() || page.GetProgress() != t.sourceProgress {
+	// A page that only announces blocks is no progress. It may pass where they can't, and each new try at the copy would bring it again.
+	onlyEmptyFiles := len(page.GetFiles()) > 0 && page.GetEnd() == t.layout.end
+	switch waited := t.Sched.Now().Sub(t.heard); {
+	case onlyEmptyFiles || page.GetProgress() != t.sourceProgress:
 		t.noteAnswer(page.SizeVT())
-	} else if waited := t.Sched.Now().Sub(t.heard); waited > t.Timing.Source() {
+	case waited > t.Timing.Source():
 		return t.blameSource(fmt.Errorf("it has not got on for %v", waited.Round(time.Second)))
 	}
 	t.startClocks()
