@@ -69,7 +69,24 @@ func keepsUp(a *api.Status) bool { return a.GetStreaming() || a.GetLeading() }
 func (t *Tools) askPeers(target Target) ([]*api.Member, *Round) {
 	name := target.Registration.GetShard()
 	peers := Union(target.Record.GetCohort(), Members(t.Directory.Replicas(name)))
+	peers = Union(peers, t.siteOf(target))
 	return peers, t.Ask(name, peers, t.Timing.Answer())
+}
+
+// siteOf lists the replicas of a target's far site. No record has them, and a cell's store has only its own, so it asks the primary.
+func (t *Tools) siteOf(target Target) (site []*api.Member) {
+	self, primary := target.Registration.GetMember(), shard.Primary(target.Record)
+	if primary == nil || !shard.Far(target.Record, self) {
+		return nil
+	}
+	round := t.Ask(target.Registration.GetShard(), []*api.Member{primary}, t.Timing.Answer())
+	round.Linger(t.Timing.Answer())
+	for _, f := range round.Answers[primary.GetId()].GetFollowers() {
+		if shard.SameRegion(target.Record.GetPolicy(), f.GetMember(), self) {
+			site = append(site, f.GetMember())
+		}
+	}
+	return site
 }
 
 // SoundReplicas counts the target's peers that answer and have all of the shard's data.

@@ -1,0 +1,27 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"cellmend/internal/transport"
+)
+
+func TestACopyComesFromTheNearestSoundFollower(t *testing.T) {
+	shape := Shape{Cohort: "abc", Observers: "dde", FarCells: "de", K: 1, Agents: 1}
+	for receiver, source := range map[string]string{"b1": "c1", "d1": "d2", "e1": "d"} {
+		tell(t, shape, func(s story) {
+			s.run(2 * time.Second)
+			var asked string
+			s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+				if p.Method == "CopyRequest" {
+					asked = p.Server.Name
+				}
+				return nil, false
+			})
+			s.corruptState(s.replica(receiver))
+			s.expect(strings.HasPrefix(asked, source), "%s copied from %q", receiver, asked)
+		})
+	}
+}
