@@ -1,7 +1,5 @@
 # A small copy over a long or lossy link misses the 30 s
 
-This is open.
-
 ## Found by
 
 An outside check of PostgreSQL, by a model.
@@ -13,12 +11,12 @@ At 100 ms with 1% loss it took 18 s, and with no delay 2 s. Nothing was lost.
 
 ## Cause
 
-A copy has one request out at a time, and an answer carries at most 1 MiB. A PostgreSQL copy also pads its last WAL segment to 16 MiB.
+A copy had one request out at a time, and an answer carried at most 1 MiB. A PostgreSQL copy also padded its last WAL segment to 16 MiB.
 
-## Why it stays
+## Fix
 
-No fix was tried. Several pieces in flight would change the protocol of every copy, and larger pieces the bounds on a message and on how soon a stalled copy is noticed. There was no time left to test either.
+A copy now has a window of up to 32 MiB over eight connections, sends no block of zeros, and is compressed where the link is the limit. [copies.md](../copies.md) has the design.
 
 ## Test
 
-cases/open/far-copy-misses-30-s.
+cases/fixed/far-copy-misses-30-s, and `TestACopyFillsALongLinkAndKeepsItsQueueShort` and `TestACopyOutlastsLostMessages` in internal/guard.
