@@ -104,7 +104,11 @@ func TestManyBulkWritersAreAllHeldBackThoughNoneDraws(t *testing.T) {
 		loads = append(loads, begin(t, loader, `do $$ begin while not exists (table enough) loop
 			insert into t select repeat('x', 1000) from generate_series(1, 100); perform pg_sleep(0.05); end loop; end $$`))
 	}
-	running := func(loader *pgconn.PgConn) bool { return !strings.EqualFold(cpu.State(int(loader.PID())), "T") }
+	running := func(loader *pgconn.PgConn) bool {
+		// One that is paused may have the lock by which the table is extended.
+		blocked := a.inside(fmt.Sprintf("select cardinality(pg_blocking_pids(%d)) > 0", loader.PID())) == "t"
+		return !blocked && !strings.EqualFold(cpu.State(int(loader.PID())), "T")
+	}
 	commit := a.state().Durable.Index
 	eventually(t, "all are paused while the write quorum creeps on", func() bool {
 		commit++

@@ -22,6 +22,8 @@ const (
 	busyPace, pausedPace, idlePace = 500 * time.Microsecond, 5 * time.Millisecond, 25 * time.Millisecond
 	// After each longestPause, a writer is eased for each easeCost that the write quorum has taken meanwhile.
 	longestPause, easeCost = 500 * time.Millisecond, 512 << 10
+	// One is eased every leastEasing however little that is.
+	leastEasing = 2 * time.Second
 	// A lead of bulkLead is reported as a bulk load, for bulkLasts, which outlasts the guard's memory of slow commits and probes.
 	bulkLead, bulkLasts = 4 << 20, 3 * time.Second
 )
@@ -123,9 +125,9 @@ func (p *pacer) pause(ctx context.Context, now progress, written wal.LSN) {
 	case now.at.Sub(p.advanced.at) > 2*longestPause:
 		p.eased = now
 		p.writers.Ease(p.writers.Paused())
-	case taken >= easeCost:
+	case taken >= easeCost || now.at.Sub(p.eased.at) > leastEasing:
 		p.eased = now
-		p.writers.Ease(int(taken / easeCost))
+		p.writers.Ease(max(int(taken/easeCost), 1))
 	}
 	p.writers.Pause()
 	// A writer that is paused fills no segment, and so flushes nothing.
