@@ -148,7 +148,7 @@ func (s *Survey) takeRow(kind, name, value, types string) error {
 			return errComputedName
 		}
 	case "seeds":
-		if s.tracker.words.mayHave(name) {
+		if s.tracker.calls.mayHave(name) {
 			return errSeeded
 		}
 	case "asks":

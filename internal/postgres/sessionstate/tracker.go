@@ -16,7 +16,7 @@ var hasSensitiveLiteral = regexp.MustCompile(`(?i)^[^']*(?:'[^']*'[^']*)*'[^']*(
 // Tracker follows one client's requests. The zero value is a new session's.
 type Tracker struct {
 	names names
-	words words
+	calls calls
 	draws draws
 	// naming has the prepared statements that take a setting's name as a parameter.
 	naming map[string]bool
@@ -76,7 +76,7 @@ func (t *Tracker) scan(text []byte) (byParameter bool) {
 	if len(lower) <= 4*overlap {
 		t.lower = lower
 	}
-	t.words.take(lower)
+	t.calls.take(lower)
 	t.draws.scan(lower)
 	return t.scanSettings(lower)
 }
