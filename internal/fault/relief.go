@@ -186,7 +186,9 @@ func (s relief) causeMayLieElsewhere() bool {
 
 // toldOfOutage lists the members that could take over from a primary which only they can hear.
 func (s relief) toldOfOutage() []string {
-	if s.primary() != nil || s.relayed() == "" || !s.couldCommit() {
+	// Followers that are at fault are left to their own cells for a time. After that a term change puts them right.
+	unrepaired := s.StalledFor > s.Timing.Unrepaired() && len(s.Held) == 0
+	if s.primary() != nil || s.relayed() == "" || !s.couldCommit() && !unrepaired {
 		return nil
 	}
 	return s.quickerThan(s.stall())

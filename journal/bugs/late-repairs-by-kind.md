@@ -1,7 +1,7 @@
 # Late repairs and one needless move, by kind
 
 The simulation found these, at about one in 25,000 seeds. Any change to the agent's timing changes which seeds fail, and most of the old ones soon passed by luck.
-So each kind that was fixed has a scripted test, in `late_test.go` or `caution_test.go` of internal/lab/sim.
+So each kind that was fixed has a scripted test, in `late_test.go` or `caution_test.go` of internal/lab/sim. Seed 20337595 failed in 11 timings of 12, so it serves as its own.
 
 ## Fixed
 
@@ -14,6 +14,7 @@ So each kind that was fixed has a scripted test, in `late_test.go` or `caution_t
 | 90521822 | Only its own cell knew of a replacement, and that cell was cut from the global store | The cell refers the shard to the others' agents |
 | 20337595 | One follower's copies kept failing, and it was waited for, though another needed only a copy that its cell did not begin | A copy counts as under way only until one has failed |
 | 20323651 | A follower with no source, whose cell could not mend it, was taken for one that can't get the log | It counts toward the next primary's write quorum |
+| 53000303 | No agent could reach a primary whose disk had stalled, and its outage was put down to a follower that nobody mended | That holds for 10 s only |
 | 43001256 | A disk was full for 70 ms. After a reopening, the term change spent 2 s asking everyone, and then moved the primary on the old evidence | The time before a second look counts from the change's start, and not from its request for the lock |
 
 Standing back for 2.5 s after a failure had been meant to cure the third kind. But a fenced replica counts a stalled copy as progress for a second longer, and a term is abandoned only after 1.5 s more.
@@ -29,4 +30,4 @@ On real machines, a term change also gave way to a quicker one, and the agent th
 | 20142962 | An observer's disk and every store are emptied together | Nothing in the fleet remembers the observer. `cellmend apply` places it again |
 | 42001225 | Every store is emptied before any host has the shard's orders, and the global store stays down | The agent can't know the holds and the mode, and rightly waits |
 | 20334845 | A move needs the fence of the slow primary itself, and that step times out twice | Not traced further. It fails in 1 timing of 12 |
-| 832005684, 53000303 | Not traced | |
+| 832005684 | Not traced | |

@@ -74,7 +74,7 @@ It exits 0 only if every promise and expectation held, and writes the history an
 	flags.Float64Var(&startAt, "start-at", 0, "with --prepared: when the timeline starts, in Unix `seconds` (default: once all are ready)")
 	flags.StringSliceVar(&o.Outside, "outside", nil, "with --prepared: "+outsideUsage)
 	clientCores := flags.Uint8("client-cores", 0, "keep the fleet off this many processors, for the clients "+
-		"(default: one for each 16,000 writes a second, or 1,500 in SQL, and a quarter at most)")
+		"(default: one for each 16,000 writes a second, or 1,500 in SQL, or 800 shards, and a quarter at most)")
 	command.RunE = func(cmd *cobra.Command, args []string) error {
 		d, err := read(args[0])
 		if err != nil {

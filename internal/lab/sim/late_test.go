@@ -67,18 +67,6 @@ func TestReplacementJoinsThoughItsCellIsCutFromTheGlobalStore(t *testing.T) {
 	})
 }
 
-func TestFollowerWhoseCopiesKeepFailingIsNotWaitedFor(t *testing.T) {
-	t.Parallel()
-	endure(t, Shape{Cohort: "abcd", K: 2, Agents: 1, SyncTime: 25 * time.Millisecond}, func(s story) {
-		s.hit(DropLarge, "d1", 10)
-		s.hit(EmptyDisk, "d1", 0)
-		s.run(time.Second)
-		s.hit(KillAgent, "b1", 0)
-		s.hit(EmptyDisk, "b1", 0)
-		s.writesWithin(25 * time.Second)
-	})
-}
-
 func TestFollowerWithNoSourceCountsTowardTheNextPrimarysQuorum(t *testing.T) {
 	t.Parallel()
 	endure(t, Shape{Cohort: "abca", K: 2, Agents: 1}, func(s story) {
@@ -87,6 +75,20 @@ func TestFollowerWithNoSourceCountsTowardTheNextPrimarysQuorum(t *testing.T) {
 		s.hit(Restart, "a2", 0)
 		s.run(4 * time.Second)
 		s.hit(Misconfigure, "a1", applyOff)
+		s.writesWithin(25 * time.Second)
+	})
+}
+
+func TestStalledPrimaryThatNoAgentReachesIsLeftThoughAFollowerIsUnrepaired(t *testing.T) {
+	t.Parallel()
+	endure(t, Shape{Cohort: "abcd", K: 2, Agents: 1}, func(s story) {
+		s.hit(CutAgents, "a1", 0)
+		for _, id := range []string{"a1", "c1", "d1"} {
+			s.hit(KillAgent, id, 0)
+		}
+		s.hit(Misconfigure, "c1", ackOff)
+		s.hit(Misconfigure, "d1", ackOff)
+		s.hit(StallDisk, "a1", 0)
 		s.writesWithin(25 * time.Second)
 	})
 }
