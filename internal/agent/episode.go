@@ -122,6 +122,8 @@ type episode struct {
 	// locked is since when the lock has been found taken, with no progress by its holder.
 	locked time.Time
 
+	// failed is when a term change last did so after it had got the lock.
+	failed time.Time
 	// blocked is set if the last attempt found too few answers, as it may after a reopening.
 	blocked bool
 

@@ -224,9 +224,12 @@ func (d *dueChange) earlierFailures() *pause {
 	const mostCounted = 2
 	t, failures := d.agent.Timing, d.s.episode.attempts
 	idle, open := d.seen.OpenIdle()
-	// A copy in the open term counts as progress, and may go on long after its term change has failed.
-	if !open || failures < 2 || d.now.Sub(d.s.promisedAt) > t.LongestBackoff() {
+	if !open || failures < 2 {
 		return nil
+	}
+	if d.s.promised == d.s.givenUp {
+		// A copy counts as progress, and may go on long after its term change has failed. No other agent acts meanwhile.
+		idle = max(idle, d.now.Sub(d.s.episode.failed)-t.CopyStalled())
 	}
 	rest := t.Abandoned() + d.seen.DiskAllowance() + time.Duration(min(failures-1, mostCounted))*t.Pause - idle
 	return until(d.now.Add(rest), d.now, api.Wait_WAIT_BACKOFF, "other agents to try, since its own attempts have failed")

@@ -46,9 +46,8 @@ type shardWatch struct {
 	headStart *repair.HeadStart
 	// ticket is its bootstrap's, in its hosts' queues.
 	ticket *ticket.Ticket
-	// givenUp is the last term that this agent reserved, and promised the highest that it has seen promised, first at promisedAt.
+	// givenUp is the last term that this agent reserved, and promised the highest that it has seen promised.
 	givenUp, promised uint64
-	promisedAt        time.Time
 	// primaryHost is nil until the primary is first found silent.
 	primaryHost *primaryHost
 	// tried lists the members that have failed as primary, or failed to become it. The last did so at triedAt.
@@ -297,7 +296,7 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 		return len(seen.Answers) < len(seen.asked) && seen.StalledFor > 0 && max(seen.StalledFor, c.entry.Patience) > s.agent.Timing.LongStall()
 	})
 	if promised := repair.Answers(seen.Answers).Promised(); promised > s.promised {
-		s.promised, s.promisedAt, e.locked = promised, now, time.Time{} // the lock's holder is advancing
+		s.promised, e.locked = promised, time.Time{} // the lock's holder is advancing
 	}
 	// A term change that is under way may yet fail for want of the silent.
 	if seen.Serving() || len(seen.findings) == 0 && !seen.Changing() || e.far == nil {
@@ -312,6 +311,10 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 	if len(seen.findings) == 0 || seen.Record != s.record() {
 		e.see(nil, now)
 		e.locked = time.Time{}
+		if idle, _ := seen.OpenIdle(); seen.Changing() {
+			// The next look comes no later than the term may be abandoned.
+			again = min(again, max(s.agent.Timing.Abandoned()+seen.DiskAllowance()-idle, s.agent.Timing.Turn))
+		}
 		return nil, &pause{length: again}
 	}
 	var first *pause

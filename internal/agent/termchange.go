@@ -93,6 +93,7 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, plan *
 // noteFailure takes in an attempt that got the lock and then failed.
 func (s *shardWatch) noteFailure(seen *inspection, finding *fault.Finding, plan *repair.Plan, retry *retryState) {
 	a := s.agent
+	s.episode.failed = a.Sched.Now()
 	if next, _ := plan.Next(seen.Answers); !plan.Elective && seen.Record != nil && finding.Remedy != fault.Revive {
 		s.noteTried(next.GetPrimary())
 	}

@@ -29,5 +29,6 @@ On real machines, a term change also gave way to a quicker one, and the agent th
 | 20082906, 20162957, 20367883, 842030569 | Every sync takes over a second, and the shard needs two term changes or a whole copy | Each takes 6 to 11 s. Putting the second off would make the replacement late instead |
 | 20142962 | An observer's disk and every store are emptied together | Nothing in the fleet remembers the observer. `cellmend apply` places it again |
 | 42001225 | Every store is emptied before any host has the shard's orders, and the global store stays down | The agent can't know the holds and the mode, and rightly waits |
+| 20304984 | The only follower left must take 1,400 entries over a slow link, inside the term change | It took about 25 s in the timing that we traced |
 | 20334845 | A move needs the fence of the slow primary itself, and that step times out twice | Not traced further. It fails in 1 timing of 12 |
 | 832005684 | Not traced | |
