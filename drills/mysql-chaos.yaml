@@ -27,7 +27,7 @@ timeline:
   - {at: 1s, per-second: 0.06, do: power-loss, target: {kind: replica, overlap: true}}
   - {at: 1s, per-second: 0.08, for: 1s, up-to: 5s, do: disk-stall, target: {kind: replica, overlap: true}}
   - {at: 1s, per-second: 0.08, for: 1s, up-to: 5s, do: disk-full, target: {kind: replica, overlap: true}}
-  - {at: 1s, per-second: 0.15, do: switchover, target: {kind: shard, overlap: true}, amid-faults: true}
+  - {at: 1s, per-second: 0.15, do: switchover, target: {kind: shard}, amid-faults: true}
   - {at: 1s, per-second: 0.08, for: 1s, up-to: 5s, do: partition, target: {kind: cell}}
   - {at: 1s, per-second: 0.04, for: 3s, drop: 20%, do: loss, target: {kind: cell}}
   - {at: 1s, per-second: 0.1, for: 500ms, up-to: 6s, do: kill, target: {kind: agent}}

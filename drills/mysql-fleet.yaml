@@ -40,3 +40,4 @@ expect:
 goals:
   - {name: "wrong setting, store dead: p99 ms", figure: labels.set.repairs.p99_ms, at-most: 50}
   - {name: "primary killed: median ms", figure: labels.primary.outages.p50_ms, at-most: 200}
+  - {name: "a cell cut off: slowest ms", figure: labels.cut.outages.max_ms, at-most: 1500}
