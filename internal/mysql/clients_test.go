@@ -183,6 +183,35 @@ func TestAPlannedMoveLetsTransactionsEndAndHoldsNewOnes(t *testing.T) {
 	n.expect(rows, "1 2 3")
 }
 
+func TestAPlannedMoveLeavesNoCommitInDoubt(t *testing.T) {
+	p := newPair(t)
+	n := p.primary
+	var term uint64
+	quiesce := func(release bool) {
+		term++
+		request := &api.QuiesceRequest{Term: term, GraceMs: 1, Release: release}
+		// If the test has stood still the move is given up, and the next request begins another.
+		_ = n.try(func() error { _, err := n.Quiesce(request); return err })
+	}
+	for _, statement := range []string{"create table d.u (id int primary key)", "update d.t set v = 5", "begin; update d.t set v = 6; commit"} {
+		// The commit is the older, so it has been interrupted by the time that the other has.
+		commit := p.hold(statement)
+		slow := n.begin("insert into d.t values (3, sleep(3600))")
+		await(t, "it runs", func() bool {
+			return n.ask("select 1 from information_schema.processlist where state = 'User sleep'") == "1"
+		})
+		await(t, "the slow statement is ended", func() bool { quiesce(false); return len(slow) > 0 })
+		if err := <-slow; server.Refusal(err) == 0 {
+			t.Fatalf("its client heard %v", err)
+		}
+		unanswered(t, commit)
+		p.holding.Store(false)
+		must(t, <-commit)
+		quiesce(true)
+	}
+	n.expect("select * from d.t", "1 6")
+}
+
 func TestAFollowerWithABoundShowsNothingStale(t *testing.T) {
 	p := newPair(t, func(o *Options) { o.MaxStaleness = 2 * time.Second })
 	p.follower.expect(rows, "1")

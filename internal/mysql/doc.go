@@ -9,10 +9,11 @@
 //
 //   - log.go has the guard's calls on the log, which package txlog stores. lead.go begins and ends a term.
 //   - supervise.go starts the server again and again. One run of it is in run.go, and watch.go probes it, and calls promote.go.
-//   - A follower's server is fed by feed.go. A primary's commits pass through intake.go. Package stream speaks for both.
+//   - A follower's server, and any client that asks for the binlog, is fed by feed.go.
+//   - A primary's commits pass through intake.go. Package stream speaks for both.
 //   - Clients come through package port, which asks service.go who may come in, and when an answer may leave.
 //   - copy.go gives and takes whole copies, in the format of package copies. seed.go makes a shard's first data.
-//   - upkeep.go trims the log, marks the files, and tries the disk. state.go tells the guard how it all stands.
+//   - upkeep.go trims the log, checks the files, and tries the disk. state.go tells the guard how it all stands.
 //
 // # Turns and locks
 //

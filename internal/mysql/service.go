@@ -140,8 +140,8 @@ func (b backend) Dial(ctx context.Context) (net.Conn, error) {
 	return b.process.Dial(ctx)
 }
 
-func (b backend) EndSession(ctx context.Context, id uint32) error {
-	return b.process.Exec(ctx, fmt.Sprint("kill ", id))
+func (b backend) Interrupt(ctx context.Context, id uint32) error {
+	return b.process.Exec(ctx, fmt.Sprint("kill query ", id))
 }
 
 func (b backend) MaxClients() (room int) {

@@ -99,7 +99,7 @@ func (w *watcher) nextWait() time.Duration {
 			longest = busyProbeEvery
 		}
 	})
-	if w.pause = min(4*cmp.Or(w.pause, soonest), idleProbeEvery); w.pause >= longest {
+	if w.pause = min(2*cmp.Or(w.pause, soonest), idleProbeEvery); w.pause >= longest {
 		return untilBeat(longest)
 	}
 	return w.pause

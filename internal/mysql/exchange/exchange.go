@@ -166,6 +166,12 @@ func (t *Tracker) AwaitsRowWork() bool {
 	return t.stage == result && (t.class == reads || t.class == writes)
 }
 
+// MayCommit reports whether the command that is being answered may commit a transaction.
+func (t *Tracker) MayCommit() bool {
+	answered, inTransaction := t.Standing()
+	return !answered && t.need == readgate.Commit && (t.class != writes || !inTransaction)
+}
+
 // NextCommand returns the kind of command that the next bytes of an idle session begin, or 0.
 func (t *Tracker) NextCommand(p []byte) byte {
 	if len(p) <= wire.HeaderBytes || !t.Idle() {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"cellmend/internal/quiesce"
+	"cellmend/internal/readgate"
 )
 
 var errOverdue = errors.New("the shard's primary is being moved, and this transaction did not end in time")
@@ -51,7 +52,7 @@ func (h *holder) Open() (open []quiesce.Transaction) {
 	for _, s := range h.all() {
 		s.pump.Step(func() error {
 			if !s.began.IsZero() {
-				open = append(open, quiesce.Transaction{Began: s.began, Session: s})
+				open = append(open, quiesce.Transaction{Began: s.began, Session: s, Deciding: s.deciding()})
 			}
 			return nil
 		})
@@ -67,7 +68,9 @@ type heldSession struct {
 	began time.Time
 	// waiting is what the server has not been given, since it would begin a transaction during a hold.
 	waiting []byte
-	overdue bool
+	// id is its server's for it. Interrupted says that it is overdue, and that the server has been told to end its statement.
+	id                   uint32
+	overdue, interrupted bool
 }
 
 func (s *heldSession) Request(p []byte) error {
@@ -104,10 +107,21 @@ func (s *heldSession) Stepped() error {
 
 func (s *heldSession) Describe() string { return fmt.Sprint("a session from ", s.from) }
 
+// deciding reports whether its client would be left in doubt if it ended now.
+func (s *heldSession) deciding() bool {
+	return s.tracker.MayCommit() || max(s.checked.need, s.later.need) == readgate.Commit
+}
+
+// End never hangs up amid a commit. It interrupts the statement instead, which then fails unless its commit has begun.
 func (s *heldSession) End(force bool) {
 	s.pump.Step(func() error {
-		if s.overdue = true; force {
+		switch s.overdue = true; {
+		case !force:
+		case !s.deciding():
 			return errOverdue
+		case !s.interrupted:
+			s.interrupted = true
+			s.pump.Go(func() { s.service.interrupt(s.id) })
 		}
 		return nil
 	})

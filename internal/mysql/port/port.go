@@ -44,8 +44,8 @@ type Backend interface {
 	Settled() bool
 	// RefusedWrite says that the server has told a client that it is read-only. It does not wait.
 	RefusedWrite()
-	// EndSession kills one of the server's.
-	EndSession(ctx context.Context, id uint32) error
+	// Interrupt ends the present statement of one of the server's sessions. A commit that has begun goes on.
+	Interrupt(ctx context.Context, id uint32) error
 	// SendLog answers a command that asks for the binlog.
 	SendLog(ctx context.Context, command []byte, to *wire.Conn) error
 }
@@ -68,8 +68,8 @@ type Service struct {
 	// Bound may be set before it runs.
 	Bound   Bound
 	clients atomic.Int64
-	// ending is held to end an orphan, so that many take only one of the guard's connections.
-	ending sync.Mutex
+	// interrupting is held to end a statement, so that many take only one of the guard's connections.
+	interrupting sync.Mutex
 }
 
 // NewService returns one whose answers wait until it runs. The gate is nil for a follower, whose answers may be stale.
@@ -170,18 +170,18 @@ func (p *Port) serve(ctx context.Context, pool *proxy.Pool, conn net.Conn) {
 	}
 	lobby.Trust(conn)
 	s.tracker = exchange.NewTracker(in.chosen, service.gate == nil)
-	policy := &heldSession{session: s, from: conn.RemoteAddr()}
+	policy := &heldSession{session: s, id: in.id, from: conn.RemoteAddr()}
 	defer service.holder.add(policy)()
 	pump.Run(proxy.End{Socket: client, Conn: in.conn}, proxy.End{Socket: server, Conn: server}, policy, nil)
+	// The server would not notice that a client has left. After an outage, hundreds of such statements can wait for
+	// the same row, and each would take a commit's time ahead of the clients that are still there.
 	if pump.Close(); s.tracker.AwaitsRowWork() {
-		service.endOrphan(in.id)
+		service.interrupt(in.id)
 	}
 }
 
-// endOrphan ends a statement whose client has left, which the server would not notice. After an outage, hundreds of those can
-// wait for the same row, and each would take a commit's time ahead of the clients that are still there.
-func (s *Service) endOrphan(id uint32) {
-	s.ending.Lock()
-	defer s.ending.Unlock()
-	_ = s.backend.EndSession(s.ctx, id) // It then only runs to its end.
+func (s *Service) interrupt(id uint32) {
+	s.interrupting.Lock()
+	defer s.interrupting.Unlock()
+	_ = s.backend.Interrupt(s.ctx, id) // The statement then only runs to its end.
 }
