@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,4 +25,19 @@ func TestACopyComesFromTheNearestSoundFollower(t *testing.T) {
 			s.expect(strings.HasPrefix(asked, source), "%s copied from %q", receiver, asked)
 		})
 	}
+}
+
+// Few seeds interrupt a copy, so a short sweep may have none.
+func TestGeneratedScenariosResumeInterruptedCopies(t *testing.T) {
+	for seed := range uint64(3000) {
+		scenario := Generate(seed)
+		if !slices.ContainsFunc(scenario.Events, func(e Event) bool { return e.Aim == Transferring }) {
+			continue
+		}
+		result := Run(scenario, false)
+		if passes(t, result); result.Reached[CopyResumed] {
+			return
+		}
+	}
+	t.Error("no seed resumed a copy")
 }

@@ -18,7 +18,7 @@ func TestGeneratedScenariosKeepThePromises(t *testing.T) {
 	for _, f := range summary.Failures {
 		t.Errorf("seed %d violates %s: %s", f.Seed, f.Check, f.Detail)
 	}
-	for _, state := range []State{OverlappingChanges, RollbackAfterFence, RestoreAfterCommit, ConfirmedByAll, PromotedByCell, TailCut, WholeCopy, CopyResumed, CohortChanged, Parked, StaleToken, Held, Observed, DrainMoved, LossAccepted, FaultsStood, CouldNotServe, Pipelined, Fed} {
+	for _, state := range []State{OverlappingChanges, RollbackAfterFence, RestoreAfterCommit, ConfirmedByAll, PromotedByCell, TailCut, WholeCopy, CohortChanged, Parked, StaleToken, Held, Observed, DrainMoved, LossAccepted, FaultsStood, CouldNotServe, Pipelined, Fed} {
 		if summary.Reached[state] == 0 {
 			t.Errorf("no seed reached: %s", state)
 		}
