@@ -18,8 +18,7 @@ import (
 
 // read finds out what the fleet has: from the stores, and from the hosts where those may be behind.
 func (a *applier) read() (state State, err error) {
-	stores := 1 + len(a.cfg.Cells)
-	a.Progress("reading stores", 0, stores)
+	a.Progress("reading stores", 0, 1+len(a.cfg.Cells))
 	state = State{Told: a.Told, NewID: a.sched.Rand().Uint64() | 1}
 	err = a.persist("reading the global store", func() (err error) {
 		if a.edit, err = a.admin.BeginEdit(); err == nil {
@@ -39,17 +38,32 @@ func (a *applier) read() (state State, err error) {
 	if err != nil {
 		return state, err
 	}
-	for i, cell := range a.cfg.Cells {
-		if err := a.readCell(cell, &state); err != nil {
-			return state, err
-		}
-		a.Progress("reading stores", i+2, stores)
+	if err := a.readCells(&state); err != nil {
+		return state, err
 	}
 	a.findSpecs(&state)
 	a.dropUnproven(&state)
 	a.findRecords(&state)
 	state.Lost = a.findLost(state)
 	return state, nil
+}
+
+// readCells reads them all at once, and adds what they have in the configuration's order.
+func (a *applier) readCells(state *State) (err error) {
+	parts, failures := map[string]State{}, map[string]error{}
+	sched.Each(a.sched, a.cfg.Cells, func(cell config.Cell) {
+		var part State
+		failure := a.readCell(cell, &part)
+		parts[cell.Name], failures[cell.Name] = part, failure
+		a.Progress("reading stores", 1+len(parts), 1+len(a.cfg.Cells))
+	})
+	for _, cell := range a.cfg.Cells {
+		part := parts[cell.Name]
+		state.Replicas, state.Gone = append(state.Replicas, part.Replicas...), append(state.Gone, part.Gone...)
+		state.Unheard, state.Unlisted = append(state.Unheard, part.Unheard...), append(state.Unlisted, part.Unlisted...)
+		state.Outdated, err = append(state.Outdated, part.Outdated...), cmp.Or(err, failures[cell.Name])
+	}
+	return err
 }
 
 // readCell waits for the hosts that run to register, since a store that was restored or emptied lacks their replicas until then.
