@@ -1,6 +1,6 @@
 # MySQL
 
-Most large sharded fleets run MySQL. This entry has the reasons for the engine's design, what was checked, and what was measured.
+Most large sharded fleets run MySQL. This entry has the reasons for the engine's design, what was checked, and what was measured. [A later one](mysql-finishing.md) has newer figures.
 
 ## The guard carries the log
 
