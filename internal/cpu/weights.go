@@ -6,7 +6,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -72,6 +74,16 @@ func Wanted() (threads int) {
 	text, _ := os.ReadFile("/proc/loadavg") // every kernel has it
 	_, _ = fmt.Sscanf(string(text), "%f %f %f %d/", &load, &load, &load, &threads)
 	return threads
+}
+
+// Swamped returns a function that reports whether the whole machine has many such threads for each of its processors.
+func Swamped() func() bool {
+	const perProcessor = 5
+	processors := sync.OnceValue(func() int {
+		found, _ := filepath.Glob("/sys/devices/system/cpu/cpu[0-9]*") // the pattern is well formed
+		return max(len(found), runtime.NumCPU())
+	})
+	return func() bool { return Wanted() > perProcessor*processors() }
 }
 
 func niceness() int {

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cellmend/api"
+	"cellmend/internal/cpu"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/logins"
 	"cellmend/internal/postgres/server"
@@ -34,17 +35,21 @@ type loginSteps struct {
 	// clients counts the sessions that have asked to log in and have yet to end, and gotIn the logins that have succeeded.
 	clients, gotIn atomic.Int64
 	searches       logins.Searches
+	storm          *logins.Storm[*front.Session]
 }
 
 func newLoginSteps(e *Engine) *loginSteps {
 	step := func() *logins.Step { return logins.NewStep(loginsStuckAfter, func() { e.announce(func() {}) }) }
-	return &loginSteps{rules: step(), defaults: step(), process: step(), entrance: step(), asking: make(chan struct{}, 1)}
+	return &loginSteps{
+		rules: step(), defaults: step(), process: step(), entrance: step(),
+		asking: make(chan struct{}, 1), storm: logins.NewStorm[*front.Session](cpu.Swamped()),
+	}
 }
 
 // counting is a watcher that also counts the clients that get in.
 func (s *loginSteps) counting(watch front.LoginWatcher) front.LoginWatcher {
 	return func(login front.Login) func() {
-		if login.Refusal == nil && !isPeer(login.Client) {
+		if s.storm.Ended(login.Client.Session); login.Refusal == nil && !isPeer(login.Client) {
 			s.gotIn.Add(1)
 		}
 		return watch(login)
@@ -83,11 +88,15 @@ func (p timedPort) Admit(ctx context.Context, client front.Client) (gate front.G
 	p.e.logins.clients.Add(1)
 	context.AfterFunc(ctx, func() { p.e.logins.clients.Add(-1) }) // ctx ends with the session
 	watched := new(searchGate)
+	var leading bool
+	p.e.get(func() { leading = p.e.leading })
+	caller := callerOf(client, leading)
+	awaitTurn := p.e.logins.storm.Arrive(ctx, caller, client.Session)
 	if client.Gateway == nil { // a gateway follows the agents, and does not search
-		p.slowSearch(ctx, client, watched)
+		p.slowSearch(ctx, caller, client.Session, watched)
 	}
-	if err := ctx.Err(); err != nil {
-		return nil, err
+	if awaitTurn(func(until time.Time) { p.restInRole(ctx, leading, until) }); ctx.Err() != nil {
+		return nil, ctx.Err()
 	}
 	feedPacer{p.e}.Hurry()
 	err = p.e.logins.rules.Pass(func() error { watched.Gate, err = p.port.Admit(ctx, client); return err })
@@ -133,21 +142,27 @@ func (p timedPort) Dial(ctx context.Context) (conn net.Conn, err error) {
 	return conn, err
 }
 
-// slowSearch holds a login that is likely to be part of a search for the primary. Its two waits overlap.
-func (p timedPort) slowSearch(ctx context.Context, client front.Client, gate *searchGate) {
+func callerOf(client front.Client, leading bool) logins.Caller {
 	host, _, _ := net.SplitHostPort(client.Addr.String()) // all that have no host count as one
-	var leading bool
-	p.e.get(func() { leading = p.e.leading })
-	rest, end := p.e.logins.searches.Begin(logins.Caller{
-		Host: host, User: client.Parameters["user"], Application: client.Parameters["application_name"], OfStandby: !leading,
-	})
-	context.AfterFunc(ctx, func() { end(gate.use(client.Session, leading)) })
+	return logins.Caller{Host: host, User: client.Parameters["user"], Application: client.Parameters["application_name"], OfStandby: !leading}
+}
+
+// slowSearch holds a login that is likely to be part of a search for the primary. Its two waits overlap.
+func (p timedPort) slowSearch(ctx context.Context, caller logins.Caller, session *front.Session, gate *searchGate) {
+	leading := !caller.OfStandby
+	rest, end := p.e.logins.searches.Begin(caller)
+	context.AfterFunc(ctx, func() { end(gate.use(session, leading)) })
 	rested := time.Now().Add(rest)
 	if p.awaitTermChange(ctx); rest > 0 {
-		ctx, cancel := context.WithDeadline(ctx, rested)
-		defer cancel()
-		_ = p.e.await(ctx, func() bool { return p.e.leading != leading }) // a new role is news to the caller
+		p.restInRole(ctx, leading, rested)
 	}
+}
+
+// restInRole waits until a time, or until the replica has another role, which would be news to a caller.
+func (p timedPort) restInRole(ctx context.Context, leading bool, until time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, until)
+	defer cancel()
+	_ = p.e.await(ctx, func() bool { return p.e.leading != leading }) // either way the rest is over
 }
 
 // awaitTermChange holds a login to a standby while its shard seems about to get a new primary. Clients that have lost

@@ -71,7 +71,7 @@ func TestANewPrimaryAwaitsItsFirstClientButNoStranger(t *testing.T) {
 		"it lingers": {func(*loginSteps) {}, firstLoginPatience},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			s, began := new(loginSteps), time.Now()
+			s, began := newLoginSteps(nil), time.Now()
 			s.clients.Add(1)
 			time.AfterFunc(time.Second, func() { test.afterASecond(s) })
 			if s.awaitFirst(t.Context(), 0); time.Since(began).Round(time.Second) != test.takes {
