@@ -33,7 +33,7 @@ The plan travels as declared settings, which gave it the trial, the enforcement 
 Only the last was built. From the lock to the new primary's promotion took 592 and 634 ms at 22 MB, and 666 and 577 ms at 330 MB. The whole command took 4.6 and 5.2 s at 330 MB.
 Its cost is that every member reads the repository, and needs room for a second copy, which keeping the old data needs anyway.
 
-The simulation does not make restores, since simdb has no backups. `internal/repair` tests the order of the steps, and `TestRestoreOutlastsKills` kills every agent at each of them on real servers.
+The simulation does not make restores, since simdb has no backups. `internal/repair` tests the order of the steps, and `TestBackups/RestoreOutlastsKills` kills every agent at each of them on real servers.
 
 ## What was wrong at first
 

@@ -8,9 +8,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"cellmend/internal/backupplan"
 	"cellmend/internal/engine/kind"
@@ -148,7 +151,29 @@ func (b backedUp) labels(name string) (labels []string) {
 	return labels
 }
 
-func TestBackupsGoOnThroughFailures(t *testing.T) {
+// TestBackups gives each story a lab of its own. They mostly wait, so a few run at once where there are the processors for that.
+func TestBackups(t *testing.T) {
+	var labs errgroup.Group
+	labs.SetLimit(min(max(runtime.NumCPU()/3, 1), 3))
+	for _, story := range []struct {
+		name string
+		run  func(*testing.T)
+	}{
+		{"RestoreOutlastsKills", testRestoreOutlastsKills},
+		{"BackupsGoOnThroughFailures", testBackupsGoOnThroughFailures},
+		{"RestoreOntoReplacementsOfEveryMember", testRestoreOntoReplacementsOfEveryMember},
+		{"RestoreUnderTheSameName", testRestoreUnderTheSameName},
+		{"BackupsStandInForOneLostDiskAndForAll", testBackupsStandInForOneLostDiskAndForAll},
+	} {
+		labs.Go(func() error {
+			t.Run(story.name, story.run)
+			return nil
+		})
+	}
+	_ = labs.Wait() // each lab reports its own failures
+}
+
+func testBackupsGoOnThroughFailures(t *testing.T) {
 	b := newRepository(t)
 	b.door = startFleet(t).startGateway(t)
 	b.mustApply(t, 2, fmt.Sprintf("backup: {repository: {path: %s, cipher-type: aes-256-cbc}, credentials: %s, keep-full: 1}", b.repository, b.keys))
@@ -198,7 +223,7 @@ func TestBackupsGoOnThroughFailures(t *testing.T) {
 	}
 }
 
-func TestRestoreUnderTheSameName(t *testing.T) {
+func testRestoreUnderTheSameName(t *testing.T) {
 	b := startBackedUp(t)
 	b.run("switchover", "s0001")
 	afterB := b.write("s0001", "b")
@@ -272,7 +297,7 @@ func (b backedUp) reseed(replica, how string) {
 	b.awaitHealth(b.t)
 }
 
-func TestBackupsStandInForOneLostDiskAndForAll(t *testing.T) {
+func testBackupsStandInForOneLostDiskAndForAll(t *testing.T) {
 	b := startBackedUp(t)
 	b.run("switchover", "s0001")
 	b.awaitHealth(t)
@@ -314,7 +339,7 @@ func (b backedUp) holdRequests(method string, to ...string) (await func(count in
 	}
 }
 
-func TestRestoreOutlastsKills(t *testing.T) {
+func testRestoreOutlastsKills(t *testing.T) {
 	b := startBackedUp(t)
 	// Each round adds a row that is to stay, and one that its restore is to take away.
 	rows := "a"
@@ -381,7 +406,7 @@ func (b backedUp) awaitArchive() {
 	})
 }
 
-func TestRestoreOntoReplacementsOfEveryMember(t *testing.T) {
+func testRestoreOntoReplacementsOfEveryMember(t *testing.T) {
 	b := startBackedUp(t)
 	b.write("s0001", "b")
 	b.awaitArchive()

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -180,6 +181,10 @@ func TestARestoreBringsBackADatabaseThatWasDroppedWithNoCommitInBetween(t *testi
 		t.Errorf("for the earliest time, with no commit since the backup: %v", said)
 	}
 	stop()
+	// The present settings need not allow what the archive has.
+	b.stop()
+	b.settings = append(slices.Clone(b.settings), "max_prepared_transactions=0")
+	b.start()
 	said := b.restoreStep(api.RestoreStep_RESTORE_STEP_PREPARE, to)
 	must(t, b.do(func() error {
 		return b.engine.backups.Install(2, &api.InstallRequest{Prepared: said.GetPrepared(), Lineage: said.GetLineage()})

@@ -63,6 +63,8 @@ func (l *Launcher) Recover(ctx context.Context, data string, settings, pinned []
 	// It shares the machine's memory with the replica's own server.
 	cmd := l.command(ctx, "postgres", l.arguments(data, slices.Concat(pinned, []string{
 		"hot_standby=off", "archive_mode=off", "lc_messages=C", "shared_buffers=128MB", "huge_pages=off", "fsync=off",
+		// The primary's limit may have been any at the time. Replay with no clients takes no locks, so those tables stay small.
+		"max_prepared_transactions=16384", "max_locks_per_transaction=10", "max_pred_locks_per_transaction=10",
 	}))...)
 	cmd.ExtraFiles, cmd.SysProcAttr.Pdeathsig = []*os.File{marked}, syscall.SIGQUIT
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
