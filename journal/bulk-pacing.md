@@ -11,12 +11,12 @@ A backend makes about 400 KB of WAL in a millisecond, and such a link takes a fi
 | All writers are stopped at once, and those that hold a lock are then stepped one at a time. The lead is 1 MB, and easing is paid for by what the quorum takes | 2.8; 2.5 | 3.0 |
 | A writer is watched from the instant that it is let go, and not 5 ms later | 1.3; 1.5 | |
 | A step is 50 µs. The guard's threads have a millisecond of timer slack, which I had overlooked | 2.7; 1.5; 1.3; 1.4 | 2.0 |
-| The lead may fall to 256 KB, and grows only after two quick pauses in a row | 1.4 | |
+| The lead may fall to 256 KB, and grows only after two quick pauses in a row | 1.4; 1.4; 1.4; 2.0 | 2.9 |
 
 These ran on three crowded cores. What is left is an overshoot of about 2 MB in one cycle out of six. I take it for the guard's thread waiting behind the backend that it has just woken.
 
 The pacer now goes by all the WAL that is ahead, and no longer searches the server's buffers for draws. That removed its special look at half-copied records.
-With no write quorum for 3 s it lets a load that has not drawn go on, since no commit would gain by the pause.
+A paused writer may hold the lock by which its table is extended, so one is eased every 2 s however slow the link is. With no write quorum for 3 s it lets a load that has not drawn go on, since no commit would gain by the pause.
 
 MySQL puts a transaction in its log only as it commits, and a large value is one entry on any engine. Neither can be paced, so later commits still wait for the whole of one.
 

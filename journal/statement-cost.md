@@ -102,3 +102,52 @@ With 2 ms between cells, and each `fdatasync` held 1 ms by strace, a lone insert
 So on these cores most goals are missed. A confirmed read took 224 µs of CPU against plain's 78: 64 in the guard, 11 in its followers, and 72 more in the client and the server themselves. Less than three of the four cores were busy.
 My reading is that each process now sleeps between messages, and that waking an idle core is several times dearer on this machine than the roofline allows.
 In a profile of the primary's guard under TPC-B, clients' and backends' sockets took 33%, the commit gate's checks 11%, fetches 16%, the stream 6% and the early reader 5%.
+
+## Overlapping rounds, and a quiet machine
+
+Rounds now overlap where the followers are a millisecond or more away, and [so do fetches](far-log.md).
+
+| Change | What it gains by itself |
+| --- | --- |
+| Up to eight rounds at once on a long link | Sixteen readers at 20 ms went from 377 a second to 699, which is one round trip each. At 2 ms they went from 3,100 to 5,400, and a read costs the guard 210 µs where it cost 130. |
+| Several fetches at once | Sixteen inserters at 20 ms went from 402 a second to 620. |
+| The next round begins while the last one's answers are written | Reads went from 17,645, 17,882 and 17,687 a second to 17,887, 18,497 and 18,448. I had expected far more. Followers' guards take 18 µs a read, where they took 12 to 16. |
+| No zeros for a spare segment during a bulk load | They were 6% to 7% of each guard's profile. It was not timed alone. |
+| Backends under `SCHED_BATCH`, or guards ten steps of niceness ahead | Tried by hand on crowded cores, and not kept. The first gained nothing. The second gained up to a third, and nothing in two turns of six, and needs a privilege. |
+
+These are from `cases/slow/postgres-throughput`, with PostgreSQL 15 on a tmpfs and eight cores of a quiet machine, in turns of 3 s beside plain. Every run is listed.
+The two columns are from different sittings, and the bulk loads of the second had smaller tables beside them. The lab's slow disk took 2 ms at the older commit.
+
+| Share of plain at the port | Commit `395d530c` | Now | Goal |
+| --- | --- | --- | --- |
+| reads | 0.38; 0.48; 0.41 | 0.46; 0.47; 0.48 | 0.5 |
+| reads, on the lease | 0.63; 0.76; 0.72 | 0.79; 0.75; 0.76 | 0.8 |
+| TPC-B | 0.53; 0.46; 0.47 | 0.45; 0.47; 0.45 | 0.55 |
+| TPC-B, on the lease | 0.50; 0.53; 0.52 | 0.44; 0.44; 0.52 | 0.7 |
+| reads at 2 ms | 0.07; 0.07; 0.08 | 0.14; 0.13; 0.13 | |
+| reads at 2 ms, on the lease | 0.81; 0.73; 0.76 | 0.78; 0.75; 0.79 | 0.9 |
+| TPC-B at 2 ms | 0.53; 0.42; 0.41 | **0.51; 0.57; 0.53** | 0.5 |
+| TPC-B at 2 ms, on the lease | 0.58; 0.53; 0.62 | 0.61; 0.63; 0.69 | 0.7 |
+| bulk loads | 0.68; 0.52; 0.51 | 0.66; 0.66; 0.59 | |
+| bulk loads at 2 ms | 0.46; 0.47; 0.44 | 0.38; 0.69; 0.69 | |
+| a lone insert's time, at 2 ms with syncs of 1 ms | not comparable | 0.91; 0.88; 0.90 | 0.85 at most |
+
+Only the bold goal is met. TPC-B with no distance may be a little worse: in a sitting in turn with the older commit, an earlier build of mine had 0.45, 0.45 and 0.51, and on the lease 0.50, 0.48 and 0.54.
+
+### What the misses are made of
+
+| µs of CPU, in a middling run | Plain, in all | Client and servers | Primary's guard | Followers' guards | Share, if only CPU counted |
+| --- | --- | --- | --- | --- | --- |
+| a read on the lease | 157 | 149 | 61 | 1 | 0.74 |
+| a confirmed read | 163 | 176 | 111 | 18 | 0.53 |
+| TPC-B on the lease | 1,447 | 1,334 | 898 | 248 | 0.58 |
+| TPC-B, confirmed | 1,401 | 1,395 | 1,021 | 258 | 0.52 |
+
+The roofline above gave a hop 20 µs beside a plain read of 82. Here a plain read takes twice that, and the hop three times. In a profile of the guard under confirmed reads, on crowded cores,
+70% was in system calls. Writes to clients and backends took 37%, most of it in waking the reader. The commit gate's checks took 11%, asking the follower 9%, and reading sockets 6%.
+Under TPC-B the event loop took 48%, serving fetches 16%, the stream 6%, the early reader 6% and rounds 8%. No function of the guard's own took 1% by itself.
+
+So seven hops are 430 of a TPC-B's 900 µs in the guard. At 0.7 all the guards together could have about 730, which leaves 300 for a commit's path that takes 720.
+I see no way there while each statement crosses the guard twice, and the prototype with no hop reached only 0.76.
+
+A traced lone insert took 4.4 ms. Of that, 3.3 was the link and the follower's sync as the lab makes them, 0.4 the server, and the rest about ten wake-ups. The server's own sync was wholly hidden.
