@@ -33,6 +33,15 @@ warning that it has, and no completion.
 ## Cost
 
 A server waits for the port between two requests of a pipeline. A batch with one `Sync`, as pgx and JDBC send, is one request.
+These are statements a second of one connection, with pgbench's pipelines of 50, in turn on three crowded cores:
+
+| Pipeline | Before | After |
+| --- | --- | --- |
+| `select 1`, with one `Sync` | 56,304; 41,626; 71,517 | 55,507; 59,435; 75,139 |
+| an insert, with a `Sync` after each | 1,107; 1,077; 1,413 | 744; 973; 1,367 |
+| `select 1`, with a `Sync` after each | 29,501; 24,516; 52,322 | **5,700; 6,723; 6,059** |
+
+I had guessed that the last would halve. The port can't let reads go ahead, since any statement may call a function that writes.
 
 ## Test
 
