@@ -196,6 +196,17 @@ func (r *run) readBack(shard string) {
 	}
 	ctx, cancel := context.WithTimeout(r.life, readBackTimeout)
 	defer cancel()
+	// A move of the primary ends the sessions, and the whole shard is then read again.
+	err := r.readBackOnce(ctx, shard)
+	for tries := 0; err != nil && tries < 2 && sched.Rest(ctx, time.Second); tries++ {
+		err = r.readBackOnce(ctx, shard)
+	}
+	if err != nil {
+		r.history.Add(history.Event{Problem: &history.Problem{Text: fmt.Sprintf("%s could not be read back: %v", shard, err), Hole: []string{"P5"}}})
+	}
+}
+
+func (r *run) readBackOnce(ctx context.Context, shard string) error {
 	v := r.survey(ctx, shard)
 	for tries := 0; !v.whole() && tries < 10 && sched.Rest(ctx, surveyEvery); tries++ {
 		v = r.survey(ctx, shard)
@@ -210,11 +221,8 @@ func (r *run) readBack(shard string) {
 		defer direct.Close()
 		replicas = append(replicas, direct)
 	}
-	err := errors.New("it has no primary")
-	if len(replicas) > 0 {
-		err = r.load.ReadBack(ctx, shard, replicas)
+	if len(replicas) == 0 {
+		return errors.New("it has no primary")
 	}
-	if err != nil {
-		r.history.Add(history.Event{Problem: &history.Problem{Text: fmt.Sprintf("%s could not be read back: %v", shard, err), Hole: []string{"P5"}}})
-	}
+	return r.load.ReadBack(ctx, shard, replicas)
 }
