@@ -101,9 +101,9 @@ func (w *watchdog) lies(name string) bool {
 	// Most outages are over before the first look, and then cost the agents no report.
 	queue := w.backlog.Queue()
 	for since, pause := began, 2*doubtEvery; sched.Rest(ctx, pause); pause = doubtEvery {
-		// Only a report that owns up starts the clock again. A gap between reports does not.
+		// A report that owns up starts the clock again, and so does a partition around this client. A gap between reports does not.
 		healthy, asked := w.calledHealthy(ctx, name)
-		if !healthy && asked.After(since) {
+		if (!healthy || w.cutOffFrom(name)) && asked.After(since) {
 			since, queue = asked, w.backlog.Queue()
 		}
 		if now := w.backlog.Queue(); asked.Sub(since) >= statusLimit && now.MeanSince(queue) > longestTurn {
