@@ -88,3 +88,5 @@ One run each, at about `cb4bed6a`, offered 410,000 writes a second. This is what
 | 1,028 mends of deposed primaries failed | They were sent to machines with no power, whose watches had yet to run out | None is sent once a machine is known to be silent |
 | 58 primaries were deposed as silent on a machine with 56% steal | It had just been found starved. But only a process that the kernel shows waiting for a processor was excused | A robbed machine whose host answers gets 2 s more, unless the process is stopped. A stalled disk there does too |
 | On 16 machines a killed primary took 24 s | The global store, whose members' machines had no idle time. Locks took 1 to 2 s, and twice it was down for 10 s or more. Fences took under 0.25 s | Nothing. The logs don't say whether its disks or its network were the cause |
+
+None of those changes has been timed on the full fleet by itself.

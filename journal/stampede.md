@@ -55,3 +55,5 @@ ports and its own disk about once a second, for as long as the slowness lasted. 
 
 A member whose own sync is slow now rests twenty times that long between probes, up to 5 s, and sends no runs of them. Probes of links fell from 22.5 a second to 2.2.
 An agent's recheck still has everything measured at once, so no primary is moved on an older figure than before.
+
+**The drill has not been run at full size since.** Nor has it with the present limit of 32 deferred failovers at once in each agent, which is meant to shorten the queue behind which other repairs wait.

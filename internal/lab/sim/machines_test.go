@@ -311,3 +311,23 @@ func TestLostMachineIsReplacedOnTimeThoughItsNeighbourAnswersLate(t *testing.T) 
 		s.until(10*time.Second, "a replacement is placed", func() bool { return len(s.replicas) > 4 })
 	})
 }
+
+// Its idle replicas' watches are slow to run out, and each has been deposed meanwhile.
+func TestMachineThatIsKnownToBeSilentIsSentNoMend(t *testing.T) {
+	t.Parallel()
+	tellOfFleet(t, 20, func(s story) {
+		s.awaitFleet(time.Minute)
+		for _, sh := range s.shards { // so that their watches end at different times
+			story{sh, t}.hit(Misconfigure, sh.primary().id(), applyOff)
+			s.run(100 * time.Millisecond)
+		}
+		s.hitFor(GlobalOutage, "a1", down, 2500*time.Millisecond)
+		s.hit(PowerOff, "a1", 0)
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			withinCell := p.Caller.Cell == "a" && s.net.nodes[p.Server.Name].cell.name == "a"
+			s.expect(p.Method != "MendRequest" || !withinCell, "%s was sent a mend", p.Server.Name)
+			return nil, false
+		})
+		s.run(5 * time.Second)
+	})
+}
