@@ -53,7 +53,8 @@ The drill now starts on a disk, in 29 s. In that run the fleet did not recover: 
 We have no profile of that run. But the simulation showed a loop that would explain it. With every disk slow, an idle shard made 40 requests a second, against 7. Each member also tried two database
 ports and its own disk about once a second, for as long as the slowness lasted. On a shared disk, such probes keep it slow.
 
-A member whose own sync is slow now rests twenty times that long between probes, up to 5 s, and sends no runs of them. Probes of links fell from 22.5 a second to 2.2.
+A member whose own sync is slow now rests twenty times that long between probes, up to 5 s, and sends no runs of them.
+A primary still times its own disk as often as before: when it rested too, it was called slow for up to 5 s after its disk had recovered. Probes of links fell from 22.5 a second to 2.2.
 An agent's recheck still has everything measured at once, so no primary is moved on an older figure than before.
 
 **The drill has not been run at full size since.** Nor has it with the present limit of 32 deferred failovers at once in each agent, which is meant to shorten the queue behind which other repairs wait.

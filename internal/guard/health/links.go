@@ -91,7 +91,7 @@ func (p *LinkProbes) Keep(troubled bool) {
 	}
 	s := &probeRun{record: p.Promise.Record(), began: p.Sched.Now()}
 	p.run = s
-	p.repeat(s, func() time.Duration { return p.measureDisk(s) })
+	p.repeat(s, p.measureDisk)
 	for _, m := range s.record.GetCohort() {
 		if m.GetId() != p.ID() {
 			s.links = append(s.links, &link{peer: m})
@@ -184,8 +184,8 @@ func (p *LinkProbes) retest(s *probeRun, l *link) {
 }
 
 // measureDisk probes the disk, and returns how long to rest. It rests least
-// while a primary's disk has just turned slow, since the primary is moved on that evidence.
-func (p *LinkProbes) measureDisk(s *probeRun) (rest time.Duration) {
+// while a primary's disk is slow, since the primary is moved on that evidence, and nothing else shows its recovery.
+func (p *LinkProbes) measureDisk() (rest time.Duration) {
 	syncs, took := &p.Disk.syncs, p.Disk.Probe()
 	for range syncs.recent {
 		if syncs.recovering() {
@@ -193,7 +193,7 @@ func (p *LinkProbes) measureDisk(s *probeRun) (rest time.Duration) {
 		}
 	}
 	if p.Parent.Leading() && syncs.lately() > p.Timing.SlowCommit() {
-		return min(p.slowDiskRest(), max(p.Sched.Now().Sub(s.began)-p.Timing.MeanOver(), 0))
+		return 0
 	}
 	return max(took, p.slowDiskRest(), p.Timing.LinkProbeGap(env.MaxWait)/2)
 }

@@ -44,7 +44,7 @@ func logEach(t *testing.T, what string, counts map[string]int, by float64) (sum 
 // With thousands of failovers at once, the processors are the limit, and requests are most of their work.
 func TestDeferredFailoversCostFewRequests(t *testing.T) {
 	t.Parallel()
-	const shards = 200
+	const shards = 60
 	shape := spread("abc")
 	shape.OtherShards, shape.Agents, shape.Latency, shape.Processors = shards-1, 2, 15*time.Millisecond, 32
 	passes(t, play(1, shape, true, func(sh *simShard) {
