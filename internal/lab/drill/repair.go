@@ -151,6 +151,10 @@ func (p *repairProbe) awaitHealth(ctx context.Context, leave func()) time.Time {
 			return now
 		}
 		p.judgeClock(ctx, status)
+		if status == nil && p.calledOff(ctx) {
+			p.record.Healthy = true
+			return time.Now()
+		}
 		if p.stopped == "" && p.ran+time.Since(p.since) > giveUpAfter {
 			break
 		}
@@ -159,6 +163,16 @@ func (p *repairProbe) awaitHealth(ctx context.Context, leave func()) time.Time {
 		}
 	}
 	return time.Now()
+}
+
+// calledOff reports whether the replica was made during the drill, and has been retired from a shard that is whole without it.
+// That becomes of a replacement whose original is sound again before the swap, and it ends the repair as a swap would.
+func (p *repairProbe) calledOff(ctx context.Context) bool {
+	if _, original := p.roster.byName[p.replica.Name]; original || p.subject.Name != p.replica.Name {
+		return false
+	}
+	replicas, err := p.lab.Processes(ctx, p.replica.Shard)
+	return err == nil && !namesOf(replicas)[p.replica.Name] && p.run.survey(ctx, p.replica.Shard).whole()
 }
 
 // pollPause grows with the repair's age, and with the number of probes. But a

@@ -51,8 +51,8 @@ type strike struct {
 
 // happen carries out one occurrence, and returns once its fault is lifted.
 func (r *run) happen(ctx context.Context, o occurrence) (hit bool, err error) {
-	began := time.Now()
-	for hit, err = r.attempt(ctx, o); r.triesAgain(o, err, time.Since(began)); hit, err = r.attempt(ctx, o) {
+	clock := attemptClock{last: time.Now()}
+	for hit, err = r.attempt(ctx, o); r.triesAgain(o, err, clock.note(time.Now(), err, r.timeline.Err() == nil)); hit, err = r.attempt(ctx, o) {
 		r.skipped.Add(1)
 	}
 	switch {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,6 +22,21 @@ const (
 
 // errHindered means that an order failed while another fault was at work.
 var errHindered = errors.New("another fault hindered it")
+
+// attemptClock adds up the time of an occurrence's attempts.
+// It leaves out those that were refused for want of the global store, as P4 requires, while the timeline lasts.
+type attemptClock struct {
+	last  time.Time
+	spent time.Duration
+}
+
+func (c *attemptClock) note(now time.Time, failure error, timelineLasts bool) time.Duration {
+	if !timelineLasts || !errors.Is(failure, errHindered) || !strings.Contains(failure.Error(), "the global store is down") {
+		c.spent += now.Sub(c.last)
+	}
+	c.last = now
+	return c.spent
+}
 
 // troubles records when faults were last at work on each shard. It is safe for concurrent use.
 type troubles struct {
