@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"time"
@@ -111,14 +112,17 @@ func (e *episode) hearCopy(p *api.CopyProgress, now time.Time) {
 
 // excuseCopy takes back the attempt of a large copy that was interrupted after it had got further than any before. The next goes
 // on from there, so it is no reason to back off, to give the replica up, or to turn to a worse source.
-func (r *repairer) excuseCopy(c *wholeCopy) {
-	e := r.episode
-	if e.copied.furthest <= c.furthestBefore+timing.CheapCopy {
-		return
+// Nor are the receiver's own first few restarts a reason to leave a source, whose blocks are those that it has.
+func (r *repairer) excuseCopy(c *wholeCopy, receiverStopped bool) {
+	e, retry := r.episode, cmp.Or(r.retries[c.attempt.entry.GetFault()], &retryState{entry: new(fault.Entry)})
+	gotFurther := e.copied.furthest > c.furthestBefore+timing.CheapCopy
+	if gotFurther || receiverStopped && retry.attempts < freeAttempts {
+		e.reseeds, retry.reseeds = max(e.reseeds-1, 0), max(retry.reseeds-1, 0)
 	}
-	e.reseeds, e.attempts = max(e.reseeds-1, 0), max(e.attempts-1, 0)
-	if retry := r.retries[c.attempt.entry.GetFault()]; retry != nil && retry.entry.Ladder == nil {
-		retry.reseeds, retry.attempts = max(retry.reseeds-1, 0), max(retry.attempts-1, 0)
+	if gotFurther {
+		if e.attempts = max(e.attempts-1, 0); retry.entry.Ladder == nil {
+			retry.attempts = max(retry.attempts-1, 0)
+		}
 	}
 }
 
@@ -184,6 +188,6 @@ func (r *repairer) followCopy(observed *fault.Replica, finding *fault.Finding) {
 	entry.Steps = append(entry.Steps, &api.Step{Name: "copy", Micros: r.shard.agent.Sched.Now().Sub(c.began).Microseconds()})
 	c.attempt.end(err)
 	if r.copying, r.episode.lastError = nil, err; err != nil {
-		r.excuseCopy(c)
+		r.excuseCopy(c, r.stopped() || r.status.GetBootId() != c.boot)
 	}
 }

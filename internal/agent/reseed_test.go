@@ -18,7 +18,7 @@ func TestOnlyACopyThatGetsNoFurtherCountsAsAFailedAttempt(t *testing.T) {
 		retry.attempts, e.attempts, e.reseeds, now = retry.attempts+1, e.attempts+1, e.reseeds+1, now.Add(time.Hour)
 		e.hearCopy(&api.CopyProgress{DoneBytes: done}, now)
 		e.hearCopy(nil, now)
-		r.excuseCopy(c)
+		r.excuseCopy(c, false)
 		return e.copied.advanced.Equal(now)
 	}
 	for done := uint64(gb); done <= 20*gb; done += gb {

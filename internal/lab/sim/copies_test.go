@@ -41,3 +41,20 @@ func TestGeneratedScenariosResumeInterruptedCopies(t *testing.T) {
 	}
 	t.Error("no seed resumed a copy")
 }
+
+func TestACopyKeepsItsSourceThroughARestartOfItsReceiver(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		var asked []string
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			if p.Method == "CopyRequest" && !p.Back {
+				asked = append(asked, p.Server.Name)
+			}
+			return nil, p.Method == "BlocksRequest"
+		})
+		s.needReseed()
+		s.hit(Kill, "b1", 0)
+		s.run(3 * time.Second)
+		s.expect(slices.Equal(asked, []string{"c1", "c1"}), "it copied from %v", asked)
+		s.net.Route = s.net.route
+	})
+}
