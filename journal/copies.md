@@ -86,3 +86,4 @@ data to count as lost until the rewind ends, which costs a large shard its rewin
 - **Asking the primary for its size** in the rebuild's own session hung behind a lock, and then failed every later step. A test of hung rewinds caught it before it landed.
 - **A list counted as progress.** It crosses a link that loses only large packets, and each new source sent it again, so a term change never saw its copy as stalled.
 - **A far replica copied across regions** though its site had another. Its agent knew only the cohort and its own cell, and now asks the primary.
+- **A MySQL copy reused nothing after its receiver was killed**, since the agent took the next source, whose pages differ. It now keeps the source, and the same run reused all 56 MB that had come.
