@@ -320,3 +320,24 @@ func TestWhatArrivesDuringAWaitHasAWaitOfItsOwn(t *testing.T) {
 	release <- struct{}{}
 	must(t, errors.Join(client.SetReadDeadline(time.Now().Add(time.Minute)), expect(client, more)))
 }
+
+func TestALoginThatIsCutShortGetsARefusal(t *testing.T) {
+	t.Parallel()
+	asks, _ := (&pgproto3.AuthenticationSASL{AuthMechanisms: []string{"SCRAM-SHA-256"}}).Encode(nil)
+	for _, dropped := range []bool{false, true} {
+		asked := make(chan struct{})
+		f, addr := serveWith(t, map[string]Gate{"app": gate(nil)}, func(conn net.Conn) {
+			_, _ = conn.Write(asks)
+			<-asked
+		})
+		client, _ := open(t, addr, "app", true)
+		unasked := expect(client, asks)
+		if dropped {
+			f.Drop()
+		}
+		close(asked)
+		if err := errors.Join(unasked, expect(client, refusal(errLoginCutShort))); err != nil {
+			t.Errorf("dropped %t: %v", dropped, err)
+		}
+	}
+}

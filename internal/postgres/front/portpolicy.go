@@ -71,6 +71,9 @@ func (s *portSession) Stepped() error { return nil }
 // watchLogin passes an answer to the session's login, while that lasts.
 func (s *portSession) watchLogin(answer []byte) {
 	login, ended := s.login.read(answer)
+	if asksForPassword := answer[0] == 'R' && !ended; !asksForPassword {
+		s.pump.SetParting(s.client, nil)
+	}
 	if !ended {
 		return
 	}

@@ -64,11 +64,12 @@ func (s *portSession) run(greeted func()) {
 		s.client.CloseTLS() // or libpq reports that the request failed
 		return
 	}
+	// After a refusal libpq tries its next host, and after a bare hang-up it does not.
+	s.partWith(errLoginCutShort, nil)
 	stop := s.watchDeparture()
 	server, err := s.open(packet)
 	if stop(); err != nil {
-		s.refuse(err)
-		s.client.CloseTLS()
+		s.partWith(err, err)
 		return
 	}
 	defer server.Close()
@@ -76,9 +77,20 @@ func (s *portSession) run(greeted func()) {
 	s.pump.Run(s.client, proxy.End{Socket: socket, Conn: socket}, s.policy, nil)
 }
 
-// refuse tells the client why its session ends.
+// refuse tells the client why its session ends. It is for use within a step.
 func (s *portSession) refuse(why error) {
+	s.pump.SetParting(s.client, nil)
 	_, _ = s.client.Conn.Write(refusal(why)) // the session ends either way
+}
+
+var errLoginCutShort = errors.New("this replica has stopped its server, or has another role: connect again")
+
+// partWith sets what the client is told if its session ends during its login. An end that is not nil ends it now.
+func (s *portSession) partWith(why, end error) {
+	s.pump.Step(func() error {
+		s.pump.SetParting(s.client, refusal(why))
+		return end
+	})
 }
 
 func refusal(why error) []byte {

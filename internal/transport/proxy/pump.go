@@ -70,6 +70,8 @@ type Pump struct {
 	policy Policy
 	// paused says that the policy takes no requests for now.
 	paused bool
+	// parting is what the client hears if the session ends now.
+	parting []byte
 }
 
 // Context ends with the session.
@@ -108,8 +110,20 @@ func (p *Pump) Finish() {
 	p.pool.remove(p)
 }
 
+// SetParting gives the few bytes that the client is to hear last, however the session ends, or nil. It is for use within a step.
+func (p *Pump) SetParting(client End, words []byte) { p.client, p.parting = client, words }
+
+// part is called under mu.
+func (p *Pump) part() {
+	if p.parting != nil {
+		_ = p.ToClient(p.parting) // the session ends either way
+		p.parting = nil
+	}
+}
+
 // hangUp closes both sockets. The caller holds mu.
 func (p *Pump) hangUp() {
+	p.part()
 	for _, socket := range []*Socket{p.client.Socket, p.server.Socket} {
 		if socket != nil {
 			_, _ = p.loop.watch(p, socket, 0), socket.Close() // it may be closed already
@@ -133,6 +147,7 @@ func (p *Pump) Step(work func() error) {
 	}
 	if err != nil {
 		p.cancel()
+		p.part()
 		p.client.CloseTLS()
 		p.hangUp()
 	}
