@@ -91,7 +91,7 @@ func (p timedPort) Admit(ctx context.Context, client front.Client) (gate front.G
 	var leading bool
 	p.e.get(func() { leading = p.e.leading })
 	caller := callerOf(client, leading)
-	awaitTurn := p.e.logins.storm.Arrive(ctx, caller, client.Session)
+	awaitTurn := p.e.logins.storm.Arrive(ctx, caller, client.Session, watched.turnedAway.Load)
 	if client.Gateway == nil { // a gateway follows the agents, and does not search
 		p.slowSearch(ctx, caller, client.Session, watched)
 	}

@@ -14,7 +14,9 @@ const (
 	longestTurn = time.Second
 	// Before a long rest, the machine must still be swamped secondLook later.
 	secondLook = 150 * time.Millisecond
-	// A caller is back at once if its last session ended less than backAtOnce ago.
+	// mostHeld is how many of one caller's logins in a row a standby holds.
+	mostHeld = 3
+	// A caller is back at once if it searched or gave up less than backAtOnce ago.
 	backAtOnce = 500 * time.Millisecond
 )
 
@@ -27,10 +29,13 @@ type Storm[S comparable] struct {
 	swamped func() bool
 
 	mu sync.Mutex
-	// present counts each caller's sessions. On a standby those are only its young ones, and any that have just ended.
+	// present counts each caller's sessions. On a standby those are only the ones that follow counts.
 	present map[Caller]int
-	waiting []turn[S]
-	going   map[S]*time.Timer
+	// held counts the logins of each present caller that a standby would hold, and entering has what to call as each login ends.
+	held     map[Caller]int
+	entering map[S]func()
+	waiting  []turn[S]
+	going    map[S]*time.Timer
 }
 
 type turn[S comparable] struct {
@@ -40,30 +45,68 @@ type turn[S comparable] struct {
 
 // NewStorm takes the function that says whether the machine is swamped.
 func NewStorm[S comparable](swamped func() bool) *Storm[S] {
-	return &Storm[S]{swamped: swamped, present: map[Caller]int{}, going: map[S]*time.Timer{}}
+	return &Storm[S]{
+		swamped: swamped, present: map[Caller]int{}, held: map[Caller]int{}, entering: map[S]func(){}, going: map[S]*time.Timer{},
+	}
 }
 
-// Arrive notes a login, whose ctx ends with its session. It returns what to call before the login goes on, with a way to rest.
-func (s *Storm[S]) Arrive(ctx context.Context, caller Caller, session S) (awaitTurn func(rest func(until time.Time))) {
+// Arrive notes a login, whose ctx ends with its session. searched then says whether it asked a standby for a primary's work.
+// Arrive returns what to call before the login goes on, with a way to rest.
+func (s *Storm[S]) Arrive(ctx context.Context, caller Caller, session S, searched func() bool) (awaitTurn func(rest func(time.Time))) {
 	latest, others := time.Now().Add(standbyRest), s.count(caller, 1)-1
-	gone := sync.OnceFunc(func() { s.count(caller, -1) })
 	if caller.OfStandby {
-		time.AfterFunc(standbyRest+backAtOnce, gone)
-		context.AfterFunc(ctx, func() { time.AfterFunc(backAtOnce, gone) })
-	} else {
-		context.AfterFunc(ctx, func() { gone(); s.Ended(session) })
+		s.follow(ctx, caller, session, searched)
+		return func(rest func(time.Time)) { s.hold(caller, latest, rest) }
 	}
-	return func(rest func(time.Time)) {
-		switch {
-		case caller.OfStandby && others == 0 || !s.swamped():
-		case caller.OfStandby:
-			if rest(time.Now().Add(secondLook)); s.swamped() {
-				rest(latest)
-			}
-		default:
+	context.AfterFunc(ctx, func() {
+		s.count(caller, -1)
+		s.Ended(session)
+	})
+	return func(func(time.Time)) {
+		if s.swamped() {
 			s.await(ctx, turn[S]{session, make(chan struct{})}, others == 0, latest)
 		}
 	}
+}
+
+// follow counts a standby's login while it lasts, and for backAtOnce after a session that was a search or was given up.
+func (s *Storm[S]) follow(ctx context.Context, caller Caller, session S, searched func() bool) {
+	var answered bool
+	end := sync.OnceFunc(func() {
+		answered = ctx.Err() == nil
+		s.count(caller, -1)
+	})
+	s.mu.Lock()
+	s.entering[session] = end
+	s.mu.Unlock()
+	context.AfterFunc(ctx, func() {
+		s.Ended(session)
+		if end(); !answered || searched() {
+			s.count(caller, 1)
+			time.AfterFunc(backAtOnce, func() { s.count(caller, -1) })
+		}
+	})
+}
+
+func (s *Storm[S]) hold(caller Caller, latest time.Time, rest func(time.Time)) {
+	unwanted := func() bool { return s.count(caller, 0) > 1 && s.swamped() }
+	if !unwanted() {
+		return
+	}
+	if rest(time.Now().Add(secondLook)); unwanted() && s.mayHold(caller) {
+		rest(latest)
+	}
+}
+
+// mayHold lets a login in after mostHeld have been held, so that a caller with a short timeout is not kept out for good.
+func (s *Storm[S]) mayHold(caller Caller) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.present[caller] == 0 {
+		return false
+	}
+	s.held[caller]++
+	return s.held[caller]%(mostHeld+1) != 0
 }
 
 func (s *Storm[S]) count(caller Caller, more int) int {
@@ -72,6 +115,7 @@ func (s *Storm[S]) count(caller Caller, more int) int {
 	now := s.present[caller] + more
 	if s.present[caller] = now; now == 0 {
 		delete(s.present, caller)
+		delete(s.held, caller)
 	}
 	return now
 }
@@ -106,6 +150,10 @@ func (s *Storm[S]) admit() {
 // Ended is told that a session has got in, or never will.
 func (s *Storm[S]) Ended(session S) {
 	s.mu.Lock()
+	if end := s.entering[session]; end != nil {
+		delete(s.entering, session)
+		defer end()
+	}
 	defer s.mu.Unlock()
 	if lapse := s.going[session]; lapse != nil {
 		lapse.Stop()

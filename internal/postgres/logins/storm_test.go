@@ -27,7 +27,7 @@ func waits(t *testing.T, swamped bool, arrivals ...arrival) []time.Duration {
 				ctx, end := context.WithCancel(t.Context())
 				defer end()
 				began := time.Now()
-				storm.Arrive(ctx, a.caller, i)(func(until time.Time) { time.Sleep(time.Until(until)) })
+				storm.Arrive(ctx, a.caller, i, func() bool { return a.caller.User == "searcher" })(func(until time.Time) { time.Sleep(time.Until(until)) })
 				waited[i] = time.Since(began)
 				time.Sleep(a.takes)
 				storm.Ended(i)
@@ -39,7 +39,7 @@ func waits(t *testing.T, swamped bool, arrivals ...arrival) []time.Duration {
 		time.Sleep(time.Minute)
 		storm.mu.Lock()
 		defer storm.mu.Unlock()
-		if left := len(storm.present) + len(storm.waiting) + len(storm.going); left > 0 {
+		if left := len(storm.present) + len(storm.waiting) + len(storm.going) + len(storm.held) + len(storm.entering); left > 0 {
 			t.Errorf("%d entries outlast their sessions", left)
 		}
 	})
@@ -51,7 +51,12 @@ func TestAStormsLoginsTakeTurns(t *testing.T) {
 	pool := arrival{caller: Caller{Host: "pool"}, takes: 100 * ms, lasts: time.Hour}
 	newcomer := arrival{caller: Caller{Host: "new"}, at: 50 * ms, takes: 100 * ms}
 	dawdler := arrival{caller: pool.caller, takes: time.Minute}
-	reader := func(at, lasts time.Duration) arrival { return arrival{Caller{OfStandby: true}, at, 10 * ms, lasts} }
+	reader := func(at, lasts time.Duration) arrival {
+		return arrival{Caller{User: "searcher", OfStandby: true}, at, 10 * ms, lasts}
+	}
+	poll := func(at time.Duration) arrival {
+		return arrival{caller: Caller{OfStandby: true}, at: at, takes: 10 * ms}
+	}
 	for name, test := range map[string]struct {
 		calm     bool
 		arrivals []arrival
@@ -61,6 +66,11 @@ func TestAStormsLoginsTakeTurns(t *testing.T) {
 		"a pool and a newcomer": {false, []arrival{pool, pool, pool, newcomer}, []time.Duration{0, 200 * ms, 300 * ms, 50 * ms}},
 		"logins that never end": {false, slices.Repeat([]arrival{dawdler}, 4), []time.Duration{0, longestTurn, 2 * longestTurn, standbyRest}},
 		"a search of a standby": {false, []arrival{reader(0, 0), reader(20*ms, 0)}, []time.Duration{0, standbyRest}},
+		"a reader that polls":   {false, []arrival{poll(0), poll(20 * ms), poll(25 * ms)}, []time.Duration{0, 0, secondLook}},
+		"one that insists": {
+			false, []arrival{reader(0, 0), reader(20*ms, 0), reader(40*ms, 0), reader(60*ms, 0), reader(80*ms, 0)},
+			[]time.Duration{0, standbyRest, standbyRest, standbyRest, secondLook},
+		},
 		"a check each second":   {false, []arrival{reader(0, 0), reader(time.Second, 0)}, []time.Duration{0, 0}},
 		"beside an old session": {false, []arrival{reader(0, time.Hour), reader(time.Minute, 0)}, []time.Duration{0, 0}},
 	} {
