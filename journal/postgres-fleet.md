@@ -92,3 +92,31 @@ So a write costs what it does because six processes wake with cold caches, and n
 With gateways, 200 shards hold every promise on one machine of 32 cores. That has a tmpfs, loopback, and 20 writes a second for each shard.
 It can't show whether a machine of 8 cores carries 94 servers and 1,875 writes a second on a real disk, with 2 ms between cells, or how soon
 a cell returns from a real power cut. Eight such machines have that density, so they come first. Only 32 can show what 1,000 shards cost the agents and the global store.
+
+## The whole drill
+
+Each row is one run of `drills/postgres-fleet.yaml`, with gateways. Times are in ms. "Steal" is the hypervisor's mean share of all the machines, and of the worst.
+On several machines, a power cut ended every program with no reset of its connections, but dropped no unsynced data: the file system that can do that was too small.
+
+| Build | Shards, and machines | Offered; acknowledged | Wrong setting: median, p99 | Standby killed | Primary killed | Cut: slowest | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `c9d304f` | 200 on one of 32 cores | 4,000; 3,977 | 36, 124 | 281 | 328 | 3,851 | passed |
+| with logins' turns | the same | 4,000; 3,978 | 21, 49 | 180 | 207 | 2,949 | The promises held. Two failovers 1 s into the power cut were judged needless, and are not traced. |
+| `8ef6ba6` | the same, of which five were withheld | 4,000 | | | | | The first storm lasted 30 s, 70 problems were logged, and it had not ended after 200 s. |
+| `22e03e6` | 250 on 8 of 8 cores, with 20 MiB of rows | 15,000; 9,284 | 154, 888 | 1,309 | 1,436 | 6,999 | P1 broke for old primaries. P2 to P5 held. 14 drains before the start were judged needless. |
+| `538e5a0` | 1,000 on 32, with 20 MiB | | | | | | Most machines' drills gave up at a failed write of the preload. Six disks of 24 GB filled. |
+| `67c3461` | 1,000 on 32, with 1 MiB; steal 11%, 44% | 20,000; 18,596 | 83, 500 | 405 | 588 | 7,394 | P1 to P4 held. A drain interrupted the reading back of five shards, so P5 was not judged. Three drains were judged needless. |
+| `dee62ff` | the same; steal 12%, 37% | 60,000; 34,455 | 177, 3,092 | 843 | 1,216 | 8,923 | P1 broke twice in 5,966 repairs. P2 to P5 held. There were 37 needless failovers. |
+
+No run showed a lost write. In the run at 20,000, nine reports of a healthy shard that took no write came from clients inside the cut. The drill now leaves that time out.
+
+With clients that search, 200 shards have passed once, at `13fb629`, with repairs of 11 s at the median. P1 broke in a run before that, and in one with logins' turns from which the hypervisor withheld three cores.
+A last run, with five withheld, ended while its clients connected. So the turns are shown to work only at a quarter of the size.
+
+### What the misses are made of
+
+- **Processors.** A write costs a machine over 3 ms in all, and the goal leaves it 4.3. The clients and the network's tunnels take about a fifth of each machine.
+- **The hottest shards.** Each has 16 connections, and a write took 25 ms or more, so one carries 640 a second at best. The hottest is offered 2,500.
+- **Logins.** A cut-off cell's shards had their new terms after 1.4 s at the median, and their first writes after 3.3. Between those come the promotion and 16 logins for each shard.
+- **The disk.** An unclean start syncs the whole file system, which took up to 20 s beside 93 busy neighbours. Some kernels show that wait with the letter of an idle thread, so 16 servers were ended as stuck. That is fixed, and the sync remains.
+  A replica with 22 MB of rows grew to about 200 MB of disk, from its two logs' segments, its cut tails and its copies.
