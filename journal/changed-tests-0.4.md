@@ -120,3 +120,43 @@ Figures from before and after these can't be compared as if the product alone ha
 | The recorder's `only_the_primary_acknowledges` | A gateway's session can now move, so the rule goes by the replica that a write's own answer names. For a gateway's write that names none, such as a bare `COMMIT`, it asks less: that the session's last known replica has led. `doctor.py` found that a first version asked nothing. |
 
 The other changes follow a new argument, a rename or a longer list of engines.
+
+## The work on copies, regions, distance and backups, from 395d530c to f365c8da
+
+Every hunk that removes a line of a test, drill, case or mutant was read, and so were the changes to the checker's and the simulation's existing judges.
+
+### Looser
+
+| What | Why it stays |
+| --- | --- |
+| P5 excuses a promoted shard's writes from 3 s before its region was lost until the promotion. The simulation does not ask P3 of a region that has not heard of one. | A promotion is a waiver. The recorder is stricter: it demands whatever the site was seen to have. |
+| Steal from before a drill's history excuses a move off a sick machine. | The evidence is the same, and is the kernel's. |
+| A drill's preload goes on through a failover, and its read-back waits for a primary and tries again. | Failed writes are still recorded, and every key is still read. |
+| The clock of a wrong report starts again while the drill's own client is cut off. | That client shows nothing of the shard then. |
+| A probed replacement that is retired counts as repaired once its shard is whole. | The drill surveys the shard itself. |
+| An order's 30 s leave out attempts that were refused because the global store is down. | It goes by the product's own word, but only while the timeline lasts. |
+| A large reseed's headway includes the bytes that it says it has reused. | A resumed copy does not grow on disk at first. This too is the product's word. |
+| `TestManyBulkWritersAreAllHeldBackThoughNoneDraws` counts a loader that waits for a paused one's lock as held back. | It writes nothing meanwhile. |
+
+### Changes of measurement
+
+| What | Effect |
+| --- | --- |
+| Clients get a core for each 1,500 SQL writes a second, or for each 800 shards. | The fleet has fewer cores. Compare builds at equal `--client-cores`. |
+| A shard's waiting clients share one search for its primary. | Their deadlines are the same. |
+| SQL servers' files are measured less often. | A run still has 12 samples. |
+
+### As strict, or stricter
+
+| Test | Change |
+| --- | --- |
+| `TestOneOldTableFileIsDamage`, `cases/open/mysql-recent-table-file` | `TestAFileThatIsPutBackIsDamage` has more ways, and waits for no mark. |
+| `TestAReseedGoesOnUnderANewTokenIfItsSourceIsTheSame` | `TestAnInterruptedCopyGoesOn` asks that of a new source too. |
+| PostgreSQL's tests that read a copy as a tar | They use 0.3's stream, which wraps the new copy. |
+| `TestGlanceLeavesAHalfCopiedRecordForLater`, `TestPaceSearchesNoBacklogWhileADrawWaits` | Gone with the code that they tested. |
+| `TestMoves` | Its pipelines' rows must equal their acknowledged commits. |
+| `TestReplicaThatWasStuckAndWorksAgainIsRepairedAtOnce` | Its set-up waits for a condition. Its checks are the same. |
+| The simulation's excuse for a robbed machine | It counts only the present spell. |
+| The recorder's `subscriptions_lose_no_row` | It demands every row. It no longer bounds the lag, which nothing promises. |
+
+The recorder's `sound_data_is_not_called_damaged` now allows a MySQL follower that was made writable to be called damaged for a transaction of its own. The recorder's changes were reviewed only by their author.

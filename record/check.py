@@ -599,10 +599,12 @@ def commands_finish_when_run_again(r):
 
 @rule("PG-19 PG-20 CORE-25")
 def sound_data_is_not_called_damaged(r):
+    """A MySQL follower that has been made writable may take a client's transaction, which is rightly called damage."""
+    to_disks = [x for x in r.injected if x["args"][0].startswith(("disk-", "host-empty"))]
+    made_writable = [x for x in r.injected if x["args"][-3:] == ["read-only", "--value", "no"]]
     for e in r.e["condition"]:
-        harmed = any(
-            e["on"] in (x["hit"] or []) and x["args"][0].startswith(("disk-", "host-empty")) and x["t0"] < e["t1"] for x in r.injected
-        )
+        harms = to_disks + made_writable * ("not in the log" in e["unusable"])
+        harmed = any(e["on"] in (x["hit"] or []) and x["t0"] < e["t1"] for x in harms)
         yield not harmed and ("damaged" in e["unusable"] or e["disk"] == "DISK_DAMAGED") and r.say(e, e["unusable"] or e["disk"])
 
 

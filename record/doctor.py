@@ -8,6 +8,8 @@ import check
 from check import FENCE, FOLLOW, PROMOTE
 
 LIES = []
+# Consumers and subscriptions are not judged in a shard whose history has forked.
+OF_CONSUMERS = "lost_row_decoded", "change_missed", "slot_lost", "consent_forgotten", "subscribed_row_lost"
 
 
 def lie(rule, *kinds):
@@ -294,7 +296,8 @@ def lost_region_leaks_a_write(e):
 @lie("acknowledged_writes_are_kept", "final")
 def fork_gives_up_too_much(e):
     fork = sorted(e["fork"], key=lambda fork: fork["t0"])[0]
-    earlier = [put for put in check.ok(e["put"]) if put["s"] == fork["s"] and put["t1"] < fork["since"] - 2]
+    at_site = [look.get("beat", 0) for look in e["look"] if look["on"].startswith(fork["s"] + "-c") and look["t1"] < fork["since"]]
+    earlier = [put for put in check.ok(e["put"]) if put["s"] == fork["s"] and put["t1"] < max(at_site)]
     [data.pop(sorted(earlier, key=lambda put: put["t1"])[-1]["key"]) for data in finals(e, fork["s"])]
 
 
@@ -308,6 +311,8 @@ for path in sys.argv[1:]:
     meta, events = check.load(path)
     honest = check.judge(meta, events)
     for falsify, rule, kinds in LIES:
+        if events["fork"] and falsify.__name__ in OF_CONSUMERS:
+            continue
         doctored = copy.copy(events)
         doctored.update({kind: copy.deepcopy(events[kind]) for kind in kinds})
         try:
