@@ -111,7 +111,8 @@ On several machines, a power cut ended every program with no reset of its connec
 No run showed a lost write. In the run at 20,000, nine reports of a healthy shard that took no write came from clients inside the cut. The drill now leaves that time out.
 
 With clients that search, 200 shards have passed once, at `13fb629`, with repairs of 11 s at the median. P1 broke in a run before that, and in one with logins' turns from which the hypervisor withheld three cores.
-A last run, with five withheld, ended while its clients connected. So the turns are shown to work only at a quarter of the size.
+Another, with five withheld, ended while its clients connected. On a quiet machine at `2a784e4` the five promises held, but the storm never ended: 2,111 writes a second, a repair's median of 7.5 s,
+and 20 problems, among them shards that were called healthy while a new client did not get in. So the turns are shown to end a storm only at a quarter of the size.
 
 ### What the misses are made of
 

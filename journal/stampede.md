@@ -58,3 +58,12 @@ A primary still times its own disk as often as before: when it rested too, it wa
 An agent's recheck still has everything measured at once, so no primary is moved on an older figure than before.
 
 **The drill has not been run at full size since.** Nor has it with the present limit of 32 deferred failovers at once in each agent, which is meant to shorten the queue behind which other repairs wait.
+
+## With fewer probes, and 32 at once
+
+One run each at `2a784e4`, on 32 quiet cores. Every promise held in both.
+
+| Data on | All take writes, ms after the store's first | The slowest wrong setting meanwhile | Needless term changes |
+| --- | --- | --- | --- |
+| a tmpfs | 3,740 | 1,409 | 0 |
+| a disk | 17,591 | 5,047 | 43 |
