@@ -38,7 +38,20 @@ func (j journals) check(name string, m mark, t *tablespace) error {
 	if t.info.ModTime().UnixNano() == m.Modified || t.pages > m.Pages || !j.precede(t.info) || j.mayHavePageFor(t.id) {
 		return nil
 	}
+	if j.endedCleanlyWith(t) {
+		return nil
+	}
 	return damage(name, "has been written since the server stopped")
+}
+
+// endedCleanlyWith reports whether a file is the system tablespace as a clean shutdown left it. The server's last act is then to
+// write its final checkpoint into that file's first page, and no journal has that write. An earlier copy has an earlier checkpoint.
+func (j journals) endedCleanlyWith(t *tablespace) bool {
+	const systemSpace, flushedAt = 0, 26
+	var flushed [8]byte
+	checkpoint, err := j.checkpoint()
+	_, unread := t.ReadAt(flushed[:], flushedAt)
+	return t.id == systemSpace && errors.Join(err, unread) == nil && binary.BigEndian.Uint64(flushed[:]) == checkpoint
 }
 
 // precede reports whether a file has changed since the journals last did.

@@ -126,3 +126,16 @@ func TestAServerMayDieAsItFlushes(t *testing.T) {
 	f.flush(3)
 	must(t, errors.Join(f.table.Close(), f.Verify(), f.reopen()))
 }
+
+func TestTheLastWriteOfACleanShutdownIsNoDamage(t *testing.T) {
+	f := newFixture(t)
+	f.run("truncate -s 16K " + systemFile)
+	must(t, errors.Join(f.Verify(), f.MarkNew()))
+	const put = " | dd bs=1 conv=notrunc status=none "
+	f.run("printf 9" + put + "seek=527 'of=#innodb_redo/#ib_redo1'; sleep 0.02; printf 9" + put + "seek=33 of=" + systemFile)
+	must(t, f.reopen())
+	f.run("printf 8" + put + "seek=33 of=" + systemFile)
+	if err := f.reopen(); !errors.Is(err, server.ErrDamaged) {
+		t.Fatalf("the file of an earlier shutdown gave %v", err)
+	}
+}
