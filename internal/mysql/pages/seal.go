@@ -2,6 +2,7 @@ package pages
 
 import (
 	"os"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,6 +14,9 @@ const sealAt, sealBytes = 1 << 40, 4096
 
 // seal does nothing on a file system that can't reserve blocks, which sealed then shows.
 func seal(path string) {
+	// A child that was forked meanwhile would close the file later, which would pass for another writer.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
 		_, _ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, sealAt, sealBytes), file.Close()
 	}
