@@ -3579,6 +3579,76 @@ func (x *Notice) GetRepair() *Repair {
 	return nil
 }
 
+// NoteRequest puts in the history a command that no agent carries out, such as apply. It is answered with Empty.
+type NoteRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Asker   *Asker                 `protobuf:"bytes,1,opt,name=asker,proto3" json:"asker,omitempty"`
+	Command string                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	Detail  string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Why it has failed. Empty if it is about to begin.
+	Error         string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteRequest) Reset() {
+	*x = NoteRequest{}
+	mi := &file_console_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteRequest) ProtoMessage() {}
+
+func (x *NoteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_console_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteRequest.ProtoReflect.Descriptor instead.
+func (*NoteRequest) Descriptor() ([]byte, []int) {
+	return file_console_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *NoteRequest) GetAsker() *Asker {
+	if x != nil {
+		return x.Asker
+	}
+	return nil
+}
+
+func (x *NoteRequest) GetCommand() string {
+	if x != nil {
+		return x.Command
+	}
+	return ""
+}
+
+func (x *NoteRequest) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *NoteRequest) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 var File_console_proto protoreflect.FileDescriptor
 
 const file_console_proto_rawDesc = "" +
@@ -3861,7 +3931,12 @@ const file_console_proto_rawDesc = "" +
 	"\x05ended\x18\x04 \x01(\bR\x05ended\"K\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12+\n" +
-	"\x06repair\x18\x02 \x01(\v2\x13.cellmend.v1.RepairR\x06repair*\x81\x01\n" +
+	"\x06repair\x18\x02 \x01(\v2\x13.cellmend.v1.RepairR\x06repair\"\x7f\n" +
+	"\vNoteRequest\x12(\n" +
+	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x18\n" +
+	"\acommand\x18\x02 \x01(\tR\acommand\x12\x16\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x14\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error*\x81\x01\n" +
 	"\tCondition\x12\x15\n" +
 	"\x11CONDITION_UNKNOWN\x10\x00\x12\x15\n" +
 	"\x11CONDITION_SERVING\x10\x01\x12\x17\n" +
@@ -3898,7 +3973,7 @@ func file_console_proto_rawDescGZIP() []byte {
 }
 
 var file_console_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_console_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_console_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_console_proto_goTypes = []any{
 	(Condition)(0),             // 0: cellmend.v1.Condition
 	(Health)(0),                // 1: cellmend.v1.Health
@@ -3945,91 +4020,93 @@ var file_console_proto_goTypes = []any{
 	(*DrainRequest)(nil),       // 42: cellmend.v1.DrainRequest
 	(*Drain)(nil),              // 43: cellmend.v1.Drain
 	(*Notice)(nil),             // 44: cellmend.v1.Notice
-	nil,                        // 45: cellmend.v1.Digest.StoreMembersEntry
-	(*Status)(nil),             // 46: cellmend.v1.Status
-	(*Declared)(nil),           // 47: cellmend.v1.Declared
-	(*Backups)(nil),            // 48: cellmend.v1.Backups
-	(*StoreHealth)(nil),        // 49: cellmend.v1.StoreHealth
-	(*Fault)(nil),              // 50: cellmend.v1.Fault
-	(*Sighting)(nil),           // 51: cellmend.v1.Sighting
-	(*Host)(nil),               // 52: cellmend.v1.Host
-	(*Machine)(nil),            // 53: cellmend.v1.Machine
-	(*Hold)(nil),               // 54: cellmend.v1.Hold
-	(Mode)(0),                  // 55: cellmend.v1.Mode
-	(*Policy)(nil),             // 56: cellmend.v1.Policy
-	(*Inspection)(nil),         // 57: cellmend.v1.Inspection
-	(*Repair)(nil),             // 58: cellmend.v1.Repair
-	(*Position)(nil),           // 59: cellmend.v1.Position
-	(*Member)(nil),             // 60: cellmend.v1.Member
-	(HoldKind)(0),              // 61: cellmend.v1.HoldKind
+	(*NoteRequest)(nil),        // 45: cellmend.v1.NoteRequest
+	nil,                        // 46: cellmend.v1.Digest.StoreMembersEntry
+	(*Status)(nil),             // 47: cellmend.v1.Status
+	(*Declared)(nil),           // 48: cellmend.v1.Declared
+	(*Backups)(nil),            // 49: cellmend.v1.Backups
+	(*StoreHealth)(nil),        // 50: cellmend.v1.StoreHealth
+	(*Fault)(nil),              // 51: cellmend.v1.Fault
+	(*Sighting)(nil),           // 52: cellmend.v1.Sighting
+	(*Host)(nil),               // 53: cellmend.v1.Host
+	(*Machine)(nil),            // 54: cellmend.v1.Machine
+	(*Hold)(nil),               // 55: cellmend.v1.Hold
+	(Mode)(0),                  // 56: cellmend.v1.Mode
+	(*Policy)(nil),             // 57: cellmend.v1.Policy
+	(*Inspection)(nil),         // 58: cellmend.v1.Inspection
+	(*Repair)(nil),             // 59: cellmend.v1.Repair
+	(*Position)(nil),           // 60: cellmend.v1.Position
+	(*Member)(nil),             // 61: cellmend.v1.Member
+	(HoldKind)(0),              // 62: cellmend.v1.HoldKind
 }
 var file_console_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Glance.condition:type_name -> cellmend.v1.Condition
-	46, // 1: cellmend.v1.Glance.status:type_name -> cellmend.v1.Status
-	47, // 2: cellmend.v1.Glance.declared:type_name -> cellmend.v1.Declared
-	48, // 3: cellmend.v1.Glance.backups:type_name -> cellmend.v1.Backups
+	47, // 1: cellmend.v1.Glance.status:type_name -> cellmend.v1.Status
+	48, // 2: cellmend.v1.Glance.declared:type_name -> cellmend.v1.Declared
+	49, // 3: cellmend.v1.Glance.backups:type_name -> cellmend.v1.Backups
 	7,  // 4: cellmend.v1.Glance.far_lag:type_name -> cellmend.v1.FarLag
-	49, // 5: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
-	49, // 6: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
+	50, // 5: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
+	50, // 6: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
 	6,  // 7: cellmend.v1.Digest.replicas:type_name -> cellmend.v1.Glance
-	50, // 8: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
-	51, // 9: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
-	52, // 10: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
-	45, // 11: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
+	51, // 8: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
+	52, // 9: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
+	53, // 10: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
+	46, // 11: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
 	9,  // 12: cellmend.v1.Digest.store_cuts:type_name -> cellmend.v1.StoreCut
-	53, // 13: cellmend.v1.Digest.machines:type_name -> cellmend.v1.Machine
-	54, // 14: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
+	54, // 13: cellmend.v1.Digest.machines:type_name -> cellmend.v1.Machine
+	55, // 14: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
 	1,  // 15: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
 	15, // 16: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
 	7,  // 17: cellmend.v1.CellLine.far_lag:type_name -> cellmend.v1.FarLag
-	53, // 18: cellmend.v1.CellLine.machines:type_name -> cellmend.v1.Machine
+	54, // 18: cellmend.v1.CellLine.machines:type_name -> cellmend.v1.Machine
 	2,  // 19: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
 	3,  // 20: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
-	55, // 21: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
-	56, // 22: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
+	56, // 21: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
+	57, // 22: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
 	21, // 23: cellmend.v1.GroupLine.backups:type_name -> cellmend.v1.GroupBackups
-	50, // 24: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
+	51, // 24: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
 	23, // 25: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
 	14, // 26: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
 	16, // 27: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
 	17, // 28: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
 	20, // 29: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
 	22, // 30: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
-	54, // 31: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
+	55, // 31: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
 	13, // 32: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
 	18, // 33: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
 	19, // 34: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
 	25, // 35: cellmend.v1.Overview.gateways:type_name -> cellmend.v1.GatewayLine
 	2,  // 36: cellmend.v1.GatewayLine.reach:type_name -> cellmend.v1.Reach
 	1,  // 37: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
-	57, // 38: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
+	58, // 38: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
 	22, // 39: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
-	54, // 40: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
-	49, // 41: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
+	55, // 40: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
+	50, // 41: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
 	6,  // 42: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
 	29, // 43: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
 	29, // 44: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
 	29, // 45: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
 	29, // 46: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
 	31, // 47: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
-	58, // 48: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
+	59, // 48: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
 	34, // 49: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
-	59, // 50: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
-	60, // 51: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
+	60, // 50: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
+	61, // 51: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
 	34, // 52: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
 	36, // 53: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
 	34, // 54: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
 	34, // 55: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
-	61, // 56: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
-	54, // 57: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
-	54, // 58: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
+	62, // 56: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
+	55, // 57: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
+	55, // 58: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
 	22, // 59: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
-	58, // 60: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	59, // 60: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
+	34, // 61: cellmend.v1.NoteRequest.asker:type_name -> cellmend.v1.Asker
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_console_proto_init() }
@@ -4051,7 +4128,7 @@ func file_console_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_console_proto_rawDesc), len(file_console_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,10 +7,21 @@ func (s *Spec) DeclarationFor(replica string) *Declaration {
 	if trial := s.GetTrial(); trial != nil && trial.GetTrialOn() == replica {
 		return trial
 	}
-	return s.GetDeclaration()
+	return s.GetDeclaration().ForReport(ReportOf(replica))
 }
 
 // Same reports whether two declarations ask for the same, whatever their revisions. Nil asks for nothing.
 func (d *Declaration) Same(other *Declaration) bool {
 	return slices.Equal(d.GetSettings(), other.GetSettings()) && slices.Equal(d.GetAccess(), other.GetAccess()) && d.GetLocale() == other.GetLocale()
+}
+
+// NeedsLevel4 names a key of the fleet file that no program of 0.3 can honour, if the declaration has one.
+func (d *Declaration) NeedsLevel4() string {
+	if len(d.GetReports()) > 0 {
+		return "reports"
+	}
+	if d.GetClientAuthority() != nil {
+		return "client-certificates"
+	}
+	return ""
 }

@@ -473,7 +473,11 @@ type Introduction struct {
 	// The gateway can move the session to another primary, and knows the port's own messages for that.
 	Moves bool `protobuf:"varint,22,opt,name=moves,proto3" json:"moves,omitempty"`
 	// What an earlier port of the shard gave for the session, which goes on here with no new password.
-	Ticket        []byte `protobuf:"bytes,23,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket []byte `protobuf:"bytes,23,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The chain that the client showed, in DER, its own certificate first.
+	Certificates [][]byte `protobuf:"bytes,60,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	// The messages of the client's TLS 1.3 handshake, up to its signature. They prove that it has the certificate's key.
+	Handshake     []byte `protobuf:"bytes,61,opt,name=handshake,proto3" json:"handshake,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +575,20 @@ func (x *Introduction) GetTicket() []byte {
 	return nil
 }
 
+func (x *Introduction) GetCertificates() [][]byte {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+func (x *Introduction) GetHandshake() []byte {
+	if x != nil {
+		return x.Handshake
+	}
+	return nil
+}
+
 var File_route_proto protoreflect.FileDescriptor
 
 const file_route_proto_rawDesc = "" +
@@ -605,7 +623,7 @@ const file_route_proto_rawDesc = "" +
 	"\x04addr\x18\x04 \x01(\tR\x04addr\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\tR\x06engine\x12\x18\n" +
 	"\aleaving\x18\x06 \x01(\bR\aleaving\"\x0e\n" +
-	"\fGatewayHeard\"\x94\x02\n" +
+	"\fGatewayHeard\"\xd6\x02\n" +
 	"\fIntroduction\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x10\n" +
@@ -615,7 +633,9 @@ const file_route_proto_rawDesc = "" +
 	"\x05asked\x18\x14 \x01(\fR\x05asked\x12#\n" +
 	"\rstray_restore\x18\x15 \x01(\bR\fstrayRestore\x12\x14\n" +
 	"\x05moves\x18\x16 \x01(\bR\x05moves\x12\x16\n" +
-	"\x06ticket\x18\x17 \x01(\fR\x06ticketB\x0eZ\fcellmend/apib\x06proto3"
+	"\x06ticket\x18\x17 \x01(\fR\x06ticket\x12\"\n" +
+	"\fcertificates\x18< \x03(\fR\fcertificates\x12\x1c\n" +
+	"\thandshake\x18= \x01(\fR\thandshakeB\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_route_proto_rawDescOnce sync.Once

@@ -24,18 +24,23 @@ type Gateway struct {
 
 // Announce makes a gateway known to every agent until ctx ends, and then says farewell.
 // If the program dies before that, `cellmend status` reports it. The Client must stay open until Announce has returned.
-func (c *Client) Announce(ctx context.Context, g Gateway) {
+func (c *Client) Announce(ctx context.Context, g Gateway) { c.announce(ctx, g) }
+
+// Announce is as Client.Announce.
+func (r *Router) Announce(ctx context.Context, g Gateway) { r.finder.announce(ctx, g) }
+
+func (f *finder) announce(ctx context.Context, g Gateway) {
 	var beating sync.WaitGroup
 	defer beating.Wait()
-	for _, agent := range c.options.Agents {
+	for _, agent := range f.options.Agents {
 		beating.Go(func() {
-			beat := &api.GatewayBeat{Fleet: c.options.Fleet, Name: g.Name, Cell: g.Cell, Addr: g.Addr, Engine: g.Engine}
+			beat := &api.GatewayBeat{Fleet: f.options.Fleet, Name: g.Name, Cell: g.Cell, Addr: g.Addr, Engine: g.Engine}
 			// An agent that misses a call reports the gateway, which is all that could be done about it here.
 			for rest := time.Duration(0); sched.Rest(ctx, rest); rest = beatEvery {
-				_ = c.api.CallContext(ctx, agent.endpoint(), beat, new(api.GatewayHeard), agentTimeout)
+				_ = f.api.CallContext(ctx, agent.endpoint(), beat, new(api.GatewayHeard), agentTimeout)
 			}
-			farewell := &api.GatewayBeat{Fleet: c.options.Fleet, Name: g.Name, Leaving: true}
-			_ = c.api.CallContext(context.WithoutCancel(ctx), agent.endpoint(), farewell, new(api.GatewayHeard), farewellTimeout)
+			farewell := &api.GatewayBeat{Fleet: f.options.Fleet, Name: g.Name, Leaving: true}
+			_ = f.api.CallContext(context.WithoutCancel(ctx), agent.endpoint(), farewell, new(api.GatewayHeard), farewellTimeout)
 		})
 	}
 }

@@ -46,8 +46,10 @@ func (f *finder) watch(ctx context.Context, agents []Agent, usualPause time.Dura
 	cursors, failing := make([]*api.Cursor, len(agents)), make([]bool, len(agents))
 	for i := 0; ctx.Err() == nil; {
 		var answer api.RouteChanges
+		// An agent that failed may have been silent for seconds, and the others with it. The next must tell of that time too.
+		fromNow := f.following() && !slices.Contains(failing, true)
 		request := &api.RouteChangesRequest{
-			Fleet: f.options.Fleet, After: cursors[i], WaitMs: uint32(followWait.Milliseconds()), FromNow: f.following(),
+			Fleet: f.options.Fleet, After: cursors[i], WaitMs: uint32(followWait.Milliseconds()), FromNow: fromNow,
 		}
 		err := f.api.CallContext(ctx, agents[i].endpoint(), request, &answer, followWait+agentTimeout)
 		if err == nil {

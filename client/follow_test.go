@@ -136,3 +136,27 @@ func TestWithNoAgentShardsThatStayDownKeepNoOtherFromBeingFound(t *testing.T) {
 	f := newSilentFleet(t, func(shard string) bool { return shard >= fmt.Sprintf("s%02d", down) })
 	f.writeToAll(silentShards-down, f.frozenAgent())
 }
+
+// A change may come between an agent's last answer and its failure. If the whole cohort went with that agent, nobody else tells of it.
+func TestAWatchWhoseAgentFailsAsksTheNextForEverything(t *testing.T) {
+	t.Parallel()
+	f := newSilentFleet(t, func(string) bool { return false })
+	fromNow := make(chan bool, 1)
+	failing := Agent{"failing", f.serve("failing", "failing", transport.RoleAgent, func(*transport.Mux, *sched.Real) {})}
+	next := Agent{"next", f.serve("next", "next", transport.RoleAgent, func(mux *transport.Mux, _ *sched.Real) {
+		transport.Handle(mux, func(_ transport.Peer, request *api.RouteChangesRequest) (*api.RouteChanges, error) {
+			select {
+			case fromNow <- request.GetFromNow():
+			default:
+			}
+			return new(api.RouteChanges), nil
+		}, transport.RoleClient)
+	})}
+	c := must(newClient(Options{Fleet: "test", Certs: f.certs.Dir, Password: "secret", Plaintext: true, Agents: []Agent{failing, next}}))
+	defer c.Close()
+	c.noteTold()
+	c.running.Go(func() { c.watch(c.ctx, []Agent{failing, next}, followPause, func(string, error) {}) })
+	if <-fromNow {
+		t.Error("it asked only for what is to come")
+	}
+}

@@ -25,7 +25,7 @@ for arch in ${ARCHES:-amd64 arm64}; do
 	CGO_ENABLED=0 GOOS=linux GOARCH=$arch go build -trimpath -ldflags '-s -w' -o "$root/usr/bin/" ./cmd/...
 	cp deploy/systemd/*.service "$root/usr/lib/systemd/system/"
 	install -D -m 644 deploy/sysusers.conf "$root/usr/lib/sysusers.d/cellmend.conf"
-	cp LICENSE docs/*.md "$root/usr/share/doc/cellmend/"
+	cp LICENSE CHANGELOG.md docs/*.md docs/*.png "$root/usr/share/doc/cellmend/"
 	for dir in monitoring drills; do
 		if [ -d $dir ]; then cp -R $dir "$root/usr/share/cellmend/"; fi
 	done

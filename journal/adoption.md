@@ -43,3 +43,81 @@ The price is that an `@file` may list only names, and that a role named `"replic
 - Root's `adopt` left files that a host running as `cellmend` could not open. Also found by rereading; the trial runs its hosts as an ordinary user.
 - The check for Patroni looks for its session, and once missed a standby on which Patroni had just started. It is made on every
   server, and again just before each is stopped.
+
+## The rules in full
+
+This is the detail behind [the manual](../docs/adoption.md), as of version 0.4.
+
+### What an adoption changes
+
+- Each setting that cellmend fixes takes that value, and replication becomes synchronous. So do subscriptions, and roles and databases with `synchronous_commit` off.
+- Settings from outside the data directory, as on Debian, are copied into its `adopted.conf`, as they are when the server is stopped. One that awaits a restart gets its new value.
+- The guard's own role is added. Roles with no SCRAM password, and `trust` lines, stop letting clients in without one.
+- The primary's `pg_hba.conf` binds its standbys too, so a client that only a standby's file admits needs a line on the primary. A line that admits other machines with no TLS goes on doing so.
+- Every standby is sent the WAL that the logical slots still need, while writes are stopped. Past 256 MiB it takes a whole copy instead, so let consumers catch up first.
+- Physical slots are dropped, and standbys that you did not list lose their source.
+
+### What `adopt` refuses
+
+`adopt` repeats the checks of `inspect`. It also refuses:
+
+- a replica whose shard has run before;
+- a `pg_wal` that is a link, another mount, or a machine that lacks the programs of that version;
+- an `include` that the data's move would break;
+- an archive that has a later timeline than the primary's, as a trial restore can leave. It lists a folder. It asks pgBackRest, WAL-G, Barman or your `restore_command` for the next eight history files, as the server's user.
+
+Then it prints `Ready`, and waits. A standby's replica with no `adopt` takes a whole copy while writes are stopped. With none on the primary's machine, the shard does not start.
+
+### The cut-over
+
+Once every replica answers, the primary is checked again. It is then given the guard's role, checkpointed and stopped, and its data directory is moved.
+Each standby follows when it has replayed that last checkpoint. Afterwards, disable whatever started the old servers.
+
+The primary goes on serving while any check fails, and both `adopt` and `cellmend explain SHARD` say why. A `hold` stops the cut-over there. It also waits:
+
+- until the group's settings give up any unlogged tables, and vouch for any archive command of your own;
+- while the archive is over 128 MiB behind;
+- for up to a minute, for standbys that have lost their connection.
+
+| At the cut-over | What happens |
+| --- | --- |
+| The archive lacks some files. | Every replica sets them aside, and the shard's primary archives them. Should they pass 256 MiB as the primary stops, the standbys take a whole copy. |
+| A standby misses the last checkpoint. | Its data is set aside, and its replica takes a copy. |
+| A logical consumer has not confirmed all WAL within 5 s. | It is disconnected, and its slot keeps the rest. |
+
+| If `adopt` is interrupted | Then |
+| --- | --- |
+| before the cut-over | Its replica refuses to start, so no server is stopped. |
+| during it | The shard waits, perhaps with writes stopped. The data is whole, in the old place or the new. |
+
+Either way, run the same command to go on. A server that has crashed, or whose `pg_hba.conf` was edited while it was stopped, must be started again first.
+To give up, hold the fleet and release each replica.
+
+### Handing back
+
+| What | How it leaves |
+| --- | --- |
+| Settings | Those from the fleet file, `--set` and `adopted.conf` are written into `postgresql.auto.conf`. A server whose `postgresql.conf` was outside its data, and that goes back to the same machine, reads that file again instead of `adopted.conf`. After a rewind or a copy, the files in the data are another server's. |
+| The WAL archive | The server goes on archiving, so keep `cellmend-postgres` on its `PATH` if that is its command. What the archive lacks goes into its queue. `release` raises `wal_keep_size` to keep those files, and 256 MiB of later WAL, even with `archive_mode` off: reset it once the archive has them. It says where it has left copies, and names any file that you must archive by hand. |
+| The guard's role | On the primary it has no login and no powers, and standbys replay that change. `DROP OWNED BY cellmend_guard; DROP ROLE cellmend_guard` removes it. Until then a standby's `pg_hba.conf` begins with two lines that reject it. |
+| Access rules | If the server had its `pg_hba.conf` outside its data directory, and the rules have been edited since, `release` refuses until you have copied them to that file. |
+| Unlogged tables | The primary keeps them, unless it was killed. |
+
+### Measured
+
+```sh
+make build && sudo experiments/postgres/move.sh    # needs patroni and etcd; about a minute
+```
+
+It moves three servers of 171 MiB from Patroni 3.0.2 and back, while `psql` inserts rows. The hosts run as an ordinary user. With the data in
+memory, on PostgreSQL 15 and 18 and a busy 32-core virtual machine, these were the longest pauses between two writes:
+
+| Step | Pause |
+| --- | --- |
+| the cut-over, 7 runs | 0.24 to 0.60 s |
+| the same, with a standby's `adopt` frozen for 2 s, killed and run again (`INTERRUPT=standby`), 3 runs | 2.2 to 2.3 s |
+| handing back, 6 runs | 0.44 to 0.67 s |
+
+In between it kills the primary three times under `pgbench`, whose balances must add up. These figures are of version 0.2. Following the steps above, no acknowledged
+write was lost. The present `release` also runs `patronictl` for each replica: in one run on three crowded cores, handing back paused writes for 4.0 s, and the cut-over for 1.3 s.
+On a real disk, add the time for a shutdown checkpoint on the primary, and then on the standbys.

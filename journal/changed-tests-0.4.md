@@ -159,4 +159,53 @@ Every hunk that removes a line of a test, drill, case or mutant was read, and so
 | The simulation's excuse for a robbed machine | It counts only the present spell. |
 | The recorder's `subscriptions_lose_no_row` | It demands every row. It no longer bounds the lag, which nothing promises. |
 
-The recorder's `sound_data_is_not_called_damaged` now allows a MySQL follower that was made writable to be called damaged for a transaction of its own. The recorder's changes were reviewed only by their author.
+The recorder's `sound_data_is_not_called_damaged` now allows a MySQL follower that was made writable to be called damaged for a transaction of its own.
+
+## Earlier changes that had no review
+
+Another model than their authors reviewed these, and the section after.
+
+| What | Verdict |
+| --- | --- |
+| The recorder's `only_the_primary_acknowledges` asks less of a gateway's write whose answer names no replica. | Looser, and it stays. The client can't know where such a write ran. Every increment and register write still names its replica, and every acknowledged row must still be there at the end. |
+| Its `sound_data_is_not_called_damaged` excuses a MySQL follower that was made writable. | Looser, and it stays. The excuse is only for that replica and for the words "not in the log", though it lasts for the rest of the run. The rule has since [caught a false alarm](outside-checks-0.4-last.md#finds). |
+| Its `subscriptions_lose_no_row` has no bound on lag. | Stricter. A subscription that stands still for 20 s lacks rows, and so fails it. |
+| An assertion on bulk loads was thought to have been dropped from `internal/fault/crowd_test.go`. | No commit of this history removes one. From 00e7fc9 to 5498ab9 the test did not ask that slow links be seen under a bulk load, and now it does. It failed both when the product was made to ignore links under a load, and when it was made to ignore the load. |
+| A drill's client keeps a shard's addresses for a second, in `internal/lab/load/search.go`. | As strict. It asks the servers as often, with the same deadlines. A stale list can only delay it, which lengthens an outage. It takes load off the drill's own process, so compare two builds under one drill program. |
+| `TestTheLastWriteOfACleanShutdownIsNoDamage`, of b718a4b2 | Sound. It failed 20 times of 20 without the fix, and as often with a fix that took an earlier shutdown's file. It passed 100 of 100. |
+| 92c9a090, which lets no fork carry a file that is being sealed | **It added no test.** The tests of its package passed ten times without its lock. |
+
+## The last work, from 92c9a090 to af846904
+
+Every hunk that removes a line of a test, case, mutant, CI script or the lab was read. No drill's file changed, nor any rule of the drills' checker.
+
+### Looser
+
+| What | Why it stays |
+| --- | --- |
+| `cases/fixed/rewinding-port-hangs-up` begins its logins once the killed primary has gone, where it waited 0.1 s. | The kernel hangs up on whoever waits at a dying process's port. The case is about the next process. |
+| `TestClientCertificates` waits until each replica admits a good certificate. | A standby applies the earlier rules too, until the log has brought the new ones. No refusal is waited for. |
+| `make test` runs one package at a time on fewer than six cores, and gives a package 60 minutes, where it gave 30. | No assertion or deadline of a test changes. On two cores, three packages at once made a roll stop for want of processors, as it should. |
+| With `--upgrade-from`, the recorder's clients leave out what 0.3 did not promise. With `--major`, one shard has no logical slot or prepared transaction. | Both modes are new, and other runs keep those clients. |
+| The recorder fills in the defaults of two fields of a policy before it compares a term's records. | An agent of 0.3 omits them. Any other value still differs. |
+| The recorder gives an operator's command 180 s, where it gave 90. | A major upgrade with a failover took 55 s. No promise bounds a command's time. |
+
+The reviewer made the last three itself.
+
+### Changes of measurement
+
+| What | Effect |
+| --- | --- |
+| A drill reads its meter before it chooses its start. | On a large fleet that reading took seconds, and the load that fell due meanwhile came as one burst. The load is now what the file says. |
+
+### As strict, or stricter
+
+| Test | Change |
+| --- | --- |
+| MySQL's tests of old files | They have more ways to put a file back, and more of the server's own work. `TestAMovedDirectoryIsJudgedByItsPages` learns its pages from a scrub, since the sweep has gone. |
+| The test of a restore after every disk is lost | It loses them a second time, before the restored history has a backup. |
+| The mutant `former` | It removes the same call, on a line that has changed. |
+| `.ci/run` | It runs the tests of major upgrades in a step of their own, and those of restores on version 18 too. |
+| The recorder's `refused_writes_never_apply` | It now judges a forbidden statement in a history that is later given up. `doctor.py` found that it did not. |
+
+The other changes follow a new argument, a rename or a longer list.

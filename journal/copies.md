@@ -50,7 +50,7 @@ All are of PostgreSQL 15 on a tmpfs, with every replica on one machine. But for 
 | 523 MB over real packets, 60 ms and 200 Mbit/s; one run | 3 shared | 24.2 s, 0.90 of the link | met: 0.8 |
 | 43 MB over real packets, 100 ms and 5% lost; one run | 3 shared | 13.6 s, 0.26 of the link | within 30 s; a like shard took 66 s in 0.3 |
 
-The memory was not profiled. Nothing of ours grows with the data but the list of names, so it is probably the buffers of a window that had time to open fully, and their garbage. No size above 10 GB was run to show that it levels off.
+The memory has [since been bounded](#memory).
 In the test of commits the primary shares its cores with both ends of the copy, whose source is a follower, so nothing makes the copy yield. The calm figures show a noisy machine too.
 
 On three busy cores a copy is bound by processors, at 4 to 5 s of CPU for each GB, and loses to plain (6.2 s against 2.8). The profile there is flat. As shares of the machine: writing to the tmpfs 14%, TLS's cipher 10%,
@@ -87,3 +87,53 @@ data to count as lost until the rewind ends, which costs a large shard its rewin
 - **A list counted as progress.** It crosses a link that loses only large packets, and each new source sent it again, so a term change never saw its copy as stalled.
 - **A far replica copied across regions** though its site had another. Its agent knew only the cohort and its own cell, and now asks the primary.
 - **A MySQL copy reused nothing after its receiver was killed**, since the agent took the next source, whose pages differ. It now keeps the source, and the same run reused all 56 MB that had come.
+
+## The rules in version 0.4
+
+The agent chooses among the replicas whose data is sound. It prefers one that keeps up with the primary, then one in the same region, then one
+in the same cell, and then a follower. After a copy that failed without getting further than the one before, it takes the next best.
+
+| If | Then |
+| --- | --- |
+| either end restarts, the term changes, or the source is lost | An agent orders another copy. That reads what has come, at both ends, and sends only the rest and what has changed. `cellmend history` lists both. |
+| a copy of over 64 MiB is interrupted after getting further than any before | It does not count toward a back-off or a replacement. |
+| nothing comes for 30 s, and the source's database does not get on with its checkpoint or clone | The copy fails. No other time limit applies. |
+| the replica has followed for 30 s without the copy, or its disk is full or has failed | The part that has come is deleted. |
+| either end runs version 0.3 | The copy is one stream, at 1 MiB for each round trip, and begins again if it is interrupted. |
+
+Up to 32 MiB are on their way at once, over up to eight connections. That is 550 MB a second at a round trip of 60 ms, and 240 at 140 ms. At full speed, allow
+each end's guard 300 MB of memory. The window shrinks when answers queue, on the link or at either disk.
+
+A copy is compressed with Zstandard once the link has held it under 300 MB a second for 2 s, or if its limit is lower than that.
+
+A copy **yields** while its source's commits, or a follower's syncs, take half as long again as before it began, and at least 1 ms more. It
+halves its speed five times a second, down to a sixteenth or 32 MB a second, whichever is more. If that does not help, the copy is not the cause, and goes on at full speed for 10 s.
+
+The limits count the bytes on the network, after compression, of reseeds, rewinds and base backups. Those that share a limit get equal parts, but a shard
+with two sound replicas gets four times as much as one with more, and a shard with one gets sixteen times. A part that one can't use goes to no other.
+
+- A copy that a term change needs has no limit and does not yield, since the shard takes no writes until it ends.
+- A receiver of version 0.3 has no limit. Version 0.3 also refuses the key, so add it once the upgrade is over.
+- While a replica's host does not answer, the replica keeps its last share. If it has had none, it has no limit.
+
+## Memory
+
+Heap profiles at the peak showed about three buffers at each end for every call under way. The receiver has the frame, the decoded answer and its own blocks. The source has its blocks, the encoded answer
+and the socket's backlog. The collector then doubles that. A window counts bytes on the link, so over loopback it opened toward the 64 calls that only a far link needs, and a longer copy had more time to get there.
+
+A copy now has 12 calls, and one more for each millisecond of its round trip. A link of 60 ms still gets all 64, and its memory was not measured.
+
+| `postgres-large-copy` | Size | Source's and receiver's guard, MB | Seconds |
+| --- | --- | --- | --- |
+| before, 5 cores | 0.5 GB | 132, 141 | 2.2, 1.3 |
+| | 3 GB | 166, 202 | 8.7, 4.6 |
+| after, 5 cores | 0.5 GB | 122, 107 | 1.7, 1.1 |
+| | 3 GB | 143, 125 | 6.3, 4.9 |
+| after, 3 cores | 1 GB | 130, 106 | 4.3, 2.6, 2.7 |
+| | 10 GB | 135, 123 | 21.8, 18.0, 20.5 |
+
+The largest part that is left is the spare buffers of the eight connections, up to 19 MB at each end. One pool for a whole server was not built, since every held heartbeat would take a large buffer from it.
+
+## On the released code
+
+At `fb6d217b`, on 24 cores and a tmpfs, an emptied follower of 2,071 MB was healthy in 2.6 s, against 2.9 s for `pg_basebackup` and a start. At a round trip of 60 ms it took 5.4 s, which is 385 MB a second. Each is the median of three rounds.

@@ -1,7 +1,7 @@
 # What the fixes of 0.3 cost in the drills
 
 The `headline` and `failover` drills ran at the size `one-machine`, on a 32-core virtual machine, with 36a804e and the new code in turn, three times each.
-[The manual](../docs/performance.md#this-version-against-02) has the runs of 7523d05. Their processors waited 2 to 5 s for the physical host, but 65 s in the first of 36a804e.
+[Another entry](figures-0.4.md#version-03-against-02) has the runs of 7523d05. Their processors waited 2 to 5 s for the physical host, but 65 s in the first of 36a804e.
 The two drills together took 2,025 to 2,064 s of processor time, against 2,171 to 2,358 s. They use simdb, so they show nothing of what PostgreSQL's fixes cost. Each fix's own cost is in its file in bugs/.
 
 The set before that was of 1d2560d, and every promise held.

@@ -123,3 +123,120 @@ the primary's log ended when the refill began.
 
 The shipped drill loses nothing, so that P5 can hold in it. With two followers kept down for the 2 s before the other two members, the same
 command lost 380 writes. The checker reported them, noted the waiver, and the waived replicas rejoined.
+
+## The rules in full
+
+This is the detail behind [the manual](../docs/drills.md), as of version 0.4.
+
+### Floors
+
+A floor is the least that one such repair could take on this machine. Before each run the bench times a sync (S) on the labs' disk, a round trip (R) and a
+handshake (H) over loopback, and the start of `simdb` (P). A store's commit (C) is 2R + S. No floor includes a wait for a processor, so a mass event can't reach it.
+
+| `floor` | Is | For |
+| --- | --- | --- |
+| `setting` | 2S + 4R | the status and the mend, one way each; the token's sync; the confirmation; the first fetch and its sync; the commit index |
+| `restart` | P + H + 3S + 5R | the same through the host, which syncs the token too, and a new connection to the primary |
+| `hang`, `replacement` | 1 s or 6 s, and `restart` | a pause can't be told from either sooner |
+| `failover` | 2C + 3H + 5S + 10R | the term change, and the client's new connection |
+| `silence`, `short-silence` | 1 s or 200 ms, and `failover` | the default and the least `failover-after` |
+| `switchover` | C + 4S + 6R | the term change from its fence on |
+
+A goal that is a multiple of another figure is shown as that multiple. `n` is the fewest samples behind a percentile.
+Brackets say what stops a figure from counting, such as a broken promise, or a fault that could not be injected
+("not run as written").
+
+### The load
+
+The load is open-loop: a request is sent when it is due, and its latency runs from then. A client waits 10 s at most. Half
+of the writes increment counters, 45% write values, and 5% contend for a few registers.
+
+### Targets and failed steps
+
+A counted replica must be healthy, and one that is hit as a primary needs its whole cohort healthy, unless `overlap` is set. A
+counted fault that loses data needs that too or, with `overlap`, that every member is proven and some other is not being rebuilt, which keeps a drill within what the promises assume. A step waits 15 s for
+such targets and then fails the drill, as any fault does that can't be injected. A stream's first fault waits until the stream ends, and any other for 1 s. It is then counted in
+`faults_skipped`, and the stream fails the drill only if it injects none. The message says why each candidate was unfit. If it can't inject into a replica that has just restarted or changed terms, or that has
+fallen ill or been shut off by another fault and lets no client in, it counts that as skipped and picks again, for up to 15 s. Such a fault is in no other figure, and excuses no
+failover. Unless no client was let in, it may have landed before it failed, so its repair is still held to P1.
+
+With `may-fail`, a command that fails or a catch of no request does not fail the drill. With `amid-faults`, a `switchover` or `replace` must
+succeed: if it fails within 5 s of another fault on its shard or on a host, agent, store or link, or while its shard is not whole, the step picks again
+each second for up to 30 s, leaving out the attempts that were refused during the timeline for want of the global store. Any other failure fails the drill. Its pause is not timed.
+
+A member that has lost its token, beside one that loses power, can leave a shard with no safe failover. After 5 s of that, the drill acts as the
+operator: the shard must name just the lost members, and recover with a waiver of those. No acknowledged write may be lost.
+
+### The summary in full
+
+| Field | Meaning |
+| --- | --- |
+| passed, verdict | The verdict is passed, failed or inconclusive |
+| promises.P1 to P5 | held, checked (events judged), violations, inconclusive, and the first findings with their evidence |
+| writes | acknowledged, refused, unknown, failed (those two), unsent (due, but the clients were too far behind: give them more `--client-cores`), lost, per_second, latency, and untouched_percent: the share acknowledged on shards with no replica hit |
+| wall.FAULT | count, unfinished, p50_ms, p99_ms and max_ms of every repair, in wall time |
+| repairs.FAULT | The same for those whose clock never stopped |
+| stopped.REASON | The same for those whose clock stopped, timing only while it ran. Its `wall` has all their time |
+| outages.CAUSE | The same for write outages. after-store-returned has those that waited for the global store, from the earliest sign of a write to it: the drill's own, or a fence |
+| failovers, needless_failovers | Changes of primary; term changes that no fault explains. One needless failover fails the drill |
+| sick_machine_moves | Moves for `machine-sick` that only stolen time explains. The drill reads each kernel itself: in the 10 s before the move, a hypervisor must have taken 15% of the old primary's processors for 3 s, and less of the new one's |
+| waivers | Term changes in which an operator accepted data loss |
+| refusals.CODE | Changes that replicas and hosts turned down |
+| stores.NAME | requests, records_read, lock_attempts and latency, counted by the store's own members |
+| cost.KIND | cores, private_mb, and both for each 1,000 replicas held or watched, over the processes running at the end. A replica's include its database server's. |
+| footprint.KIND | memory_mb, disk_mb and goroutines at up to 120 times (seconds), for each kind of process, the drill's own, and `all`. Each has points, peak, the medians of the run's middle and last thirds, and growth: last over middle |
+| labels.LABEL | wall, repairs, stopped, outages, slowdowns, writes, stores and cost for the steps with that label |
+| labels.LABEL.repair_stages, outage_stages | The time from the fault until it was `noticed` and `locked`, by the agent's account; until the replica was `changed` (its token durable, or a new primary promoted) and `following`, by its trail; and until the `first_write`. Across machines they are as good as the clocks |
+| remedies.FAULT | Where the time went, step by step, by the agents' own account |
+
+- A repair runs from the injection until the replica, asked directly, has the right settings, follows the serving primary, and
+  has applied a write that the probe sent after the fault. It must then stay right for 500 ms, and be healthy at the drill's end.
+  On simdb and PostgreSQL, a wrong setting's injection begins once the lab has connected to the replica.
+- An outage runs from the injection to the acknowledgement of a write that the probe sent after it. A switchover's pause is the
+  longest time between two acknowledgements to a client that writes without a break.
+- A slowdown is timed when a labelled step adds 100 ms or more to a primary's writes. It ends when they take less than half of that, and stay so for a second.
+- Times are rounded up, to 0.1 ms below 100 ms and to 1 ms above. A probe looks for its write every 0.1 ms at first, then polls at a hundredth of the time so far, and less often
+  when thousands run at once, so a figure is an upper bound.
+- A footprint's memory is resident and not backed by a file. Its disk is the space allocated to data, audit trails and logs, without the
+  drill's history, which grows with the run.
+- Below 1,000 samples, p99_ms is the maximum. Whatever is unfinished is infinitely slow, which JSON shows as null.
+
+### On several machines
+
+Each machine runs the same file with the same flags. Machines go to cells in equal blocks, with one host each.
+With `--hosts-per-cell` below a block's size, the stores and agents get the machines that are left over, which then drive no load.
+Do that when machines have only a core or two, and raise `--agents-per-cell`: 237 hosts and 8 agents suit 1,000 machines.
+
+    cellmend drill prepare drills/failover.yaml --size full --dir prepared --machines m0,m1,...,m99
+    # Copy bin/, drills/ and prepared/ to each machine. prepared/ holds the fleet's keys. On machine N:
+    cellmend drill drills/failover.yaml --size full --prepared prepared --machine N --out history --work /data/drill
+    # Gather each machine's history directory, and then:
+    cellmend drill check gathered/*/history --report report.html
+
+Each machine injects the faults that fall on its own processes, drives its share of the shards, and judges its own clients'
+operations, which stay under `--work`. Its history has only events and that tally. The machines start once all are ready, or at
+`--start-at`; they signal each other only through keys in the global store. They need ports 7000 to 16383, clocks within 100 ms
+of each other, and root for partitions.
+
+A count of replicas is shared out by the seed, and each machine fills its part from its own; what it can't fill is counted as
+skipped. A set of replicas that was picked by role or count is known on each machine only as far as it fell there.
+
+### Faults from outside
+
+`--outside partition,power-loss,destroy`, given to every command, leaves those faults to you: a switch, a power strip, a cloud's
+API. Their targets must be cells or machines. `drill prepare` prints when each is due and on which machines.
+
+- Make each fault at its time or a few seconds later, never earlier. Another machine times it from when it lands, and fails the
+  drill if the primaries and destroyed replicas that it should hit never stop answering.
+- Machines that will be taken down drive no load. The first machine is never one of them.
+- When the power is back, run the same command on that machine, with `--out` and `--work` as they were. It rejoins the run.
+- A machine's last 2 s of audit trail before it goes down can be missing, which the summary notes. Keep `--out` where it
+  survives: a missing history makes the run inconclusive.
+
+## Every shipped drill, for 0.4
+
+All but `mysql-chaos` and `mysql-outage`, which [have their own runs](mysql-finishing.md), ran once at the small size, most on `92c9a090`, beside much other work. Three failed: `caution`, `sick-primary` and `thin-link`.
+`mysql-fleet` first ran with no `mysqld` on its path, and passed with one. The first two of the three passed twice since, the second time on `fb6d217b`. Their failures were not traced.
+
+`thin-link` has failed two runs of three, both while its link dropped large packets. In the first, a slowdown had no measured end. In the second, on `fb6d217b`, a repair for `member-hung` was followed by a
+new term for a primary that had restarted. No promise broke. This is not fixed.

@@ -37,9 +37,27 @@ The two followers' heartbeats were out of step in these runs. When they are in s
 Side by side with 0.1, an idle replica then cost 0.099% of a core against 0.075%. Taking parts out showed 0.009 for trying the port, 0.007 for the timers that start a doubt, and 0.005 for probing the disk.
 To pay for those, a shard with no write for 5 s has heartbeats of 600 ms. That came after the table above, and makes its idle figures 3.3 requests a second, and up to 1.66 s.
 
+## What each failover-after costs
+
+| `failover-after` | Outage of a busy shard, median and worst | 100 pauses and a death: seconds without writes | Needless failovers in those | Needless failovers in a minute of starved CPU | Requests a second in a shard of three: idle, and at 8 writes a second |
+| --- | --- | --- | --- | --- | --- |
+| `200ms` | 0.25 s, 0.27 s | 12.1 | 14.7 | 5.3 | 25, 41 |
+| `500ms` | 0.61 s, 0.66 s | 15.3 | 4.8 | 0.25 | 10, 20 |
+| `1s` | 1.12 s, 1.16 s | 17.4 | 2.3 | 0 | 3.3, 17 |
+| `2s` | 2.36 s, 2.50 s | 20.3 | 1.0 | 0 | 3.3, 17 |
+
+These are from 100 simulated runs of each, by `go run ./experiments/detector -seeds 100`. A fifth of the pauses are over 200 ms, and one in 36 is over a second.
+A starved replica stalls for 150 ms on average, between runs of 300 ms. A simulated failover takes about 10 ms. On PostgreSQL each one also ends
+every session and rewinds the old primary, so a short wait gains less there.
+
+- The outage grows by five round trips between the primary and its followers.
+- A shard that has had no write for a second has slower heartbeats, which adds up to 0.3 s, or 0.5 s after five seconds with none. The Go client and the gateway cut that short, by telling the followers when they wait. The client also says how long it has waited, which takes off the last heartbeat too.
+- Agents pass the setting to the replicas of their own cell, within 2 s. A replica that starts in a cell with no agent uses `1s`.
+- A long wait delays the failover, not the report: a shard whose primary has stood still for about 2 s is shown as down. One that is only slow is reported that much later.
+
 ## Other waits
 
-[configuration.md](../docs/configuration.md#choosing-failover-after) has the table for `failover-after`. The adaptive rules, described below, were built again on the new detector, in the same runs:
+The adaptive rules, described below, were built again on the new detector, in the same runs:
 
 | | 1 s | mean | peak | patient |
 | --- | --- | --- | --- | --- |

@@ -65,3 +65,13 @@ Only the last was built. A fed replica keeps its fetch at the primary, as a hear
 The rule has no state of its own: a follower that is about to be sent entries is given any neighbour that has been sent as much. In the guard's test, 4 MiB reach three replicas with under 5% more than that crossing.
 
 The mutant that lets a feeder ignore its neighbour's term was caught by none of 1,000 seeds, and at first by no test either: a feeder's own change of term refuses the request that it holds. It takes a request that is on its way just then, which a scripted test now has.
+
+## What the lag means
+
+| Lag in | Meaning | While the primary can't be reached |
+| --- | --- | --- |
+| bytes | the log that the replica lacks. On simdb and MySQL it is estimated from the size of recent entries | it stays as last known |
+| seconds | how long ago the replica was last known to have all of the log | it grows |
+
+Both go by what the replica last heard from the primary, so they can be off by a heartbeat, 0.6 s, either way. A lag of zero does not mean that nothing would be lost.
+A replica that restarts counts both from when it next hears its primary.

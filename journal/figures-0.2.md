@@ -3,7 +3,7 @@
 This is the manual's page of figures as it stood for version 0.2, which is "this version" below. It has the only figures for some rows.
 
 These are cellmend's goals, and what was measured against each. **Misses are in bold.** Figures are for the simdb engine, with the default configuration and mutual TLS.
-[postgres.md](../docs/postgres.md#measured) has those for PostgreSQL.
+[performance.md](../docs/performance.md) has those for PostgreSQL.
 
 ## Method
 

@@ -1,7 +1,7 @@
 # Judging a replica by what it gets done
 
 Version 0.1 reported flags. A primary whose disk took 1.5 s a sync, or that lost a fifth of its packets, had every flag right. The
-guard now measures outcomes, for any engine (docs/engines.md). Figures here are from a shared machine, and show only the order of things.
+guard now measures outcomes, for any engine, as [listed below](#what-the-guard-measures). Figures here are from a shared machine, and show only the order of things.
 
 ## What "slow" means
 
@@ -51,3 +51,28 @@ The first idea was for a primary to notice a follower's position falling. A late
 the evidence goes to its subject, which compares it with counts that never fall within a process, and no ordering of messages can
 raise a false alarm. Positions are not enough for a reverted primary: its clients refill its log before any follower reconnects, and
 that follower's position would then acknowledge entries that it has never seen. So the primary numbers its answers too.
+
+## What the guard measures
+
+An engine reports no latency. The guard works these out, and leaves out time in which its own process was paused.
+
+| In the status | When |
+| --- | --- |
+| a primary is slow | For about a second, commits or syncs took over 100 ms. Commits are also allowed three of the best round trips that it has had. |
+| a primary is silent | An answer is 1.05 s overdue, and a last probe on a new connection has failed. A follower starts to probe once an answer is 50 ms late, or another follower or a client finds one so. |
+| a primary's disk is stalled | A write to its log has taken 1.05 s. Any other write to a replica's disk is allowed 2 s. |
+| a primary misses a follower | Its next fetch is a third of a second overdue. One that has lately been late is allowed longer, up to 1.9 s. |
+| a primary is stalled | A write or a read waits, and no byte has moved toward it for 2 s. |
+| a follower is stalled | It has entries to fetch or to apply, or a copy to take, and that has not moved for 2 s. |
+| the primary's port is closed | Four new connections to it in a row failed, while replication went on. One follower tries every 2 s, and the others join in when it fails. |
+| the primary is troubled | The primary has told its followers that it is slow or stalled, or that its disk, database or settings are wrong. |
+
+While the primary is troubled or its port is closed, the members time their own disks and their links to each other, with probes as
+large as a recent batch. They measure again just before the primary is moved. A primary's disk counts as cured after four quick syncs
+in a row, and a link after 32 quick probes. An idle primary syncs one byte about every 2 s.
+
+These times are for the default [`failover-after`](../docs/configuration.md#choosing-failover-after). A silence takes five round trips longer, and
+the 2 s grow to 3.4 s at round trips of half a second. On a disk that is always slow they grow to five of its syncs, and 10 s at most.
+
+A follower asks for what its link carries in about 250 ms, or 1.5 s on a long one, in up to 32 fetches of 16 KiB to 1 MiB each. Large ones have connections of their own. A link
+slower than about 64 kbit/s looks stalled. The parts of an entry survive a lost connection and a term change. [Whole copies](../docs/copies.md) have their own page.

@@ -119,3 +119,82 @@ Waiting had the same flaw. A lab of 1,500 replicas took ten minutes to end, and 
 waited for each by number. Its log has "has not ended after 30s" 15 times, among many of "no such file or directory", which is the kernel's
 answer for a thread's number. So the numbers had passed to others, and each wait gave more of them time to. The handle is now kept from before the
 kill until the end, and a thread's number is passed over (`TestANumberThatHasPassedToAThreadIsPassedOver`). No test forces a number to be reused.
+
+## The rules in full
+
+This is the detail behind [the manual](../docs/lab.md), as of version 0.4.
+
+### Processes and addresses
+
+Each lab claims a free `127.N.0.0/16`, so several run at once. Every host, agent, store member and gateway has an
+address of its own there, which it keeps across restarts. A replica has two ports at its host's address.
+With too many shards for ports of their own, a lab's hosts lend them ports, which a real host never does.
+
+The lab restarts only hosts, 200 ms after one ends. Anything else stays down until an agent or `lab fault start`
+starts it. Witnesses are kept under `/dev/shm`.
+
+A supervisor process owns the lab. If it is killed, a second process kills everything that the lab started, frozen
+and orphaned processes too. If both are killed, `lab down` does that.
+
+With `--isolated` the lab has a private user and network namespace, which it needs for the faults that drop packets.
+Enter it with `lab exec`, which uses util-linux's `nsenter`. Where the kernel refuses such a namespace,
+`--isolated` says so, and a plain lab still works.
+
+### Faults
+
+| Action | On | Effect |
+| --- | --- | --- |
+| `set --setting S --value V` | replicas | `fetch`, `apply`, `ack` or `read-only` to `yes` or `no`; `source` to a replica, an address or `none` |
+| `kill`, `start` | any | `SIGKILL`; a start with no token |
+| `keep-down` | any | kills, and makes each restart fail |
+| `freeze`, `thaw` | any | `SIGSTOP` and `SIGCONT`; a frozen store is a silent one |
+| `freeze-server` | replicas | `SIGSTOP` for PostgreSQL's postmaster alone, or with `--value checkpointer` for the process of that title |
+| `power-loss` | any | kills, after undoing a replica's unsynced writes, and drops its witness. A host takes its replicas along, and stays off until undone |
+| `disk-empty` | replicas, stores | kills, and deletes the data |
+| `disk-image`, `disk-rollback` `[--image NAME]` | replicas, stores | copies the data during a short freeze; kills, and puts the copy back |
+| `disk-tear`, `disk-corrupt` | replicas | kills, and zeroes the log's last 5 bytes, or flips an early byte |
+| `disk-slow --delay D`, `disk-stall`, `disk-full` | replicas | delays each sync; blocks writes and syncs; fails writes with `ENOSPC`. These outlast a restart |
+| `host-empty` | hosts | a power loss; when it is undone, the host returns with an empty disk |
+| `promise-corrupt`, `promise-lost` | replicas | kills, and scrambles or deletes the files of its tokens; with `--value replica` or `host`, only that one's |
+| `partition`, `loss --percent P` | any | the kernel silently drops packets between the targets and `--peers` (default all else). A loss can be only of those `--larger-than BYTES` |
+| `bandwidth --mbit M` | any | it drops those that exceed the rate, each way |
+| `block-port` | replicas | it drops what is sent to the database port; with `--value new`, only new connections |
+| `delay --delay D` | agents, hosts, replicas | delays calls and answers between the targets and `--peers` |
+| `store-slow --delay D` | stores | lets the members run for 20 ms after each pause of `D` |
+| `store-read-only` | stores | raises etcd's out-of-space alarm |
+| `store-backup`, `store-restore` `[--image NAME]` | stores | runs `cellmend store snapshot`; then `restore` and `reopen`. `disk-rollback` is a restore that nobody reopened |
+| `store-empty` | stores | restarts every member with no data |
+| `hold`, `late`, `repeat` | agents | blocks a change; loses it and delivers it later; delivers it now and again later |
+| `clock-step --delay D` | agents, replicas | steps the wall clock, backward if `D` is negative |
+
+`--one-way` limits a network fault to what the targets send. `--value live` damages a disk under a running replica.
+A store's member is started again after damage to its disk.
+
+`hold`, `late` and `repeat` catch the requests that carry a token. Narrow them with `--method` (`MendRequest`,
+`FenceRequest`, `SyncRequest`, `InstallRequest`, `StartRequest`, `RetireRequest`), `--peers` and `--count`. A caught request goes on
+when the fault ends, or after `--delay`, and `undo` prints how it was answered.
+
+### Several machines
+
+Machines go to cells in blocks, in the order given, with one host each unless `--hosts` says otherwise. Stores,
+agents and gateways take the machines that have no host, or else share. A machine given by name listens on every
+interface, at ports 7000 to 16383. The prepared directory holds every private key of the lab.
+
+The machines never command each other. Each starts its own share, and machine 0 also places the replicas. Give the
+same `lab fault` on every machine, and each does its own part. After a reboot, the same `lab up` restarts a
+machine's share from its data.
+
+Database ports take only TLS from another machine, so add `--tls --cacert prepared/certs/ca.crt` to `redis-cli`.
+
+Partitions need root there, and go into the machine's own nftables, in tables that the lab removes when it ends.
+They match only the lab's ports. Cutting off a host or an agent also cuts the calls of whatever shares its machine.
+`store-backup` and `store-restore` need all of a store's members on one machine. A machine lists other machines'
+replicas as they were when it came up.
+
+### Cost
+
+[The journal](figures-0.2.md#clients-and-tools) has the time of `lab up`. These figures are from a busy 32-core virtual machine.
+
+An idle packed replica takes about 160 KB and 0.03 to 0.045% of a core, so 120,000 need several machines. A fault on one
+process takes effect within about a millisecond of its recorded time, and a partition within about three
+(`go test ./internal/lab -run - -bench Inject`).

@@ -61,3 +61,58 @@ Two ways round the replay were not built.
   The promotion would still need a last advance, and from 16 the primary's hold would have to lag, or replay would invalidate the copy.
 - **Promote first, and then shut down cleanly.** That writes the dirty pages instead of replaying them. But any query can prune the catalog between the promotion and the shutdown, so the standby would need a hold first.
   A server whose `wal_level` is too low would still need the restart beforehand.
+
+## The rules in full
+
+This is the detail behind [the manual](../docs/postgres-logical.md), as of version 0.4.
+
+- **A change may come twice**, as after a plain server's crash. A slot's position travels with the log, so it goes back by about 0.1 s, or on a quiet shard to before the last write.
+  A consumer that starts from its own last position, as a subscription does, gets nothing twice.
+- **A consumer streams, or peeks and advances.** Either way the slot moves only as far as the consumer says.
+- **A promotion restarts the server**, since a server reads slots only as it starts. That adds [a restart and the replay since the last checkpoint](logical-slots.md#cost) to each move of such a shard, so run `CHECKPOINT` before a planned one.
+- **Every replica keeps the WAL that a slot needs**, with no limit unless you set `max_slot_wal_keep_size`. Commits wait before that fills a disk.
+- The primary has one more slot, `cellmend_catalog`, which holds no WAL. Leave it alone.
+- A slot is safe once its client has heard that it was made, and is gone for good once its client has heard that it was dropped. A copy of a slot takes 0.1 s longer to be safe.
+
+| A member can't keep a slot if | Until |
+| --- | --- |
+| the slot needs WAL from before that member's log | the consumer has caught up |
+| the slot needs a file from a `VACUUM FULL` of the catalog, which that member has missed | the same |
+| the primary has no slot or WAL sender free for `cellmend_catalog`, which raises an alert | you free one |
+| the member has a slot of its own by that name, which raises an alert | you drop that one |
+
+The guard's filter stops each decoding as it begins. It lets one go on only if the statement starts a stream, or if its own text names
+`pg_logical_slot_peek_…` or `pg_replication_slot_advance` and does not name `pg_logical_slot_get_…`. So a function or a view that gets changes is refused too. So is one that only peeks, unless the
+calling statement names the peek, as in a comment. A poll that such a statement reaches through a function is [still refused](bugs/peek-lets-a-hidden-poll-pass.md). A temporary slot may be read in any way.
+
+### Output plugins
+
+Since the minor releases of August 2026, a server loads only the plugins that `output_plugin_libraries` lists, which are `pgoutput` and `test_decoding` by default. Install any other on every replica's machine, and declare it:
+
+```yaml
+postgres: {settings: {wal_level: logical, output_plugin_libraries: "pgoutput, test_decoding, wal2json"}}
+```
+
+That takes no restart. Until then its consumer gets SQLSTATE `42501`, with this advice, and each replica that would not load the plugin of one of the shard's slots raises an alert. The slot keeps its changes meanwhile.
+An earlier release refuses the setting, so update all of a group's machines first, and declare it straight afterwards.
+
+### When kept WAL fills a disk
+
+A slot's WAL is kept until its consumer has read it, and an archive's until it is archived. The primary has two copies of it, in `pg_wal` and in its log. A follower has one, and needs room for the second if it is promoted.
+With over four segments kept, the room is judged by the primary's disk, or by those of the followers that it can't do without, whichever has less free:
+
+| Free space is under | Then |
+| --- | --- |
+| twice the kept WAL | The fault `log-filling-disk` names the slot or the archive, and pages. |
+| half the kept WAL, but at least 192 MiB and at most 8 GiB | Commits wait, and the shard is shown as down. Reads, decoding, `ALTER SYSTEM`, and advancing or dropping a slot go on. |
+| 192 MiB, and the WAL still grows | Statements that write are cancelled, and only superusers and roles with `REPLICATION` get a new session. The errors say why. `VACUUM`, and such roles' new sessions, can still fill the disk. |
+
+Commits return once the consumer has caught up, the slot is dropped, or there is room. A failover does not end the wait, since the next primary has the same slots. A consumer that catches up with SQL should peek at
+a limited number of changes at a time, since the server puts a whole answer in a temporary file. It also needs room to decode a transaction that is larger than `logical_decoding_work_mem`. Clients that wait hold their connections, so keep `superuser_reserved_connections` for yourself.
+
+To lose a slot rather than stop writes, set `max_slot_wal_keep_size`. The server then invalidates a slot that is further behind. Commits wait only if the disks would fill before that.
+
+### A first copy that keeps failing
+
+One cause is PostgreSQL's own: a table's worker drops its slot on the publisher before it records that it is done. If it never hears the answer, it fails from then on with `replication slot "pg_…_sync_…" does not exist`.
+A publishing shard keeps such a slot on its standbys until the worker has spoken again, for 10 s at most, so a move of its primary brings the slot back. If the worker had heard the answer after all, drop that slot. If the answer is lost with no move, or with any other publisher, take the table out of the publication and refresh, empty it, and then put it back and refresh again.

@@ -36,3 +36,16 @@ The lock that tells a host that a replica runs goes with the directory. The host
 
 The kernel's count of bytes read would need no help from the replica. But it can't tell packed replicas apart, and it counts any read, the runtime's own too. So the replica counts what it reads
 of its data while it opens, and leaves that beside its witness five times a second.
+
+## The rules in version 0.4
+
+A replica's highest token is in two files under `promise/`, one written by the replica and one by its host. The next start mends a file that is missing or
+corrupt, if another copy is sure to be as high:
+
+| Lost file | Mended from |
+| --- | --- |
+| `replica.promise` | the data directory, if the witness vouches for it: the replica was proven, and the machine has not restarted |
+| `host.promise` | the host's memory, if it has read the file since it started |
+
+Otherwise, or if all of `replicas/NAME` is gone, the replica never runs again. Agents replace it under a new name, on the same host if need be, and then
+retire it. A host that starts on an empty disk registers with no replicas, and its old ones are replaced in the same way. A host takes no new replica with under 16 MiB free.

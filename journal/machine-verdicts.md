@@ -13,7 +13,7 @@ At `7f971c8` the full simdb fleet ran four times, on 32 and on 16 machines, and 
 Of the moves, 174 went to a machine that was itself stolen from or full. In one run, 34 of 98 went to one machine that was about 10% idle.
 Nothing read steal, and each shard chose alone. The test for "this is load" needed a replica's mean wait for a processor to reach 10 ms, and in a local collapse it was under 1 ms.
 
-[The architecture](../docs/architecture.md#judging-machines) has the rules that came of this.
+[The agent's thresholds](agent-limits.md#judging-machines) has the rules that came of this.
 
 ## Who measures, and who judges
 

@@ -43,6 +43,9 @@ A pause still grows by about 0.5 ms for each database. PostgreSQL itself lists e
 The later builds have other work too, and a longer survey ([the reason](bugs/moved-session-forgets.md)). In the last move of each quiet run, the fence took 18 to 29 ms where it had taken 24 to 51,
 and the transactions 25 to 31 where they had taken 19 to 22. With few databases the net gain is within the noise.
 
+A later timeline of nine moves, on three crowded cores, had a median pause of 280 ms: 57 for the surveys, 40 to stop the old server, 20 before the promotion, 47 to end recovery, 40 for the IDs and 66 for the lease and the first login.
+Nothing was changed for it, since no one step holds a quarter of the pause.
+
 ## Not built
 
 - **Answer the fence by suspending the old server.** That saves its stop. But whatever it writes meanwhile, as a vacuum does, would cost a rewind.

@@ -93,3 +93,25 @@ pause is bounded. It has been tried only in a model, in its package's test.
 
 `internal/child` starts both servers, counts their silent probes, names their faults, keeps their clocks and weighs their crowds. `internal/freshness` bounds both kinds of follower.
 The probes themselves stay apart: one follows WAL through processes, and the other GTIDs through threads.
+
+## The two goals that were missed
+
+A wrong source was timed 150 times between two engines with no agent, on five busy cores. The lab's own breaking of it took 8.3 ms at the median, and the guard knew 0.2 ms later, or 2.7 ms at most.
+The server took 11 ms to follow again, and 5 ms more to show a write. So no timer is left on that path, and nothing was changed.
+
+For writes, reading found that the port sized its event loops only after the governor had cut an idle guard to two processors. On 32 cores, 32 clients so got three loops where PostgreSQL's port
+gives them eight. The port is now made first. Five cores can't show the difference, so it was not timed with the change.
+
+One later run of each, at 86d90061, gave a wrong setting's p99 as 68 ms, and writes at 0.88 of stock as usually run, or 0.94 with 2 ms between cells. The writes had 8 cores, so they do not
+compare with the table above. Both goals are still missed.
+
+## Twenty seeds
+
+On five cores of its own, with MySQL 8.4, `mysql-chaos` passed seeds 1 to 20 at 1162776b, in one run each. Seeds 17, 19 and 20 had earlier failed on a machine with a load of about 130.
+They passed here before any change, so starvation is the likely cause, but their logs were gone.
+
+An earlier series, at 0825a29b, failed seed 11 for a needless failover, while tests shared its cores. The primary's cell had lost a fifth of its packets, and the primary was moved as slow
+1.07 s after that ended, where the drill allows 1 s. Its link was still reported at 715 ms. Why the second run of probes had not cleared that figure was not found. Nothing in that path is MySQL's.
+
+On MySQL 9, at d368001a, seeds 1, 2, 11, 17, 19 and 20 passed. Seed 13 failed in that same way, 1.12 s after a loss ended, with no tests beside it. Seed 13 had also failed once before these changes:
+a primary whose only eligible follower was taking a whole copy was moved as stalled, to a member that needed the same follower. So 3 of 50 runs had one needless failover each.

@@ -181,3 +181,38 @@ At `83aa236` none of 18,424 fresh seeds failed. Just before its last two fixes, 
 | 30012822 | every disk takes 1.2 s, and a swap and a new policy follow each other | The term changes add up to 30 s without writes. |
 | 32056360 | a slow disk that needs a whole copy, over a far link, after a reopening | The shard is down for over 30 s. The trace has not been read. |
 | 1107335 | two lossy links and a thin one in a row | It failed in 3 timings of 10, and then in none, with no fix aimed at it. |
+
+## The rules in full
+
+This is the detail behind [the manual](../docs/simulation.md), as of version 0.4.
+
+Five times a second, in every seed, the oracle reads the true state of the world and works out what the protocol would allow.
+It shares no code with the agents' table of faults. Whatever could be done, and has not been, is owed. Each debt has a clock,
+and a seed fails when one passes 30 s. Only a new fault sets the clocks back. A start that loads for long adds its own time, once.
+
+| Check | Owed | If |
+| --- | --- | --- |
+| P1 | a replica runs and does not hang | an agent of its cell reaches the cell's store and its host, and could learn the newest record. For a hung primary, or a member in an open term, a term change must be possible instead. |
+| P1 | its settings are right, a leading primary's too | such an agent reaches it |
+| P1 | it follows, and is under 5 s behind while the shard commits | it could also confirm a proven primary |
+| P1 | one whose machine or token is gone is replaced | the cell has a free host with space, and a primary leads to give it data |
+| progress | the shard commits, and a new client could get in | its primary could have a write quorum after such repairs; or some agent reaches the global store and a team of members, one in its own cell, that reach each other, cover the record and hold a write quorum |
+| progress | a slow primary is moved | faults have writes take 100 ms or more, and such a team would commit 20 times faster |
+| progress | a replacement joins the cohort | its cell's agent could make that term change |
+
+No budget, back-off, slow or lossy link, or slow or flapping store stops a clock. These do, since the oracle asks only for what is certain:
+
+- an agent that has any hold or drain in force, or a mode other than `everything`, or that loses its requests, is not counted on;
+- nor is a store that fails half of its calls, a link that drops large packets, or a replica whose disk is stalled or full;
+- a follower with a slow disk must run with right settings, but need not keep up;
+- one whose disk and link add 300 ms is not counted on for a quorum once it is 100 entries behind, since the simulated log comes in tiny files.
+  Nor need it catch up while it streams;
+- a delay that was on a primary's links before it had served for a second counts as distance, not as sickness;
+- a hung member counts toward a team only if an agent with the global store reaches its host, and is in its cell or reaches that cell's store;
+- a primary that is slow, but commits, need be moved only by an agent that reaches both it and the global store;
+- after the global store went back, a term change is owed only if rule 6's answers can be had.
+
+The **needless** check fails a term change that moves a primary that could commit when it was fenced. It is excused if, in the 2 s before
+(and eight of the slowest syncs or packets), another member might have committed faster, a packet was held up on purpose, lost packets had stopped all commits for a second, the primary was down while some link was lossy,
+or an operator's command or drain was in force, or a new spec whose joiners all run; if a member has been left 10 s in an open term that no agent can cure while it keeps the primary; or if the cohort changes, or another fault lands before the commit. A shard that is down,
+and whose agents hear from another member and a quorum for it, may also try that member until 0.3 s after the fault has ended.

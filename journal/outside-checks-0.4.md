@@ -114,3 +114,8 @@ The recorder ran twice more at 0e286994, by a developer, with one fault at a tim
 | --- | --- | --- | --- | --- |
 | PostgreSQL 15 | 14201 | 240 | 27 | 21,845 |
 | simdb | 14202 | 180 | 31 | 198,816 |
+
+## The suites again
+
+PostgreSQL's suites ran again shortly before baf73e49 and after it, after the port had gained its door, planned moves and pipelining. The same tests failed, for the same three causes. `cases/slow/postgres-suites` now runs them.
+Under TLS, `temp-schema-cleanup` fails too, since libpq then has other words for a closed connection.

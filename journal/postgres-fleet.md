@@ -121,3 +121,26 @@ and 20 problems, among them shards that were called healthy while a new client d
 - **Logins.** A cut-off cell's shards had their new terms after 1.4 s at the median, and their first writes after 3.3. Between those come the promotion and 16 logins for each shard.
 - **The disk.** An unclean start syncs the whole file system, which took up to 20 s beside 93 busy neighbours. Some kernels show that wait with the letter of an idle thread, so 16 servers were ended as stuck. That is fixed, and the sync remains.
   A replica with 22 MB of rows grew to about 200 MB of disk, from its two logs' segments, its cut tails and its copies.
+
+## The thousand shards on the released code
+
+Both runs are of `d368001a`, on 32 machines of 8 cores with a steal of 2 to 3%, and with 1 MiB of rows. Both passed: P1 to P5 held, with no needless failover. Their power cuts dropped no unsynced data.
+
+| Offered; acknowledged | Wrong setting: median, p99 | Standby killed | Primary killed | Cut: slowest | Back from the power cut: slowest |
+| --- | --- | --- | --- | --- | --- |
+| 20,000; 19,688 | 37, 157 | 252 | 308 | 3,708 | 13,103 |
+| 60,000; 49,971 | 82, 395 | 520 | 620 | 5,193 | 16,006 |
+
+The machines lost a quarter of the time that the earlier ones had, so the gain can't be credited to the code. In the second run, agents drained machines from which the hypervisor was taking 30%.
+
+| Median, in ms from the fault, at 20,000; 60,000 | Noticed | Changed or promoted | First write |
+| --- | --- | --- | --- |
+| wrong setting | 16; 33 | 17; 36 | 37; 82 |
+| primary killed | 46; 79 | 78; 155 | 308; 620 |
+| cell cut off | 1,180; 1,197 | 1,274; 1,316 | 2,462; 2,694 |
+
+Three quarters of a killed primary's outage, and half of a cut's, come after the new term is announced: the server's own promotion, and the clients' logins on busy processors.
+At 60,000 the replicas took 117 cores, the clients 15, the gateways 8 and the agents 2.
+
+With 20 MiB of rows, four shards on one machine had 190 to 255 MB for each replica after the drill's faults: 45 of data, 113 of WAL segments from five timelines, and 81 of the guard's log.
+Ninety-four of those do not fit a disk of 24 GB. That run failed for one needless term change, which came during the bootstrap, after the global store had not answered for 10 s on a shared disk.

@@ -62,5 +62,5 @@ The switch stays because older schedulers, which favour a waking thread far more
 
 ## What is left
 
-[The gateway's page](../docs/postgres-gateway.md#what-it-costs) has the figures. The gateway meets its goal. The port meets its goal only with TLS, where the plain server pays more too. TPC-B misses.
+[performance.md](../docs/performance.md) has the figures. The gateway meets its goal. The port meets its goal only with TLS, where the plain server pays more too. TPC-B misses.
 A read still costs about 75 µs more processor time than a plain server's 180. TPC-B has seven statements, so those hops alone leave it near 0.83 on four cores, before replication costs anything.

@@ -115,3 +115,24 @@ Both goals are missed here: by 0.7 thousandths, and by 4.6 MB.
 - **Users' slots and subscriptions** keep the audit at once a second, and logical slots keep their publication at ten times, since no event tells that a consumer has advanced. That cost was not measured.
 - **Agents and hosts** take about 10 and 6 thousandths each, in a fleet of 12 replicas. They were left alone. A third of a host's is its reading of the machine's totals.
 - A guard still has 17 sockets.
+
+## The rules in full
+
+This is the detail behind [the manual](../docs/postgres.md), as of version 0.4.
+
+A check that has found all in order sleeps until an event concerns it. It then runs at its own pace until all is in order again.
+
+| What is checked | Woken by | Also |
+| --- | --- | --- |
+| the server answers, and its WAL moves | its exit; its logging a changed setting, a pause or a promotion. It is then probed at once, and every 100 ms. | The kernel is asked what it waits for every 0.5 s, or 1 s on a standby with no client. It is probed if that leaves a doubt, and every 2 s. |
+| a new client gets in | a client's login that fails or waits; a lock on a catalog; any line from the postmaster; a change of settings, roles, the socket or a file's rights | |
+| the configuration files and access rules | an edit, a reload or a declaration | Files that are included from elsewhere are read again every second. |
+| roles, databases, subscriptions and their settings | the commit, as it passes in the WAL | |
+| the data's files | a file that is written, removed or given other rights; a checkpoint | |
+| replication slots | one that is made or dropped | While you have any: every second, and a primary's logical ones every 100 ms. |
+| frozen processes | | every 2 s |
+| the disk's speed and room | | every 0.5 s, or 1 s on a standby with over 2 GiB free |
+
+Every check also runs once a minute, for what makes no event here: a change from another machine to a network file system, a limit that is put on the running server, or a library that is removed.
+
+A guard that uses under 0.15 of a processor runs its own work on one, and keeps a small heap. It takes more within a second of a rise in its load.

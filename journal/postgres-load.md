@@ -39,3 +39,26 @@ makes a checkpoint first. Its removal of a database's directory also raced with 
 
 The test of a kept primary did not fail with that delay. By reading, a slow disk could break it in four ways: a promotion dropped a standby's sessions if replay stood still for 0.5 s, which the test did not expect;
 a suspension gave up after 1.25 s; sessions were dropped if the new term's first quorum took 3 s; and a probe that waited for the disk passed for a hang. The first has gone, since a promotion now ends all sessions. The next two have a test.
+
+## The rules in full
+
+This is the detail behind [the manual](../docs/postgres.md), as of version 0.4.
+
+The guard lets 16 new connections at a time wait for the server, and keeps the rest in line, so its own never wait behind a storm of logins.
+
+When four or more
+backends for each processor all want one, the guard raises the clients' backends' niceness until together they weigh as much as one process for each processor. Other programs
+on the machine then go before them. They get their place back 10 s after the crowd has gone, if the guard may lower a niceness. Meanwhile the primary is shown as `slow`, and is not moved for that.
+
+If such a crowd makes answers late, the port gives the server only as many requests as it answers in 0.5 s, and at least three for each processor. Other new transactions wait at the port.
+One that has waited for 2 s is refused with SQLSTATE 53300. That ends its session, if it has ever sent a `BEGIN`. The server has seen nothing of it, so it is safe to try again. While some are refused or given up, the newest go first.
+These never wait: a transaction that has begun, a session whose last transaction had each answer within 0.25 s, replication, and applications whose names begin with `psql` or `pg_`.
+Nor do statements that take over a third of a second of a processor each, unless they are failing late. `statement_timeout` does not count the wait, and a cancel request does not end it.
+
+While a shard is between primaries, a standby holds each direct login for up to 1.2 s, during the first 3 s. Clients that search among the replicas then cost it no process, and
+leave the processors to the promotion. Logins through a gateway are not held.
+
+For 5 to 15 s after a server has been slow to start two processes in a row, its port also slows a program that searches in a loop. A program is an address, a user and an `application_name`.
+At a standby that has refused statements in two of its brief sessions in quick succession, its logins in the next minute wait for 2.5 s. At a primary where it has a pool, and has likewise ended two sessions of one statement each, the wait is 1.5 s.
+
+While over five threads want each of the machine's processors, a primary takes its logins in turn, and first that of a program with no session. A standby then holds three in four logins of a program that has just searched or given up. Neither wait is over 2.5 s.

@@ -20,3 +20,18 @@ The first five were judged on paper. With the clearance taken out, each of the t
 A worker waits for all the WAL so far, flushed or not, since we can't tell which of its commits waited. A backend waits only as its client's answer would, which is one system call as a rule, so foreign queries do not pay a commit each.
 
 Code that sends with plain `write`, as OpenSSL's own sockets do, is not held. Trapping that would need the kernel to tell sockets from files, which a filter can't.
+
+## The rules in full
+
+This is the detail behind [the manual](../docs/postgres.md), as of version 0.4.
+
+What the server sends through libpq or libcurl waits for the guard, and fails if the guard is gone.
+
+| Sender | Waits until |
+| --- | --- |
+| a subscription's worker, or an extension's | all the WAL so far has a write quorum. So a publisher hears of no row that a failover could lose, even if the worker is cancelled or its postmaster dies. |
+| a client's backend, as with `postgres_fdw` or `dblink` | its client could be given an answer |
+
+pg_cron runs a job by logging in at `localhost` and the server's `port`, which is always 5432. The guard leads that connection to the replica's own port, from a loopback address.
+The job needs an access rule and a password, as any client does: put the password in `.pgpass` in the home of the server's user, or in the file that `PGPASSFILE` names in the host's environment.
+Jobs that were scheduled on a server with another port keep that port, so after an adoption run `UPDATE cron.job SET nodeport = 5432`. Any other connection to that address, as by `dblink`, goes where it is sent.

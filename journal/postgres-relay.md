@@ -130,7 +130,7 @@ so block a fence. It also found that a segment kept open could be synced and ack
 ## What is left
 
 The cost against plain replication, in three alternating runs of each commit on a machine that ran nothing else
-([the method](../docs/postgres.md#measured)). The new one also [covers every sequence](postgres-sequences.md), which takes back the gain on a returned `serial`.
+([the method](../docs/performance.md)). The new one also [covers every sequence](postgres-sequences.md), which takes back the gain on a returned `serial`.
 
 | Load | Clients | `3975000`, % | `74b86dc`, % |
 | --- | --- | --- | --- |
@@ -147,3 +147,58 @@ Across a real network each costs a round trip anyway, so the share should be sma
 
 [postgres-hops.md](postgres-hops.md) goes on from here. Not tried: direct I/O for the log, streaming to followers with no request, and reading an answer on the goroutine that waits for
 it, which would save two of the scheduler's wake-ups.
+
+## The rules in full
+
+This is the detail behind [the manual](../docs/postgres.md), as of version 0.4.
+
+### How it works
+
+The engine keeps its own copy of the WAL. That copy is the replica's log: guards send it to each other, and a follower
+acknowledges once it is synced there. A position is an LSN, and each promotion opens a timeline. A term change that keeps the primary leaves its
+server running, and its sessions wait for the new term's write quorum. A standby's sessions end when it is promoted, so none of them can write.
+
+| Role | The engine is | So |
+| --- | --- | --- |
+| primary | the server's only synchronous standby | a commit returns only once the guard has a write quorum for it. With the guard dead or fenced, none does. |
+| standby | the server's only source of WAL | it replays only what has a write quorum. Its server can be down while the replica goes on acknowledging. |
+| both | the database port; the server listens only on a private socket | the guard decides who is let in, and when they hear an answer. |
+
+A primary's engine reads each commit from `pg_wal` as it is written, so that a follower syncs it while the server does. A standby's
+server is fed at once, but on average no more often than every 50 ms. One that has no client is fed every 0.5 s, while that leaves it under 128 KiB behind.
+A login, a commit with `remote_apply`, a change of roles or databases, `status` or a term change ends that wait at once.
+
+The server always starts as a standby, and dies with its guard. The settings that safety rests on are fixed.
+
+### What a client can rely on
+
+No acknowledged commit is lost, and no read shows one that is later lost. Plain synchronous replication falls short of
+that in four ways, which are closed:
+
+- **A commit that stops waiting** is shown to everyone, and may be reported as a success. That follows a cancel request,
+  `pg_cancel_backend`, `pg_terminate_backend`, a `statement_timeout` in a procedure, or the postmaster's death. Here no session
+  then hears anything until that commit has a write quorum.
+- **Logical decoding** gives out what no standby has, in a stream or through `pg_logical_slot_peek_changes` and its kin. Here it waits for a write quorum.
+- **Some commits do not wait at all:** a subscription's, and those of a role or database with `synchronous_commit` off. Here they do, unless the session itself asks not to.
+  Whatever lets a commit, or a replication origin's move, show with no write quorum, the port holds every answer until it has one, except in a session that has `synchronous_commit` at `off` or `local`. So such a session gives up
+  only its own guarantee, but each of its commits can cost the others a commit's wait. After `SET LOCAL`, the answer to the commit waits too, and so does such a session's batch, pipeline, error or long answer, during which the setting may have changed.
+- **A restarted primary** shows commits that no standby has. Here it takes no client until a confirmed primary has committed
+  all of its WAL, or it has been rewound.
+
+**A read on a primary misses no acknowledged write**, even if its machine has been paused. Its answer waits until a write quorum has confirmed the term since the request came,
+which takes a round trip to the nearest follower that counts. A group can give that up with `reads: lease`.
+
+| Answer | By default | With `reads: lease` |
+| --- | --- | --- |
+| `BEGIN`; and inside a transaction block `SET`, `SAVEPOINT`, or a write that changed rows and returns none | at once | at once |
+| rows, an empty result, a count of zero in a block, an error, or the end of a transaction that only read | a round trip | at once |
+| the commit of a write | its own round trip serves | the same |
+| the commit of a write that changed nothing, the rollback of a write, or a notice | a round trip | a round trip |
+
+So the count of changed rows in a block is certain only once its `COMMIT` is answered. The port knows a write by its command's tag. Under `reads: lease`, a `SELECT` whose function or `WITH` clause finds nothing to change counts as a read.
+
+A primary also holds a lease from its followers, and drops its clients about 2 s after that runs out. A failover waits
+for the lease's end, which takes up to 1 s, unless the old primary has answered or its host has seen it exit. A silent primary's lease is over before its failover begins.
+
+**A read on a standby can be stale**, and its sessions stay open when it is cut off. The gateway bounds that.
+With `synchronous_commit = remote_apply`, for a session, role, database or server, a commit also waits until the followers of some write quorum show it, which takes about 0.3 s. It waits for as long as their replay is held up.

@@ -94,3 +94,44 @@ A second review found two more ways to miss a record, by reading. Neither showed
 
 The check of the layout can fail on a sound server, if the last page has no place yet or follows a switch. It is tried again
 each second, and reads are only slower meanwhile.
+
+## The rules in full
+
+This is the detail behind [the manual](../docs/postgres.md), as of version 0.4.
+
+A value that a client has heard is never given out again, short of `failover --accept-data-loss`. That holds however it was drawn
+(by name, or in a function, view, trigger or default), and whether or not its transaction commits. The exception is an unlogged
+sequence, such as an unlogged table's `serial`, which starts again when the primary moves or restarts.
+
+After `SET LOGGED`, or in a database made from a template, a sequence gives up to 32 values with no WAL record. So a new primary passes over those in each database before any session or background worker enters it.
+The promotion does not wait for that. The guard goes through the open databases in the background, and a login that comes first waits for its own database: [about 10 ms, and 0.25 ms for each sequence](bugs/copied-sequence-repeats-values.md#cost) on a busy machine.
+Once the checkpoint that follows the promotion has ended, the guard reads the sequences' files instead, which is far quicker: with 40,000 sequences the first login took 1.6 s.
+
+- A database that is closed to connections is passed over at its first login. Until then so is each new database, since it may be a copy.
+- If a prepared transaction has locked a sequence that has such values, or a catalog that the guard needs, clients are let in, but every draw in that database waits until that transaction ends.
+  The guard keeps `pg_sequence` locked for that long. A session that alters or drops a sequence meanwhile waits too, and may end with the database's other sessions if that makes a deadlock.
+  Those sessions are also ended if a vacuum of the catalogs removes the cache that logins use, since no new session could start otherwise.
+- At the limit of transaction IDs nobody can draw, and clients are let in to read and to vacuum. Their sessions are ended just before IDs come back, the one whose `VACUUM` did that included.
+- If the pass fails for any other reason, logins to that database are refused until it succeeds. A sequence whose page is damaged does not count.
+- A background worker that is in a standby's database already is ended at the promotion if a sequence there has such values. The server starts it again, unless it asked never to be restarted.
+
+The primary raises an alert once a database has waited for 5 s in any of these ways. A `CHECKPOINT` between the statement that copies a sequence and its next draw makes the pass needless.
+
+On PostgreSQL 15 to 17, a promotion soon after an unlogged sequence was made waits up to 5 s for a checkpoint. If that takes longer, the sequence fails with `bad magic number` until the primary next moves or restarts.
+
+One WAL record serves 32 of a sequence's values, and the transaction that made it may never commit. So while any such record lacks a
+write quorum, the primary holds every session's answers, apart from those that only say that a command is done. If the record is still in the server's
+buffers, the guard flushes it. That takes a transaction ID, and logical decoding sees an empty message with the prefix `cellmend`.
+If the server takes over 3 s to flush, the sessions that wait for it are dropped. A standby holds nothing.
+
+Answers are held in the same way for a `PREPARE TRANSACTION`, for `pg_backup_stop` and `pg_create_restore_point`, for a logical message outside a transaction, and for the first record of every 1,024 transaction IDs. A promotion aborts
+2,048 IDs, so none that a client has heard is given out again, and `pg_xact_status` is right about a commit whose outcome was unknown.
+
+A held answer usually [waits](postgres-sequences.md#cost) for one commit at most. Commits take turns in one log, and a read waits for the latest draw, so both would wait for all that a bulk load has put ahead of the followers.
+The guard therefore pauses the backends that write in bulk, and `ps` shows them as stopped. A load goes at its write quorum's speed, which its `statement_timeout` must allow for.
+Its lead is kept to what the quorum takes in 0.25 s and four round trips, though a backend can overshoot by about 2 MB. It can reach `wal_buffers` as a load begins. One large value goes through whole, and autovacuum is not paused.
+Over links of 2 MB a second the slowest read [took](bulk-pacing.md) 1.4 to 2 s, and under sixteen loading sessions at 4 MB a second, 3 s. A paused backend heeds a cancel request when it is next let go.
+
+The guard finds these records by reading the server's WAL buffers, through `/proc/PID/mem`. Their layout is private to PostgreSQL, so it
+is checked against the server at each promotion. It reads the list of running transactions, and a backend's `synchronous_commit`, in the same way. If that fails,
+the guard raises an alert and flushes the WAL before every answer, which then also waits for each commit that is under way. That is as safe, and makes a short read several times slower.

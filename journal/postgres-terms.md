@@ -102,3 +102,80 @@ from before it had waited for them, when the new replica was empty. It now asks 
 | A slow sync at the fence | The suspension gave up after 1.25 s. | It has a promotion's 10 s, and so has the new term's first quorum before sessions are dropped. |
 
 A suspended primary that gave whole copies would close the last case, a member whose own cell can't reseed it. But such a copy ends beyond the fenced log, so its replica could not count in step 3.
+
+## The archive in full
+
+This is the detail behind [the manual](../docs/postgres-backups.md), as of version 0.4.
+
+### Commands that are accepted
+
+A primary can die in the middle of a copy. Half a file under its final name would end every later restore, so a command runs only if it is one of these:
+
+| Command | Example | Why it is safe |
+| --- | --- | --- |
+| the built-in archiver, or the library `basic_archive` | `cellmend-postgres archive /mnt/a %p` | A file gets its name once it is whole. |
+| one call of pgBackRest, WAL-G or Barman, with no pipe, redirection or second command. Variables, `env` or `envdir` may come first. | `envdir /etc/wal-g wal-g wal-push %p` | The tool keeps its own repository whole. |
+| a copy that tests for the file in one folder, and copies it there unchanged. It may run only `cp`, `mv`, `test`, `cmp`, `mktemp`, `sync`, `stat`, `mountpoint`, `sleep`, `true` and `false`. | `test ! -f /mnt/a/%f && cp %p /mnt/a/%f` | The guard checks each copy afterwards, and completes and syncs it, before the shard counts it as archived. |
+| one that writes nothing | `true` | It archives nothing, as you asked. |
+
+`apply` and `adopt` refuse any other command or library. One that is set by `ALTER SYSTEM` or `--set` is not run: the WAL is kept, and an alert says what to do.
+The server's log then shows the command failing with exit code 127. Once you have corrected it, the archive goes on within about 10 s, with no gap.
+
+### The folder's marker
+
+A folder at the same path on two machines need not be the same folder. So the first primary to use one puts an empty file there, named `cellmend-cluster-` and the cluster's
+system identifier. From then on a replica archives only into a folder that has that file. A standby whose folder lacks it raises an alert before it ever leads.
+The primary renews the file's time every ten minutes, so a job that deletes old files leaves it alone.
+
+| To | Do this |
+| --- | --- |
+| mend a folder that was not shared | Mount the shared one in its place. If a primary has already archived to the wrong one, first copy all its files, the marker too, into the shared one. |
+| move the archive | Declare the new folder, or change the command on the running primary and then on the others. With `--set`, copy the marker there first. |
+| reuse the folder of a cluster that is gone | Empty it, marker and all. A folder with another cluster's marker is refused. |
+
+A tool's repository gets no marker. If WAL-G writes to a local path, make sure yourself that this is shared.
+
+### Alerts
+
+Each of these raises `database-alert`:
+
+| Sign | Meanwhile | Remedy |
+| --- | --- | --- |
+| The archive has lacked a finished file for 10 s. | Every replica keeps its log from there on, whatever `--keep-log-mib` says. Commits wait before that fills the disks. | Mend the command, which fails, hangs, is missing or is too slow. |
+| The command is not accepted, or its folder has no marker. | On a primary, the same. A standby only says that it could not archive. | See above. |
+| A primary has `archive_mode` off, and the last one archived. | Every replica keeps its log. | Switch over to a replica that archives, and the archive goes on with no gap. To give it up instead, run `alter system set archive_mode = off` on the primary. |
+| A segment that the archive lacks is damaged on the primary, both in its log and in `pg_wal`. | Every replica keeps its own copy. A restore stops before that segment. | Switch over to a replica that has it whole, and `replace` this one. |
+| The archive refuses a file of an earlier primary. | Later files go ahead of it. After four refusals every replica sets a copy aside in `postgres/unarchived/`, and the primary offers it every 30 s. | Compare the archive's file with the copy, put the copy in its place if they differ, and delete the primary's copy. The other replicas' then go too. |
+
+### Take a base backup
+
+Take it from any replica. A standby spares the primary the load.
+
+```sh
+pg_basebackup -d "host=HOST port=PORT user=postgres" -D /mnt/backups/s0001/$(date +%F) --checkpoint=fast
+```
+
+That backup holds the WAL that it needs. One that relies on the archive instead (`-X none`, or `pg_backup_stop`) waits on the primary until the archive has that WAL. On a standby it waits only with `archive_mode = always`.
+No backup ends until all that it holds has a write quorum, and `pg_basebackup` fails on a replica with damaged files.
+
+Take a new one after `failover --accept-data-loss`, since a backup that has the waived writes does not restore. A shard that archived under version 0.1 needs a new one too.
+
+### What a change of primary does
+
+**Only the shard's own history is archived.** A file joins the archiver's queue only once it has a write quorum, so a command may upload all that is queued, as pgBackRest's `archive-async` and WAL-G do.
+The guard checks each segment against its log before the command runs for it. For a tool or a command of your own, it also checks before the segment joins the queue.
+So a restore has no write that a failover discarded, and a standby that is promoted by hand archives nothing. A file that has no place in that history, such as a standby's last segment of an old timeline, is passed over.
+
+**The new primary archives what the old one had not.** A primary tells its followers what the archive has, and each keeps its log from the first file that it lacks.
+The new primary may offer a file that is there already. Every accepted command copes with that. One of your own should succeed if the two files are the same.
+
+**No two terms share a timeline.** Its number rises by one for each term, also for one that was abandoned or kept its primary. Each number that is skipped gets a small history file, so that a restore finds the
+newest timeline, which is the live one. A promotion ends its first segment at once, and archives no `.partial` file.
+
+- After the global store is restored, the next promotion skips at least 32 numbers, for the terms that the store has forgotten.
+- After `failover --accept-data-loss` or the promotion of a site, the archive may have a lost term's history file, and refuse a new one of that name. Either will do, so delete the copy that is set aside.
+
+**A server that is stopped leaves its running `archive_command` to finish,** even if its replica is restarted next, as in a `roll`. A process named `cellmend-postgres keep-commands` stays for as long.
+A server that crashes, or is killed with its guard, does not. A rewind would rewrite the files that the command reads, so a deposed primary whose command runs for over a second more takes a whole copy instead.
+
+Before Linux 5.9 the server logs "could not create archive status file" for each file, which does no harm.

@@ -237,3 +237,21 @@ leaves out the last partial page of a record that is not committed. The new time
 | its tail is cut | It was rewound. | the same |
 
 No write was lost and no data was copied, but that standby's reads were stale. The guard now erases the rest of the page after the last whole record, before it starts a server that has led.
+
+## Pauses on real disks
+
+```sh
+make build && sudo experiments/postgres/disks.sh    # about a minute
+```
+
+It fills, freezes and shuts down ext4 file systems on loop devices, under `psql` and `pgbench`. In one run each of version 0.1 on 15 and 18, with
+the images in memory on a 32-core virtual machine, no acknowledged write was lost and pgbench's balances added up.
+
+| Fault | Longest pause in writes, s, on 15 and 18 |
+| --- | --- |
+| the primary's disk full | 0.06, 0.09 |
+| the primary's disk stalled | 2.3, 2.6 |
+| the primary's power lost | 0.10, 0.10 |
+| all three lose power at once, and start again (the worst of three) | 0.46, 0.54 |
+
+A standby's stalled disk costs its own clients their `connect_timeout`, and the primary's nothing.

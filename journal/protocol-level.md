@@ -28,3 +28,13 @@ From 0.3 the same commands all worked, and the slot was carried through three mo
 
 A replica that stops in such a fleet is started from the installed program, and then follows an old primary with none of the deleted checks. `status` says
 that the fleet is too old for as long as that lasts.
+
+## What each part does beside an older one
+
+| Part | What it does |
+| --- | --- |
+| a command | `roll`, `drain`, `rebalance`, `remove` and `apply` are refused, and so is any change that only an old agent could carry out. Reports work, and `status` names the cause. |
+| a host | It exits with the cause if a replica on its machine is too old. The replicas go on running. Install 0.3 there. |
+| an agent | It logs the cause, and goes on with repairs and failovers. It makes no planned move in a shard with an old member. |
+
+A replica that has stopped comes back with the installed program all the same, since its shard would otherwise lose a member.

@@ -82,3 +82,44 @@ On the one shard that I looked at, all seven of the probe's writes there were in
 ## A fault that regions showed elsewhere
 
 With their primaries' region off, 30 hung followers were not all restarted within 30 s. Each came back parked, which the repair budget took for a failure of the restart. A replica that lacks only a primary now counts as having come through.
+
+## Details in version 0.4
+
+**Fencing.** Each second, every agent asks an agent of each other region for the era, and takes that agent's records if it is later. The site's agents also show the record to the old members. No promise rests on how soon either arrives:
+P3 and P5 do not hold in the lost region until then, which is why the operator attests that it is closed.
+
+**Moving back** is an elective term change with a full cover, so it loses nothing. Until then the record names the site and the home cohort, whose members keep their places as observers, and agents carry out no spec that has a member outside the site.
+
+When a lost region returns:
+
+- Its primaries stop, whatever terms they have reached meanwhile, and its replicas follow the site's as observers.
+- A global store that it still has is refused from then on, by agents and by commands. `cellmend status` names the agents that use it. Stop that store, and restart those agents with the present `cellmend.yaml`.
+  Until then they repair replicas, but make no failover, for shards that were not promoted either.
+- A replica whose log has entries that the site lacks gets the fault `abandoned-log`. Its host moves its whole data to `retired/NAME-abandoned-TIME`, and it takes a new copy. On PostgreSQL and MySQL that fetches only the blocks that differ, but the disk needs room for both until you delete the first.
+  Any other replica goes on from its own data.
+- A replica that the region placed by itself meanwhile is retired, to `retired/NAME-TIME`. If that leaves a cell short, `apply` places another.
+
+## A hundred PostgreSQL shards
+
+In one run on 32 cores, the command promoted 90 shards and asked to be run again, and the last write came after 24 s. Its logs were not kept, and no later run repeated the first part. Reading showed three ways for it to happen:
+
+- Each shard had three tries, with no pause between them.
+- A shard whose busy replicas missed the survey was stranded for the whole run.
+- A promotion that was committed was [reported as failed](bugs/promoted-shard-reported-as-failed.md) if its primary was slow to answer.
+
+The command now surveys again after any failure, and goes on until 10 s pass with no shard promoted. A retry keeps the waiver that the operator saw, since a fresh one could give up the log of a replica that is only busy.
+A stranded shard that becomes promotable is shown, and agreed to, first. The run keeps its one era.
+
+**The time was the clients'.** With 16 shards on 5 cores, the records were committed within about a second. The drill's six clients log in to every replica in a loop, all from one process, which the kernel weighs like one backend.
+Its 2 s timeouts took up to 5 s to fire. So the figure needs `--client-cores`, as the stampede's does.
+
+`cellmend drill drills/postgres-region-loss.yaml --size one-machine --client-cores N`, on 32 quiet cores. Each row is one run, which was ended after 26 s and so not judged. Times are from the command.
+
+| Promotions at once | N | Last commit | Last shard's first write |
+| --- | --- | --- | --- |
+| 64, as before | 4 | 1.3 s | 7.7 s |
+| 256 | 4 | 0.4 s | 7.0 s |
+| 256 | 8 | 0.6 s | 6.6 s |
+
+The old build with no cores for the clients gave no result in 85 s. Two more runs right after it gave none either, perhaps because its processes were still there.
+On 5 shared cores, the region's return and the move back broke P1, amid the same clients' searches.

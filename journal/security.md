@@ -88,3 +88,48 @@ etcd builds its own dialer from file names, and reads a revocation list only whe
 No hook reaches that handshake: the transport is private, and is dialing before `NewServer` returns. A fork of etcd's client package, or a process-wide pool of roots with a constraint, would reach it, at
 the price of carrying the fork or of one fleet for each process. Instead a member makes its own checked handshake with each peer whenever the list changes, and has etcd drop all traffic with a peer until it passes.
 A fleet with no list pays nothing. That left a thief who takes over the address of a member that has already passed, so [the pool was added later](bugs/raft-dials-a-revoked-member.md).
+
+## Trust and revocation in version 0.4
+
+A certificate names its holder in one URI: `cellmend://FLEET/ROLE/NAME`, with `/CELL` added for an agent, a host or a member of a
+cell's store. A peer is trusted if its chain ends in `certs/ca.crt`, is not [revoked](../docs/security.md#revoking), and its URI names this fleet. A caller also checks that the
+server's certificate has the name of the agent or host that it expects, in place of its address. Each request then names the replica that it is meant for.
+
+Keys are ECDSA P-256, in files of mode 0600.
+
+| Role | Files | May |
+| --- | --- | --- |
+| `client` | `client.crt` | ask agents and replicas where a shard is |
+| `viewer` | `viewer.crt` | that, and read status, faults and history, with `--as viewer` |
+| `operator` | `operator.crt` | that, and give operator commands, place replicas, and read and write the stores. It can't send a token to a replica or a host. |
+| `agent` | one for each | fence, promote and restart under a shard's global lock in any cell; use a cell-tier token, place and retire only in its own; write the global store and its cell's, and only holds in the others |
+| `host` | one for each, which its replicas use | replicate [the shards that are placed on it](../docs/security.md#what-a-hosts-key-reaches); read and write [its own entries](../docs/stores.md#run-a-member) in its cell's store |
+| `gateway` | one for each [PostgreSQL gateway](../docs/postgres-gateway.md#access) | tell a replica which address a client has, and whether it uses TLS |
+| `store` | one for each member | be a member of a store |
+
+| A replica admits | On the word of |
+| --- | --- |
+| the hosts of its cohort | its newest record |
+| the host of an observer, or of a replica that is yet to join | a *placement*, which the agent or operator that placed it has signed. The host keeps that, and shows it when it is refused |
+| the hosts of the replicas in a term change | the agent that fenced it |
+
+A placement for joining the cohort ends once a record shows that the replica has joined, or has no place. Agents and `apply` ignore a registration that has
+no such word behind it, and `cellmend faults` shows it as `not-placed`. In its cell's store a host can read no record or spec.
+Agents give it every hold, and the specs of its own shards, [to keep](../docs/stores.md#hosts-keep-the-orders-too). They take back only what an agent has signed.
+
+A signature outlasts its signer's certificate, but not its authority. A shard that was made by 0.3, or while any agent or host ran 0.3, serves every host
+until [the upgrade is finished](../docs/upkeep.md#restart-or-upgrade-the-replicas). `cellmend status SHARD --json` shows `hosts_checked` in the record of one that does not.
+
+No bundle has the password. A host's has `password.verifier`, a SCRAM verifier with a salt of that machine's own. With it a replica can check the password, or give it to a
+new cluster, but nobody can log in. Only a machine with no verifier reads `password`. simdb's clients send the password inside TLS, so a simdb replica sees it:
+in a fleet with both engines, give PostgreSQL's superuser another. In a fleet with [MySQL](../docs/mysql.md), a host's bundle also has `password.sha2`, a salted hash in MySQL's form.
+A MySQL client too sends the password itself, inside TLS, at its first login to each run of a server.
+
+Agents ask each server and gateway for its certificate every ten minutes, and [an alert](../docs/runbook.md#certificateexpiring) comes 30 days before the first end, and stays after it. They know
+the `client`, `viewer` and `operator` certificates from `certs/issued.pem`, which `init` writes and their bundles carry. An older copy counts too while it is connected to one of them, and for an hour after.
+
+- Each time the list changes, a store member ignores every other until it shows a certificate that is not revoked.
+- The list also covers every certificate that `init` gave the holder earlier, in the same role and cell. Other programs refuse only those that `init` has kept in `certs/NAME.old`.
+- A part does not start with a damaged list, or one that names an authority of `ca.crt` which did not sign it. One that is running keeps the last good list.
+  The list of an authority that has been replaced revokes nothing. That of an intermediate one is checked only if you add it to `ca.crt`, and is obeyed either way.
+- With an authority of your own, put its lists in `ca.crl`, in PEM. A list that is overdue stays in use, and raises [an alert](../docs/runbook.md#certificateexpiring).

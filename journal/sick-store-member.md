@@ -35,3 +35,20 @@ between them. The third member is well placed for both.
 
 With the global store cut off from its clients, or its members from each other, for 1 s in every 3.5, or with each member frozen for 3 s, the three agents that were looked at
 counted it as down 10 times in all before, and never after. Killed and restarted, it is down until it has a leader again, as before.
+
+## The rules in version 0.4
+
+| Who | Notices | Does |
+| --- | --- | --- |
+| a client | a request has taken 80 ms more than twice its best | sends an empty request to the other members, and moves to one that overtakes it. A lock or a commit that it left behind is sent again at once |
+| a follower | a client's request has taken 20 ms; in the global store, also twice a second | asks the leader and its other peers every 20 ms whether they run. If a majority answers five times and the leader never, another member stands for election, and the follower logs `the leader is silent` |
+| a follower | a client's request has taken 80 ms | pings its peers, which sync a file before they answer. If for 0.4 s the leader takes over twice as long as a majority would, and a majority finds the same, the quickest stands for election, and the follower logs `the leader is slow` |
+
+So a dead or frozen leader holds a request up for about 150 ms, or 250 ms if the agent was talking to that member: 100 ms to be sure
+of the silence, and the rest to notice, vote and send again. The store does not count as down meanwhile. Between cells, add about eight round trips; raft's own
+timeout of 1 to 2 s remains as the limit.
+
+A store whose members are all slow or far apart keeps its leader. After leaders have changed in quick succession, a slow one is left 1 s, doubling up to a minute. If a leader that was replaced answers within a second, that follower waits
+twice as long next time, up to 800 ms, and forgets one such mistake every 10 s.
+
+With your own etcd only the first row applies. A dead leader then costs etcd's `--election-timeout`, once or twice, and you must move a sick one yourself.

@@ -96,3 +96,119 @@ The other shards have found no bug.
   the spec still names. The shard serves, and reports that the spec waits for that replica (seed 865600). For a while the generator
   avoided giving both orders at once, which only hid it. The replacement's own cell now puts it in the retired replica's place
   when it carries out the spec, and the generator gives both again.
+
+## The rules in full
+
+This is the detail behind [the manual](../docs/simulation.md), as of version 0.4.
+
+### What a seed holds
+
+| Part | Range |
+| --- | --- |
+| shard | a cohort of 2 to 7 in 1 to 4 cells, up to 2 observers, at times a far site of 2 or 3 more, k of 1 or 2, either policy, 1 or 2 agents a cell |
+| other shards | in one seed of 15, three more of the same shape on the same machines, agents and stores, each with its own clients and checks; 29 more in one of 1,200 |
+| speed | up to 100 ms a packet and 50 ms a sync; a request every 5 to 120 ms, and bursts around term changes |
+| processes | replicas, hosts and agents killed or paused; power loss with torn writes; machines destroyed; agents' clocks stepped |
+| disks | stalled, full, corrupt, emptied or rolled back, while running or starting too; a whole machine rolled back with its promises |
+| network | machines, links and cells cut off, one way too; packets lost, repeated and late |
+| stores | down, silent, read-only, slow, unknown outcomes, late transactions, restored, emptied; all of them restored or emptied at once, while every agent restarts |
+| people | each setting changed; switchover, replace, failover with and without `--accept-data-loss`; policy and cohort changes; holds of each scope, drains and modes |
+
+Many faults are aimed: they wait for a step of a repair, such as a fence being answered, and hit the agent, the replica or
+the packet involved. A fault that loses data is skipped while k disks have lost some, as the protocol assumes. One seed in 20
+starts with a coincidence: the fixed chain of faults that one rule exists for, with random timing. About one in 15 gives a follower
+a copy of several round trips, and aims faults at the middle of it.
+
+A third of the seeds also have one to three faults that **stand**: they last until the oracle has no more to ask.
+Half of those seeds have no other fault. Any fault above may stand, and so may these:
+
+| Part | Faults |
+| --- | --- |
+| processes | a hung replica; every follower on a machine hung; starts that load for 3 to 27 s |
+| disks | 0.3 to 1.2 s a sync, on one replica or all; a host back with empty disks; promise files garbled or lost; a spare host that is full |
+| links | 10 to 250 ms more each way; a fifth of the packets lost and resent; a megabit, with a 320 KiB write; large packets dropped; database ports blocked |
+| agents | all of a cell's dead; one whose changes or whose every request is lost; a cell's cut from other cells, or from the global store |
+| stores | an election every 4 s; out for 1 s in every 3.5; 700 ms a call; one call in ten lost |
+
+One seed in 16 has a far site instead, and loses the cohort's region. That may keep the global store, take stray writes, fail over, replace its members and reopen its store under a clock that is a day ahead. Faults are aimed at the
+promotion, and the region then returns and is moved back to. Up to as many seeds have a quorum that spans regions, one of which is cut off or loses power.
+
+### What is checked
+
+| Check | Test |
+| --- | --- |
+| P1 | In a quarter of the seeds the global store stays down after the other faults end. Within 30 s of that, every replica runs with right settings, and follows if a primary could be confirmed. A cell that has never had a record of the shard need only restart its replicas, and one in `observe-only` mode need do nothing. |
+| P2 | The tokens that a replica and its host accept never fall, are never shared by two holders, and name the run that takes them. A token at seq 0 names a run whose boot id could be seen before its term was reserved: at the host once it is saved, and at the replica once its start has ended. |
+| P3 | No stream begins from a primary whose successor was committed before the request to follow arrived. |
+| P4 | A term is reserved once, and committed once, under its lock and in order. Every change at seq 0 comes from that holder. |
+| P5 | Each acknowledged entry has been synced by a write quorum, and every later term opens with it. Clients that cling to old primaries see one linearizable counter. All replicas end with the same data. A waiver excuses only entries that no other primary or eligible follower had synced and kept. |
+| fenced | From 8 s after a lost region returns, none of its replicas leads, and no agent uses the store that it kept. |
+| kept | Each acknowledged entry that a promoted shard lacks is in data that a host has set aside. |
+| backward | No whole copy shortens a sound log. |
+| orders | No automatic repair runs under a hold, on an agent that has said it obeys or that started from a store that had it until the agent had listed it. No host starts a replica under a hold that it has kept since before the agent started, even if every store has lost it. None begins that the agent's mode forbids. A drain moves the primary if another member could lead. |
+| recovery | Within 90 s of the last fault the shard serves, every replica follows, and lost members are replaced. If a destroyed machine leaves no safe term change, the operator follows the runbook, and that must work while a member has its data. No shard goes through 20 terms in 5 s. |
+
+### Coverage
+
+The report counts the seeds that reached each hard state. These are of seeds 1 to 20,000 at commit `dbf5989`, with 49,000 terms, 212,000 replica
+repairs and 1.4 million acknowledged writes.
+
+| Hard state | Seeds that reached it |
+| --- | --- |
+| faults stood until nothing was owed | 6,651 |
+| a slow primary that another member could relieve; that none could | 107; 452 |
+| overlapping term changes | 1,063 |
+| a lock was seized | 1,277 |
+| a machine rolled back after a fence | 1,285 |
+| the global store restored after a commit; during a term change | 1,301; 769 |
+| a primary confirmed with no proven quorum | 2,187 |
+| a diverged tail cut | 2,349 |
+| a disk swapped under a starting replica | 71 |
+| a hold waited for a repair to end | 336 |
+| a drain moved the primary | 496 |
+| a failover that accepted data loss; and lost acknowledged writes by it | 571; 32 |
+| several shards locked in one transaction | 118 |
+| no safe choice left, so the shard waits | 141 |
+
+### Processors
+
+`Shape.Step` puts a fleet's replicas, hosts and agents on one weighted processor, where each step of a coroutine costs that much. A script can also keep one machine's replicas from theirs.
+Scripted tests use these, with 120 shards on down to an eighth of a processor. An eighth of the generated seeds have a machine whose processor a hypervisor takes, or one or all that are full, for up to 12 s.
+A move off a machine that has been robbed for 3 s is not needless.
+
+### What catches each missing rule
+
+These counts are from `go run ./experiments/mutants -seeds 3000` at commit `d44c838`. With nothing removed, nothing failed.
+
+| Rule removed | Failing seeds of 3,000 | Scripted test that fails |
+| --- | --- | --- |
+| the seq | 61 by P2 | `TestChangesThatAreRefusedChangeNothing` |
+| the boot id in a token | 617 by P2 | `TestChangesThatAreRefusedChangeNothing` |
+| the confirmation | 106 by P3 | `TestStaleRepairCannotPointAtTheOldPrimary` |
+| its second round | 8 by P3 | `TestMembersThatForgetInTurnConfirmNothing`, by P3 |
+| unproven starts | 11 by P3, 4 by P5 | `TestMachineThatForgotAFenceDoesNotRejoinTheOldPrimary` |
+| the cover | 52 by P5, 1 by P3 | `TestPrimaryBackAtOnceWithAnEmptyDiskNeitherLeadsNorCounts`, by P5 |
+| the "more than k" fence | 20 by P3 | `TestOneFencedMemberIsNotEnoughForACohortChange`, by P3 |
+| the refusal of a shorter copy | 28 by backward | `TestReseedFromAPeerThatWentBackIsRefused`, by P5 |
+| the recheck | 1 by P5 | `TestFollowerThatForgotItsFenceStopsTheCommit`, by P5 |
+| the lock test in the commit | 4 by P4 | `TestCommitAfterTheLeaseRanOutIsRefused`, by P4 |
+| the bar on a former member's return (added since) | not counted | `TestWaiverTakesNoFormerMemberBack`, by P5 |
+| the need for a commit's entry to be later than the request that it confirms (added since) | 1 of 600, by P5 | `TestSeedsThatOnceFailed` |
+| the counting of only what a pipeline's follower has on disk (added since) | 248 of 1,000, by P5 | |
+| a feeder's check of its neighbour's term (added since) | none of 1,000 | `TestAFeederGivesNothingToANeighbourOfAnOlderTerm` |
+| a term change's wait for the read lease (added since) | none of 600 | `TestAFailoverOutlastsThePrimarysLeaseUnlessItIsKnownToHaveStopped` |
+| a promotion's new era (added since) | of 30 that lose a region: 9 by P5, 8 by fenced | `TestARegionThatWentOnByItselfNeverWins`, by P5 |
+| the refusal of a store that was left behind; the fork | of those: 14 by fenced; 20 by kept | the same |
+| showing a promotion to the old cohort; asking other regions; staying at the site | of those: 5 and 2 by fenced; 2 by orders | the same |
+| the report of an abandoned log as empty | none of those | `TestAnAbandonedLogIsNotTakenThoughItIsTheLongest` |
+| regions in a write quorum; a failover's staying in its region | not counted | `TestAQuorumOverRegionsFailsOverWithinItsRegionAndThenOutOfIt` |
+| reopening a restored store | 69 by recovery, 7 by P1, 2 by P4, 2 by orders | `TestRestoredStoreReusesNoTerm` |
+| only the restore command's part of that | 1 by P4, 1 by recovery | `TestSecondRestoreOfOneBackupGetsAHigherEpoch` |
+
+Other rules cover the common cases of the last, and of three that only the coincidences catch:
+
+- The **second round** matters only if members forget a fence one after another, within one confirmation.
+- The **"more than k" fence** follows from the new record's write quorum, unless a replica joins the cohort.
+- A **shorter copy** is not asked for: agents choose a source that is not behind, and step 3 names its boot id. It takes a late
+  request.
+- Without the **restore command's** reopening, agents notice that the store went backward and reopen it themselves.

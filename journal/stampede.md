@@ -67,3 +67,53 @@ One run each at `2a784e4`, on 32 quiet cores. Every promise held in both.
 | --- | --- | --- | --- |
 | a tmpfs | 3,740 | 1,409 | 0 |
 | a disk | 17,591 | 5,047 | 43 |
+
+## The needless term changes
+
+**A wrong guess found a real fault.** We took the 43 for moves off the shared disk, and simulated one: 30 runs of 20 shards, whose syncs all swing together between nothing and about 1.5 s.
+A primary that had waited 2 s for its disk was compared with followers whose own probes were 0.3 s old and still under way, or had not begun.
+
+| Change | Shards moved, of 600 |
+| --- | --- |
+| a longer wait outlasts its reason by up to 2 s (not measured alone) | 17 |
+| 2 s more if every other member's disk is slow too; 0.3 s more for a stall that no write showed | 2 |
+| 1 s in place of that 0.3 | 1 |
+
+The last was moved as slow, not as stalled, so the rule now covers both. `TestADiskThatAllMembersShareMovesNoPrimary` keeps that run and two others.
+A busy primary whose disk alone stalls is moved as soon as before: `sick-primary` had 1.1 and 1.3 s.
+
+**The drill's own are of another kind.** On a disk and 32 quiet cores, in turn:
+
+| Build | All take writes, ms | Needless term changes |
+| --- | --- | --- |
+| `db59147b` | 21,180; 19,425; 17,829 | 7; 22; 0 |
+| `14fdb1db`, with the changes above | 19,069; 18,815; 18,878 | 0; 0; 0 |
+
+No record in any of these runs was for a slow or stalled disk. The only causes were `primary-restarted` and `primary-not-leading`. So the changes do not explain the three zeros, and **this is not shown to be fixed**.
+The one needless change that we have a log of, on two full cores, renewed the term of a new primary that had not taken its announcement for seconds. Failovers on the simulated shared disk did not show that.
+
+## The window for failovers
+
+Agents begin up to 256 failovers at once. It had been 64, with 128 running, and the wider window was suspected of making full machines worse.
+A cell with all 400 primaries of a packed fleet was cut off for 11 s, on three full cores with one agent in each cell. The two ran in turn.
+
+| Window | Median outage, s | Slowest, s |
+| --- | --- | --- |
+| 64, with 128 running | 6.2; 9.9; 6.4 | 13.6; 14.0; 13.7 |
+| 256 | 8.1; 7.8; 6.0 | 10.8; 12.6; 12.4 |
+| 64, with 64 running, in an earlier series | 7.1; 8.9; 4.2 | 12.0; 9.8; 12.0 |
+| 256, in that series | 8.1; 8.8; 5.9 | 13.6; 12.8; 14.0 |
+
+The differences are within the noise, and in the simulation the first two were within 0.3 s. Failovers take 0.5 to 1 s each, and the time passes before the lock, while the processors are full.
+256 stays, since failovers that only wait for a far cell or a promotion then don't queue. `sim/windows_test.go` tests it, and the windows for deferred failovers and placements.
+
+## A long outage
+
+Both runs had two shared cores, which were full throughout, so they say little of speed. P2 to P5 held, and memory grew by 1% from the middle third to the last.
+
+| Shards; outage | All take writes | Needless | P1 |
+| --- | --- | --- | --- |
+| 200; 20 minutes | 18.0 s | 1 | broken: at least 328 of 3,855 repairs |
+| 60; 13 minutes | 10.8 s | 0 | broken: at least 14 of 3,929 |
+
+The drill runs a parked replica's clock whenever it gets no answer from it within 0.5 s. Over many minutes on full cores, those moments add up to 30 s.

@@ -151,3 +151,9 @@ So seven hops are 430 of a TPC-B's 900 µs in the guard. At 0.7 all the guards t
 I see no way there while each statement crosses the guard twice, and the prototype with no hop reached only 0.76.
 
 A traced lone insert took 4.4 ms. Of that, 3.3 was the link and the follower's sync as the lab makes them, 0.4 the server, and the rest about ten wake-ups. The server's own sync was wholly hidden.
+
+## Loads of small rows
+
+An insert of 1.5 million small rows took 2.6 to 3.1 s on a shard whose three replicas shared three cores, and 0.6 to 0.9 s on a lone plain server. The guards' largest cost was the walking of WAL records, each of which
+is looked at several times, with a cursor that steps over page headers. A record that lies within one page is now read in place. In three loads with each build, the three guards together took
+3.7, 3.5 and 3.8 s of CPU before, and 2.8, 3.3 and 2.8 s after. The insert then took 2.3 to 2.9 s.

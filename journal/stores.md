@@ -145,3 +145,91 @@ and a promise above the counter makes it reopen the store again. This is reasoni
 
 A store that is put back with other tools and not reopened goes unnoticed only if no agent or cell has a memory of it that it contradicts. Nothing is then left to compare it
 with, until a replica shows a newer record or promise. The manual therefore has `store reopen` run first.
+
+## The rules in version 0.4
+
+A member keeps 5 to 10 minutes of old revisions, and has etcd's default quota of 2 GiB. It logs only etcd's
+errors. Both ports need the fleet's certificates:
+
+| Role | May use |
+| --- | --- |
+| operator | every store, with snapshots, alarms and membership |
+| agent | keys, leases and watches in the global store and its own cell's. In another cell's it reads, and writes only holds. |
+| host | its own cell's store, to keep a lease, read the mark and replicas' registrations, and read and write its own entries |
+| store | its own store, on both ports |
+| viewer, client | nothing |
+
+A host's entries are the [keys](../internal/store/doc.go) with its name, and each replica that no other host has registered. It can also
+give an empty store its first mark. It can't read or write a lock, a counter, a record, a spec or a hold. A second host of the same name is refused until the first one's lease has run out.
+
+A restored member waits, and logs why, while it meets only members that have the data from before. Agents and hosts can stay running. `restore` refuses a damaged file, another store's file, and a directory that
+already holds the member's data. It knows [another fleet of the same name](../docs/stores.md#when-every-store-and-agent-is-lost) by its certificate authority, so a backup
+from before you replaced yours needs `--earlier-authority`. It drops every lock and seals the copy before putting it in place. Nothing
+can be locked or committed in a sealed store, and the first agent to reach it reopens it.
+
+With no backup, empty every member's directory and start them.
+
+- **The global store** is reopened and refilled from the cells' mirrors. `apply` takes an empty one for new only if every cell's
+  store answers, and none remembers a global store or lists a replica.
+- **A cell's store** is refilled by hosts and agents, and loses its history. A host that is down is put back by an agent that
+  remembers it. If the cell's agents all restarted too, its observers are unknown until it returns; the records name its other replicas.
+
+`apply` writes a mode to each cell's store too, and names a cell that it missed. If a group's mode limits repairs, it then waits 4.5 s,
+after which an agent that has not heard of the mode can begin no repair.
+
+An agent that starts while its cell's store is down repairs no replica. It makes failovers once another cell's store has confirmed that the global store is the fleet's.
+
+An agent that starts asks the global store. If that is down, or its own store has lost something, it also asks the other cells' stores. Before
+it repairs a shard, it asks that shard's hosts: all of those in its own cell, and those in other cells until one has told it. It waits up to 2 s
+for a host that is silent, and asks again before it has that host start anything. The newest version of each order wins.
+
+| The agent finds | It then |
+| --- | --- |
+| a newer hold or spec on a host than in the stores | obeys it and writes it back. If the global store had it once, that is [reopened](../docs/stores.md#reopening) |
+| a spec that no store has | obeys it until the next `apply` |
+| no host with a copy, and no store but its own, which was restored or emptied | repairs nothing in that shard, and keeps asking. `cellmend faults` says that it waits for the holds and modes |
+
+`apply` reads the hosts' specs too, so what it changes is newer than anything that the stores have lost. If every store and every host of a shard goes back to an image from before an order, nothing is left to show that it was given.
+
+`apply` checks `--key-shards` against a sample of each shard's keys, for which it needs `password`, and refuses a count that would hide some. After any reopening, the first `apply` also creates
+no shard while two or more hosts are down, since they could hold one that the stores have forgotten.
+
+A store that has gone backward may have forgotten a record, or revived a lock whose holder still runs. Reopening
+it drops every lock and moves it to a new *epoch*, the high 32 bits of every later term. The epoch is above any
+that the store, the agent or its cell remembers. It is also at least the seconds since 2026, so a backup
+that is restored twice gets two epochs; reopening waits for that second to end. Terms then print as `31882560:1`.
+
+An agent also reopens a store by itself when it finds any of these:
+
+- no mark, or another identity than the agent or its cell's store remembers;
+- a revision below one that they have seen, or an older copy of the record, spec or hold that they, or the agent that wrote a host's orders, last saw written;
+- a record that the store should have and does not, or a promise above its counter.
+
+## How agents and hosts use a store
+
+| | Agent | Host |
+| --- | --- | --- |
+| lease | 4 s, renewed each second | 8 s, renewed every 2 s |
+| probe, which reads no key | each second; as a write if there has been none for 3 s | every 2 s |
+| redial while the store is down | about every 150 ms | about every second |
+| request timeout | 1.5 s, and up to 3 s for a distant store; up to 6 s while the member shows that it runs and has a leader | the same |
+
+A client talks to one member. After a failure it dials them all, and takes the first that answers a linearizable
+read. A watch asks for its progress every 2 s, and ends after 3.5 s of silence. It resumes where it was, and
+lists again only if that revision has been compacted. A request that fails has the store probed at once, and holds up no other. A store counts as down from a probe that fails, or
+its own refusal of writes or of the lease, to the next probe that succeeds. A silence of a second fails no request. A lock or a commit whose outcome is unknown is sent again for 3 s, without waiting for a probe.
+
+A write takes three or four of the members' syncs. With syncs of 0.4 s a failover takes about 3 s. With syncs of 0.8 s, leases can't be renewed
+in time, and failovers wait until the disks recover (the case `global-store-with-slow-syncs`). So keep the members off the disks of busy databases.
+
+Each election renews every lease, so a lease can outlive its holder for as long as elections follow each other. A lock can be
+seized from any holder, and no takeover waits for a lease.
+
+A starting agent lists its cell's store, and follows the global store from the revision that the mirror had
+reached, so it reads each record once. It keeps 2 requests of up to 32 shards in flight to the global store, and 4
+of up to 48 replicas to its cell's. A replica lock's release and the repair's history entry ride in the next of
+those, or go together after 100 ms. The mirror has one request of its own.
+
+Of stock versions of etcd, 3.3.15 is the oldest that passed. 3.4.16 (conda-forge) and 3.4.23 (Debian 12) pass too, and
+3.2.21 does not. `cellmend store` has 3.7.4. To try another:
+`CELLMEND_TEST_ETCD=/path/to/etcd go test ./internal/store/etcd -run StockEtcd`.

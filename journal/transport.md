@@ -59,3 +59,23 @@ timeout. Two designs were set aside unbuilt: pings, which every idle replica wou
 early and so could shorten the silence that deposes a primary.
 
 A first call takes about 4 ms, handshake included, so sessions are not resumed.
+
+## Limits in version 0.4
+
+| What | Limit | Past it |
+| --- | --- | --- |
+| a request or an answer | 16 MiB | refused; a larger frame closes its connection |
+| one connection's requests in flight | 65,536, and 320 MiB at 4 KiB each plus their size | refused as busy |
+| unsent data for a peer that does not read | 64 MiB | the connection closes |
+| handshakes under way at one port | 1,024, of 3 s each; at a PostgreSQL port 4,096, of 10 s | the oldest from the busiest address is closed |
+| a connection with no calls | 2 to 4 minutes | closed by the caller |
+
+No crowd of connections takes all of a process's open files (`ulimit -n`):
+
+| Connections | Share | Past it |
+| --- | --- | --- |
+| a database port's sessions, of one file for simdb and two for PostgreSQL | half | a new one is refused |
+| those of a port that have not authenticated, and all of an agent's HTTP port | a quarter | the oldest from the busiest source is closed |
+| clients' and viewers' to an API port | an eighth | likewise |
+
+A process remembers the addresses of each machine's name, and goes by them while the name servers are slow or silent. A failed lookup never counts against a primary's port.

@@ -70,3 +70,33 @@ The test of cells gave a command to an agent that had just started, which refuse
 
 The runbook's tests also started all their labs at once, whatever `-parallel` said, since each script is a parallel subtest and frees its parent's turn. On three cores, 72 store members took
 two and a half of them. With one lab for every two cores the whole takes no longer. That run then showed a drain that was refused just after a restart, since the replica's watcher had yet to reach it again, so a roll waits that out.
+
+## The steps of a roll in version 0.4
+
+The roll takes the first host whose shards can each do without it, so one degraded shard delays only its own hosts. There it:
+
+1. restarts one follower as a trial, if the host has primaries. A primary's database may restart as it steps down, so this finds a bad setting before a drain would;
+2. drains the host, and waits if that is refused because a shard can't do without it. With `--exec`, which may reboot the machine, the stores' quorums count too;
+3. runs `--exec`, if that is given, once it has made the drain's check again;
+4. restarts the replicas, four at a time, and never two of one shard. After `--exec`, or with no trial, one goes alone first. Each restart is made under the replica's cell lock, and only while its shard has a write quorum without it;
+5. waits until every replica that it has restarted plays its part, and undrains the host.
+
+A roll that stops says why, and whether to add `--resume`. That works from any machine, since a roll keeps its place in its drains' reasons. It does the unfinished host again,
+and then the rest, and with `--expect` any host that still has a replica of another version. It is refused if the latest roll has finished. A new roll begins at an unfinished host too, and takes no other while that one must wait.
+
+| If | The roll |
+| --- | --- |
+| `--exec` fails, or a replica does not come back after the drain | stops, and leaves that host drained. No new roll begins until you resume this one, or give it up with `cellmend undrain HOST` |
+| the trial fails, or a shard can't do without any host that is left | stops, and leaves nothing drained |
+| a shard is held or in the mode `observe-only` | stops there, since no agent would bring its replica back |
+| you drain its host meanwhile | leaves your drain in force |
+| you undrain its host, or begin another roll | stops |
+
+## Measuring it
+
+```sh
+make build && go run ./experiments/pggateway -upkeep 100
+```
+
+This runs `pgbench` through a gateway on each of 100 PostgreSQL shards. It changes a setting and rolls the fleet, loses a host and removes it, loses a cell, and rebalances.
+It prints each step's longest pause in any shard's writes, and checks that the balances add up.

@@ -1,7 +1,7 @@
 # The write path: timers, ticks and allocation
 
 **The goal was a third of version 0.2's CPU for each write. These changes, with the [direct log](direct-log.md), reached 0.70 on eight cores, and 0.52 on ten.** On ten, 0.2 is not
-saved by a full machine's larger batches; [performance.md](../docs/performance.md#cost) has those runs. This entry
+saved by a full machine's larger batches; [another entry](figures-0.4.md#cost) has those runs. This entry
 says what each gained, and what the rest of the distance is made of.
 
 ## Method

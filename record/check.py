@@ -96,7 +96,11 @@ class Record:
         self.forks = by([dict(fork, kept=self.kept_until(fork)) for fork in events["fork"]], "s")
 
     def kept_until(self, fork):
-        """A restore keeps what was acknowledged before its point, and a promotion whatever its site was seen to have."""
+        """A restore keeps what was acknowledged before its point, and a promotion whatever its site was seen to have.
+        The way back from an upgrade keeps whatever was seen on the old version."""
+        if fork["cause"] == "back":
+            old = [e for e in self.looks[fork["s"]] if e.get("version") != self.meta["major"] and e["t1"] < fork["t0"]]
+            return max(e.get("beat", 0) for e in old)
         if fork["cause"] == "restore":
             return fork["since"]
         return max((e.get("beat", 0) for e in self.looks[fork["s"]] if at_site(e) and e["t1"] < fork["t0"]), default=0)
@@ -179,8 +183,8 @@ def refused_writes_never_apply(r):
     for e in r.ops("put"):
         if e["r"] == "refused" or e.get("never"):
             yield (e["key"] in r.final[e["s"]] or e["r"] == "ok") and r.say(e, f"{e['key']} applied: {e.get('why') or e.get('what')}")
-    for e in r.e["never"]:
-        yield e["r"] == "ok" and r.say(e, e["what"] + " was run")
+    for e in r.e["never"] + [e for e in r.e["put"] if e.get("never") and r.given_up(e)]:
+        yield e["r"] == "ok" and r.say(e, e.get("what", "a write") + " was run")
 
 
 @rule("P5 CORE-9 SIM-4 GW-6 PG-1")
@@ -588,10 +592,29 @@ def restores_keep_no_later_write(r):
                 yield e["key"] in r.final[e["s"]] and r.say(e, f"{e['key']} outlasted a restore to {r.at(fork['since'])}")
 
 
-@rule("RG-1 RG-4 BK-5")
+@rule("MJ-1", "postgres")
+def upgrades_give_the_version_asked_for(r):
+    commands = sorted(r.commands("upgrade"), key=lambda c: c["t0"])
+    for c, following in zip(commands, commands[1:] + [dict(t0=INF)]):
+        for e in r.looks[c["args"][1]] if c["code"] == 0 else []:
+            if e.get("primary") and c["t1"] < e["t0"] and e["t1"] < min(c["t1"] + 3, following["t0"]):
+                yield (e["version"] == r.meta["major"]) == ("--back" in c["args"]) and r.say(e, f"{e['version']} after {c['args']}")
+
+
+@rule("RG-1 RG-4 BK-5 MJ-1")
 def commands_finish_when_run_again(r):
-    for c in r.commands("region") + r.commands("backup") + r.commands("restore"):
+    for c in r.commands("region") + r.commands("backup") + r.commands("restore") + r.commands("upgrade"):
         yield c["code"] and r.say(c, f"{c['args']}: {c['said']}")
+
+
+@rule("UP-1")
+def upgrades_reach_every_part(r):
+    for e in r.e["builds"]:
+        yield len({path.rpartition("/")[0] for path in e["programs"].values()}) > 1 and f"the builds are still mixed: {e['programs']}"
+        for c in r.commands("roll") + r.commands("apply"):
+            yield c["code"] and r.say(c, f"{c['args']}: {c['said']}")
+    if r.meta.get("mixed"):
+        yield not r.e["builds"] and "the upgrade did not end"
 
 
 # What replicas say and did

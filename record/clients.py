@@ -283,9 +283,8 @@ def sim_final(w, replica):
 
 
 def simdb(w):
-    return (
-        [(sim_mixed,)] * 6 + [(sim_ordered,)] * 3 + [(sim_odd,), (sim_astray,)] + [(f, s) for s in w.shards for f in (sim_direct, sim_once)]
-    )
+    astray = [(sim_astray,)] * (not w.meta["mixed"])  # version 0.3 takes any key at a replica's own port
+    return [(sim_mixed,)] * 6 + [(sim_ordered,)] * 3 + [(sim_odd,)] + astray + [(f, s) for s in w.shards for f in (sim_direct, sim_once)]
 
 
 # PostgreSQL
@@ -312,6 +311,8 @@ def pg_through_gateway(w, s, standby, database, **more):
     """Names the shard in either way: in the database's name, or apart from it."""
     addr, target = random.choice(w.meta["gateways"]), s + "_standby" * standby
     names = random.choice([dict(database=f"{target}.{database}"), dict(database=database, options=f"-c cellmend.shard={target}")])
+    if w.meta["mixed"]:
+        names = dict(database=f"{target}.{database}")  # a gateway of 0.3 knows no other way
     login = dict(s=s, t0=now(), standby=standby, gateway=addr)
     try:
         conn = Postgres(addr, w.password, timeout=40, **names, **more)
@@ -393,7 +394,7 @@ def pg_step(w, conn):
         sql(w, conn, "put", f"{insert} returning id, {WHERE}", key=token)
     elif pick < 0.2:
         sql(w, conn, "put", f"{insert}; notify news, '{token}'", key=token)
-    elif pick < 0.23:
+    elif pick < 0.23 and not (w.meta["major"] and conn.s == w.shards[-1]):
         if sql(w, conn, "prepare", f"begin; {insert}; prepare transaction '{token}'", key=token)["r"] != "ok":
             raise OSError("start afresh")
         sql(w, conn, "put", f"commit prepared '{token}'", sure=False, key=token)
@@ -616,10 +617,11 @@ def pg_publisher(w):
 
 def pg_look(w, replica):
     with contextlib.closing(Postgres(replica["addr"], w.password, timeout=1)) as conn:
-        path, recovering, beat, count, value, paused, source, read_only = (
+        path, recovering, beat, count, value, paused, source, read_only, version = (
             conn("""select current_setting('data_directory'), pg_is_in_recovery(), (select v from kv where key = 'beat'),
             (select n from kv where key = 'c0'), (select v from kv where key = 'r0'), case when pg_is_in_recovery() then pg_is_wal_replay_paused() end,
-            current_setting('primary_conninfo'), current_setting('default_transaction_read_only')""")[0]
+            current_setting('primary_conninfo'), current_setting('default_transaction_read_only'),
+            left(current_setting('server_version_num'), 2)""")[0]
         )
     return dict(
         on=re.search(r"replicas/([^/]+)", path)[1],
@@ -628,6 +630,7 @@ def pg_look(w, replica):
         beat=float(beat or 0),
         count=count,
         value=value,
+        version=version,
     )
 
 
@@ -673,7 +676,10 @@ def postgres(w):
     consenting, strict = w.shards
     jobs = [(f, s, *args) for s in w.shards for f, *args in each]
     jobs += [(pg_mixed, consenting, "gateway", "lazy")] * 2 + [(pg_decoder, consenting), (pg_streamer, consenting), (pg_publisher,)]
-    return jobs + [(pg_peeker, strict), (pg_forbidden, strict), (pg_administrator, strict)]
+    # Version 0.3 allows polls, and does not keep ALTER SYSTEM through a failover.
+    return (
+        jobs + [(pg_peeker, strict)] * (not w.meta["major"]) + [(pg_forbidden, strict), (pg_administrator, strict)] * (not w.meta["mixed"])
+    )
 
 
 # Observers
@@ -769,7 +775,7 @@ def reporter(w, agent):
                     primary=record["primary"],
                     cohort={m["id"]: m["host"] for m in record["cohort"]},
                     cause=record["cause"],
-                    policy=record["policy"],
+                    policy={"reads": "READS_CONFIRMED", "regions": [], **record["policy"]},  # 0.3 has neither
                     at=int(record["committed_unix_ms"]) / 1000,
                 )
             for replica in w.ps("replica", s):
@@ -819,8 +825,18 @@ def tailer(w):
         time.sleep(0.25)
 
 
+def timekeeper(w):
+    """Records each time that the observers themselves woke late."""
+    while not os.path.exists(w.out + "/end"):
+        t0 = now()
+        time.sleep(0.05)
+        if now() - t0 > 0.25:
+            w.log("stall", t0=t0, t1=now())
+
+
 def observers(w, beat, look):
-    return [job for s in w.shards for job in ((prober, s, beat), (looker, s, look))] + [(reporter, a) for a in w.ps("agent")] + [(tailer,)]
+    of_shards = [job for s in w.shards for job in ((prober, s, beat), (looker, s, look))]
+    return of_shards + [(reporter, a) for a in w.ps("agent")] + [(tailer,), (timekeeper,)]
 
 
 def serve(out, name, jobs, part=0, parts=1):

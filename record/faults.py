@@ -701,3 +701,46 @@ def restore(t):
     if not failed:
         t.w.log("fork", s=t.s, cause="restore", since=point, t0=asked, t1=restored, reseeded=now())
     t.site.call("restore", t.s, "--discard-old")
+
+
+@fault("other", alone=True, weight=0, needs="upgrade_from")
+def upgrade_fleet(t):
+    """Machine n of a cell has its nth host, agent and store member. Each gets the new programs, is restarted, and has its replicas rolled.
+    A primary is killed or cut off at every other machine."""
+    for turn, host in enumerate(t.site.ps("host")):
+        cell, n = host["cell"], int(host["name"][-1]) - 1
+        kinds = [[p["name"] for p in t.w.ps(kind) if p["cell"] == cell] for kind in ("global-store", "cell-store", "agent", "gateway")]
+        parts = [host["name"]] + [names[n] for names in kinds if n < len(names)]
+        t.site.install("operator", "gateway", *parts)
+        t.do("upgrade", *parts)
+        if t.site.engine == "postgres" and turn in (1, 7):
+            t.site.install(f"gateway{turn // 7}")
+            t.site.restart_gateway(turn // 7)
+        if turn % 2 == 0:
+            t.s = t.w.shard()
+            t.hold(3, random.choice(["kill", "partition"]), t.primary()["name"])
+        t.site.healthy(30)
+        if t.run("roll", host["name"], "--timeout", "30s"):
+            t.site.undo("undrain", host["name"])
+    t.run("apply", t.site.fleet_file, "--wait", "30s")
+    programs = {p["name"]: open(f"/proc/{p['pid']}/cmdline").read().split("\0")[0] for p in t.site.ps() if p["pid"]}
+    t.w.log("builds", t1=now(), programs=programs)
+
+
+@fault("other", ["postgres"], alone=True, weight=4, needs="major")
+def major_upgrade(t):
+    """Something is killed meanwhile. A shard that has the new version already goes back instead, which gives up its writes since."""
+    t.s = t.w.shards[-1]
+    if upgraded := t.site.upgraded.pop(t.s, None):
+        with killing_meanwhile(t, 2):
+            asked = now()
+            failed = t.run("upgrade", t.s, "--back", "--yes")
+            back = now()
+        t.site.healthy(45)
+        if not failed:
+            t.w.log("fork", s=t.s, cause="back", since=upgraded, t0=asked, t1=back, reseeded=now())
+        return t.site.call("upgrade", t.s, "--discard-old")
+    began = now()
+    with killing_meanwhile(t, 30):
+        if not killed_halfway(t, "upgrade", t.s, "--to", t.w.meta["major"], "--yes", within=30):
+            t.site.upgraded[t.s] = began

@@ -8,6 +8,13 @@ import clients, faults
 from clients import now
 from sites import BIN, CELLMEND, SITES
 
+CHOOSER = """#!/bin/sh
+case $1 in lab | gateway) name=$1 ;; *) name=operator ;; esac
+for word; do [ "$last" = --name ] && name=$word; last=$word; done
+[ -e "{folder}/upgraded/$name" ] && exec "{newer}/{program}" "$@"
+exec "{older}/{program}" "$@"
+"""
+
 
 def background(job, *args):
     thread = threading.Thread(target=job, args=args, daemon=True)
@@ -19,6 +26,12 @@ def term_number(text):
     """The number of a term that is written as COUNT, EPOCH:COUNT or ERA.EPOCH:COUNT."""
     era, epoch, count = [0, 0, *map(int, re.split("[.:]", text))][-3:]
     return count + ((1 << 62) + (((era - 1 << 30) + epoch) << 22) if era else epoch << 32)
+
+
+def core_ticks():
+    """{core: (idle ticks, all ticks)}"""
+    rows = [line.split() for line in open("/proc/stat") if re.match(r"cpu\d", line)]
+    return {int(row[0][3:]): (int(row[4]) + int(row[5]), sum(map(int, row[1:9]))) for row in rows}
 
 
 class Run:
@@ -78,6 +91,18 @@ class Run:
             time.sleep(0.7)
             self.site.publish()
 
+    def watch_cores(self):
+        """Records the busy share of the fleet's cores and of the clients', which tells whose lateness broke a timed rule."""
+        groups, before = dict(fleet=os.sched_getaffinity(0), clients={self.args.clients_core}), core_ticks()
+        while True:
+            time.sleep(1)
+            after, busy = core_ticks(), {}
+            for name, cores in groups.items():
+                idle, total = (sum(after[core][i] - before[core][i] for core in cores) for i in (0, 1))
+                busy[name] = round(1 - idle / max(1, total), 2)
+            self.site.w.log("cores", t1=now(), **busy)
+            before = after
+
     def watch_routes(self):
         command = CELLMEND, "routes", "--watch", "--json", "--config", self.site.config
         for line in self.site.spawn(*command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True).stdout:
@@ -87,7 +112,8 @@ class Run:
 
     def start_clients(self, *share):
         process = multiprocessing.get_context("fork").Process(target=clients.serve, args=(self.site.out, *share), daemon=True)
-        process.start()
+        with self.site.on_clients_core():
+            process.start()
         return process
 
     def record(self):
@@ -99,6 +125,7 @@ class Run:
             workers.append(self.start_clients("churn", lambda w: [(clients.churn, site.load)]))
         background(self.watch_routes)
         background(self.keep_publishing)
+        background(self.watch_cores)
         for cells in ("ab", "ac", "bc") if self.args.delay else ():
             faults.Turn(site).do("delay", cells[0] + "/replica", "--peers", cells[1] + "/replica", "--delay", self.args.delay)
         self.began = now()
@@ -120,19 +147,34 @@ class Run:
         observers.join(10)
 
 
+def install_both(older, folder):
+    """Fills a folder with scripts that run the older programs, until a file in `upgraded` has the part's name. The lab stays the older."""
+    os.makedirs(folder + "/upgraded")
+    shutil.copy(older + "/cellmend-lab", folder)
+    for program in "cellmend", "cellmend-postgres", "simdb":
+        with open(f"{folder}/{program}", "w") as file:
+            file.write(CHOOSER.format(folder=folder, older=older, newer=BIN, program=program))
+        os.chmod(file.name, 0o755)
+    return folder
+
+
 def run_in_new_lab(args, lab):
     """Starts a lab with a network of its own, runs this program again inside it, and keeps its logs."""
+    programs = install_both(args.upgrade_from, lab + "-programs") if args.upgrade_from else BIN
 
     def command(verb, *words, **options):
-        return subprocess.run([CELLMEND, "lab", verb, "--dir", lab, *words], **options)
+        return subprocess.run([programs + "/cellmend-lab", "lab", verb, "--dir", lab, *words], **options)
 
     shards, here = SITES[args.engine].first_shards, os.path.abspath(__file__)
     shape = f"--engine={args.engine}", "--cells=3", "--hosts=3", f"--shards={shards}", f"--replicas={3 * shards}"
+    *fleets_cores, clients_core = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, fleets_cores or [clients_core])
     try:
         command("up", "--detach", "--isolated", *shape, check=True, stdout=subprocess.DEVNULL)
         if args.engine == "simdb":
             subprocess.run(["go", "build", "-o", lab + "/goclient", "./goclient"], cwd=os.path.dirname(here), check=True)
-        return command("exec", "--", sys.executable, here, *sys.argv[1:], "--inside", lab, env=dict(os.environ, BIN=BIN)).returncode
+        inside = "--inside", lab, f"--clients-core={clients_core}"
+        return command("exec", "--", sys.executable, here, *sys.argv[1:], *inside, env=dict(os.environ, BIN=programs)).returncode
     finally:
         command("down", capture_output=True)
         shutil.copytree(lab + "/logs", args.out + "/logs")
@@ -152,8 +194,11 @@ def main():
     parser.add_argument("--regions", action="store_true", help="put cells a and b in the east, and c in the west")
     parser.add_argument("--backups", action="store_true", help="give PostgreSQL's last shard backups, which needs pgBackRest")
     parser.add_argument("--delay", metavar="DURATION", help="delay the calls between different cells' replicas throughout")
+    parser.add_argument("--upgrade-from", type=os.path.abspath, metavar="DIR", help="start the fleet on an older release's programs")
+    parser.add_argument("--major", metavar="VERSION", help="keep PostgreSQL's last shard fit for an upgrade to this version, later on PATH")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--inside", metavar="LAB", help=argparse.SUPPRESS)
+    parser.add_argument("--clients-core", type=int, help=argparse.SUPPRESS)
     args = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     if args.inside:

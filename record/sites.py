@@ -34,7 +34,7 @@ class Site:
                 json.dump(procs, file)
             os.rename(file.name, self.out + "/ps.json")
 
-    def call(self, *words, timeout=90):
+    def call(self, *words, timeout=180):
         try:
             done = subprocess.run([CELLMEND, *words, "--config", self.config], capture_output=True, text=True, timeout=timeout)
             return done.returncode, done.stdout, done.stderr
@@ -59,6 +59,16 @@ class Site:
         child = subprocess.Popen(words, **options)
         self.children.append((child, stop))
         return child
+
+    @contextlib.contextmanager
+    def on_clients_core(self):
+        """A process that this thread starts meanwhile runs on the one core that the fleet does not use."""
+        fleets_cores = os.sched_getaffinity(0)
+        os.sched_setaffinity(0, {self.args.clients_core})
+        try:
+            yield
+        finally:
+            os.sched_setaffinity(0, fleets_cores)
 
     def close(self):
         for child, stop in self.children:
@@ -88,6 +98,11 @@ class Site:
     def restart(self, kind):
         run(CELLMEND, "lab", "fault", "--dir", self.lab, "kill", kind)
         time.sleep(1.5)
+
+    def install(self, *names):
+        """These parts get the newer programs when they next start."""
+        for name in names:
+            open(f"{BIN}/upgraded/{name}", "w").close()
 
     def add_regions(self, groups):
         """The last group's commits reach both regions. The others live in the east, and have a site in the west."""
@@ -131,6 +146,7 @@ class Site:
         with open(self.fleet_file, "w") as file:
             json.dump(dict(groups=groups), file, indent=1)
         self.set_up()
+        self.meta.update(mixed=bool(self.args.upgrade_from), major=self.args.major)
         self.meta.update(at_once=self.args.at_once, shards=sorted({p["shard"] for p in self.ps("replica")}))
         self.meta["lease"] = self.meta["shards"][-groups[-1]["shards"] :] if lease else []
         with open(self.out + "/meta.json", "w") as file:
@@ -178,7 +194,8 @@ class SimdbSite(Site):
         self.apply()
         assert self.healthy(60), "the fleet did not become healthy"
         shards = sorted({p["shard"] for p in self.ps("replica")})
-        self.spawn(self.lab + "/goclient", self.config, self.out + "/stop", *shards, stdout=open(self.out + "/go.jsonl", "w"))
+        with self.on_clients_core():
+            self.spawn(self.lab + "/goclient", self.config, self.out + "/stop", *shards, stdout=open(self.out + "/go.jsonl", "w"))
 
 
 class PostgresSite(Site):
@@ -192,6 +209,7 @@ class PostgresSite(Site):
         super().__init__(args)
         self.meta.update(gateways=["127.0.0.1:6501", "127.0.0.1:6502"], publisher="127.0.0.1:6500")
         self.gateways, self.restarting = {}, threading.Lock()
+        self.upgraded = {}  # by shard, when the command began that upgraded it
         self.programs = run("pg_config", "--bindir").strip()
 
     @staticmethod
@@ -205,6 +223,8 @@ class PostgresSite(Site):
             "archive_mode": "on",
             "archive_command": f"cellmend-postgres archive {self.lab}/archive/{{shard}} %p",
         }
+        if self.args.upgrade_from:
+            settings["archive_command"] = f"test ! -f {self.lab}/archive/{{shard}}/%f && cp %p {self.lab}/archive/{{shard}}/%f"
         backups = dict(postgres=dict(backup=dict(repository=dict(path=self.lab + "/archive")))) if self.args.backups else {}
         return [
             dict(name="cohort-of-3", shards=1, engine="postgres", postgres=dict(settings=settings)),
@@ -257,7 +277,7 @@ class PostgresSite(Site):
         first("create unlogged table scratch (id serial)")
         first(f"create role lazy login superuser password '{self.password}'; alter role lazy set synchronous_commit = off")
         first("create subscription feed connection 'host=127.0.0.1 port=6500 user=postgres' publication everything")
-        for conn, slot in (first, "polled"), (first, "streamed"), (second, "peeked"):
+        for conn, slot in [(first, "polled"), (first, "streamed")] + [(second, "peeked")] * (not self.args.major):
             conn(f"select pg_create_logical_replication_slot('{slot}', 'test_decoding')")
 
     def restart_gateway(self, n, pause=0):

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -124,6 +125,10 @@ func (f fleet) fixedAddresses() []string {
 func TestAFleetServesClientsThroughItsFaults(t *testing.T) {
 	f := startFleet(t)
 	fixed := f.fixedAddresses()
+	await(t, "status lists the gateway", func() bool {
+		status, _ := f.Command(t.Context(), "status").Output()
+		return regexp.MustCompile(` mysql .* ` + regexp.QuoteMeta(fixed[0]) + ` +up`).Match(status)
+	})
 	f.ask("create database if not exists Shop; create table if not exists shop.faults (name varchar(20) primary key)")
 	for _, fault := range []string{"disk-empty", "freeze-server", "kill"} {
 		f.ask("replace into shop.faults values ('" + fault + "')")

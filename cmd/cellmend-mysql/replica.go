@@ -59,7 +59,7 @@ func opener(options mysql.Options) replica.Engine {
 		env.Serve(func(ctx context.Context) error { sched.Govern(ctx); return nil })
 		env.Serve(func(ctx context.Context) error {
 			defer database.Close()
-			listener, err := replica.Listen(ctx, env.Launch.Member.GetDbAddr())
+			listener, err := env.Listen(ctx)
 			if err != nil {
 				return err
 			}

@@ -88,7 +88,12 @@ func (b backedUp) awaitOutput(want string, args ...string) {
 func (b backedUp) begin(args ...string) (cmd *exec.Cmd, said func() string, wait func()) {
 	cmd = b.Command(b.t.Context(), args...)
 	said = background(b.t, cmd)
-	return cmd, said, func() { b.t.Helper(); must(b.t, cmd.Wait()) }
+	return cmd, said, func() {
+		b.t.Helper()
+		if err := cmd.Wait(); err != nil {
+			b.t.Fatalf("%s gave %v:\n%s", args, err, said())
+		}
+	}
 }
 
 func (b backedUp) ask(database, query string) string {
@@ -310,33 +315,56 @@ func testBackupsStandInForOneLostDiskAndForAll(t *testing.T) {
 
 	b.run("switchover", "s0001", "--to", emptied)
 	b.write("s0001", "b")
+	b.restoreEveryDisk()
+	afterC := b.write("s0001", "c")
+	b.shows("s0001", "a b c")
+	b.run("switchover", "s0001")
+	b.write("s0001", "wrong")
+	b.run("backup", "s0001")
+
+	// The disks are lost again before a restore's history has a backup, so the last one is of a history that has ended.
+	folder := filepath.Join(b.repository, "s0001", "backup", "s0001")
+	must(t, os.Chmod(folder, 0o550))
+	defer func() { must(t, os.Chmod(folder, 0o750)) }()
+	b.run("restore", "s0001", "--yes", "--to", afterC)
+	b.write("s0001", "d")
+	b.restoreEveryDisk()
+	b.shows("s0001", "a b c d")
+}
+
+// restoreEveryDisk empties those of the first shard once its writes are archived, and restores it.
+func (b backedUp) restoreEveryDisk() {
 	b.awaitArchive()
 	b.run("hold", "s0001", "--reason", "no replica is to be reseeded meanwhile")
 	b.strike(lab.DiskEmpty, "s0001")
 	b.run("release", "s0001")
 	b.awaitOutput("is DOWN", "status", "s0001")
 	b.run("restore", "s0001", "--yes", "--to", "latest")
-	b.write("s0001", "c")
-	b.shows("s0001", "a b c")
-	b.run("backup", "s0001")
 }
 
 // holdRequests blocks the agents' requests of one kind to some replicas. The result waits until so many are caught.
-func (b backedUp) holdRequests(method string, to ...string) (await func(count int)) {
+func (b backedUp) holdRequests(method string, to ...string) (await func(count int, meanwhile ...func())) {
 	injected, err := b.Inject(b.t.Context(), lab.Fault{Action: lab.Hold, Targets: []string{"agent"}, Peers: to, Method: method})
 	must(b.t, err)
-	return func(count int) {
-		eventually(b.t, func() error {
-			if caught, err := b.Caught(b.t.Context(), injected.ID); caught < count {
-				return errors.Join(fmt.Errorf("%d of %s are caught", caught, method), err)
-			}
-			return nil
-		})
+	return func(count int, meanwhile ...func()) {
+		b.awaitCaught(injected.ID, count)
 		back := b.strike(lab.KeepDown, "agent")
+		for _, do := range meanwhile {
+			do()
+		}
 		_, err := b.Undo(b.t.Context(), injected.ID)
 		must(b.t, err)
 		back()
 	}
+}
+
+func (b backedUp) awaitCaught(fault uint64, count int) {
+	eventually(b.t, func() error {
+		if caught, err := b.Caught(b.t.Context(), fault); caught < count {
+			return errors.Join(fmt.Errorf("%d requests are caught, want %d", caught, count), err)
+		}
+		return nil
+	})
 }
 
 func testRestoreOutlastsKills(t *testing.T) {

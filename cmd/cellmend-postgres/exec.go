@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -54,7 +55,7 @@ To finish a run that failed or was cut short, run the same command again.`,
   cellmend-postgres exec pay --database shop --role app --name 042-refunds --file 042-refunds.sql`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	load, flags := program.ConfigFlag(cmd), cmd.Flags()
+	load, as, flags := program.ConfigFlag(cmd), program.AsFlag(cmd), cmd.Flags()
 	flags.StringVar(&f.SQL, "command", "", "the `SQL`")
 	flags.StringVar(&f.file, "file", "", "a `file` of SQL, or - for standard input. psql's own commands are not understood")
 	flags.StringVar(&f.database, "database", server.UsualDatabase, "the database of each shard")
@@ -77,7 +78,15 @@ To finish a run that failed or was cut short, run the same command again.`,
 		if err != nil {
 			return err
 		}
-		return f.run(cmd, cfg, names)
+		agents, err := operator.DialAs(cfg, as())
+		if err != nil {
+			return err
+		}
+		defer agents.Close()
+		// A viewer can read the history, and SQL may hold a secret.
+		detail := fmt.Sprintf("%s, SHA-256 %x, in database %s of %s",
+			cmp.Or(f.Name, "read-only SQL"), sha256.Sum256([]byte(f.SQL)), f.database, strings.Join(names, ", "))
+		return agents.Noted(cmd.Context(), cmd.ErrOrStderr(), "exec", detail, func() error { return f.run(cmd, agents, cfg, names) })
 	}
 	return cmd
 }
@@ -110,18 +119,13 @@ func (f *execFlags) prepare(input io.Reader) error {
 	return nil
 }
 
-func (f *execFlags) run(cmd *cobra.Command, cfg *config.Config, names []string) error {
+func (f *execFlags) run(cmd *cobra.Command, agents *operator.Client, cfg *config.Config, names []string) error {
 	password, err := cfg.Password()
 	if given := os.Getenv("PGPASSWORD"); given != "" {
 		password = given
 	} else if err != nil {
 		return err
 	}
-	agents, err := operator.Dial(cfg)
-	if err != nil {
-		return err
-	}
-	defer agents.Close()
 	if f.Shards, err = chooseShards(cmd.Context(), agents, cfg, names); err != nil {
 		return err
 	}

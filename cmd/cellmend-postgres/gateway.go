@@ -144,5 +144,8 @@ func (f *gatewayFlags) load() (routing client.Options, err error) {
 			return &cert, nil
 		}
 	}
+	if own.ClientCertificates {
+		f.TLS = front.AskingForCertificates(f.TLS)
+	}
 	return client.RouterOptions(f.config, own.Cell)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"cellmend/cmd/internal/program"
 	"cellmend/internal/postgres/server"
@@ -15,7 +16,8 @@ func main() {
 	root := program.Root("cellmend-postgres", "Run a stock PostgreSQL server under cellmend's guard",
 		"cellmend lab up --dir lab --engine postgres --shards 1 --replicas 3")
 	var programs programsFlag
-	root.PersistentFlags().StringVar(&programs.dir, "bin-dir", "", "the directory of PostgreSQL's programs (default: from PATH, then pg_config)")
+	root.PersistentFlags().StringVar(&programs.dir, "bin-dir", "",
+		"the directory of PostgreSQL's programs, or one for each version with colons between (default: from PATH, then pg_config)")
 	root.AddCommand(replicaCommand(&programs), gatewayCommand(), execCommand(), archiveCommand(),
 		inspectCommand(), adoptCommand(&programs), releaseCommand(&programs), keeperCommand())
 	os.Exit(program.Run(root))
@@ -29,9 +31,13 @@ func (p *programsFlag) find() (string, error) {
 		_, err := server.FindPrograms()
 		return "", err
 	}
-	dir, err := filepath.Abs(p.dir)
-	if _, missing := os.Stat(filepath.Join(dir, "postgres")); missing != nil {
-		return "", errors.Join(err, fmt.Errorf("--bin-dir has no PostgreSQL server: %w", missing))
+	dirs := filepath.SplitList(p.dir)
+	for i, given := range dirs {
+		dir, err := filepath.Abs(given)
+		if _, missing := os.Stat(filepath.Join(dir, "postgres")); err != nil || missing != nil {
+			return "", fmt.Errorf("--bin-dir has no PostgreSQL server: %w", errors.Join(err, missing))
+		}
+		dirs[i] = dir
 	}
-	return dir, err
+	return strings.Join(dirs, string(filepath.ListSeparator)), nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -146,4 +147,12 @@ func (d door) testFullStandby(t *testing.T) {
 	if expectCode(t, err, "53300"); readers < 180 {
 		t.Errorf("two standbys of 100 connections took %d readers", readers)
 	}
+	eventually(t, func() error {
+		refusal := connect()
+		status, _ := d.Command(t.Context(), "status", "s0002").Output()
+		if !strings.Contains(string(status), "DEGRADED") || !strings.Contains(string(status), "no connection left") {
+			return errors.Join(fmt.Errorf("with its standbys full, the shard is shown as %s", status), refusal)
+		}
+		return nil
+	})
 }

@@ -48,6 +48,7 @@ func TestMoves(t *testing.T) {
 		{"state", door.testSessionState},
 		{"tickets", door.testTickets},
 		{"long transactions", door.testLongTransactions},
+		{"pipelined calls", door.testPipelinedCalls},
 		{"failover", door.testIdleThroughFailover},
 	} {
 		if !t.Run(part.name, func(t *testing.T) { part.run(d, t) }) {
@@ -363,6 +364,34 @@ func (d door) testLongTransactions(t *testing.T) {
 		t.Errorf("the running statement ended with %v", err)
 	}
 	expectValue(t, d.connect(t, "s0001"), "select count(*)::text from payments where payer = 'long'", "0")
+}
+
+// The calls look like short reads, so the server has many when one of them sticks.
+func (d door) testPipelinedCalls(t *testing.T) {
+	const calls, stuck = 600, 400
+	d.psql(t, "s0001", fmt.Sprintf(`create function pay(n int) returns void language plpgsql as $$begin
+		insert into payments values ('calls', n); if n = %d then perform pg_sleep(600); end if; end$$`, stuck))
+	pipeline := d.connect(t, "s0001").PgConn().StartPipeline(t.Context())
+	for n := range calls {
+		pipeline.SendQueryParams(fmt.Sprintf("select pay(%d) where %[1]d > %d", n, stuck-4), nil, nil, nil, nil)
+		pipeline.SendPipelineSync()
+	}
+	must(t, pipeline.Flush())
+	d.awaitSleeper(t, "s0001")
+	d.switchOver(t, "--grace", "300ms")
+	acknowledged := 0
+	result, err := pipeline.GetResults()
+	for ; err == nil && result != nil; result, err = pipeline.GetResults() {
+		if rows, is := result.(*pgconn.ResultReader); !is {
+			acknowledged++
+		} else if _, err = rows.Close(); err != nil {
+			break
+		}
+	}
+	if acknowledged != stuck || !strings.Contains(fmt.Sprint(err), "SQLSTATE 57") {
+		t.Errorf("%d calls were acknowledged, and then came %v", acknowledged, err)
+	}
+	expectValue(t, d.connect(t, "s0001"), "select string_agg(n::text, ' ' order by n) from payments where payer = 'calls'", "397 398 399")
 }
 
 func (d door) testIdleThroughFailover(t *testing.T) {

@@ -85,7 +85,7 @@ func opener(options postgres.Options, audit auditLog) replica.Engine {
 		// The port has sized its loops by now, for all the processors that it may come to use.
 		env.Serve(func(ctx context.Context) error { sched.Govern(ctx); return nil })
 		env.Serve(func(ctx context.Context) error {
-			listener, err := replica.Listen(ctx, env.Launch.Member.GetDbAddr())
+			listener, err := env.Listen(ctx)
 			if err == nil {
 				err = engine.Serve(ctx, listener)
 			}

@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"time"
 
@@ -41,7 +43,7 @@ can't tell it something, it changes nothing, and asks for --key-shards, --group 
 		Example: "  cellmend apply --config cellmend.yaml --dry-run shards.yaml",
 		Args:    cobra.ExactArgs(1),
 	}
-	load := program.ConfigFlag(command)
+	load, as := program.ConfigFlag(command), program.AsFlag(command)
 	flags := command.Flags()
 	flags.BoolVar(&opts.DryRun, "dry-run", false, "show the plan, fail if a real run would refuse it, and change nothing")
 	flags.StringSliceVar(&opts.Retire, "retire", nil, "let the plan retire this replica, or those of this shard or group (`name`s)")
@@ -77,7 +79,8 @@ can't tell it something, it changes nothing, and asks for --key-shards, --group 
 			}
 		}
 		opts.Progress = stageProgress(command.ErrOrStderr())
-		client, err := operator.Dial(cfg)
+		opts.As = as()
+		client, err := operator.DialAs(cfg, opts.As)
 		if err != nil {
 			return err
 		}
@@ -90,9 +93,18 @@ can't tell it something, it changes nothing, and asks for --key-shards, --group 
 		// A trial must be judged, even if the rest is not waited for.
 		trial := job.NewTrial(command.Context())
 		job.Patience, opts.Tester, opts.Vetter = max(opts.Patience, trialPatience), trial, trial
-		applied, err := plan.Apply(command.Context(), cfg, file, opts)
-		if err == nil && !opts.DryRun && opts.Wait > 0 {
-			err = awaitDeclared(command.Context(), job, applied)
+		opts.OldReplica = trial.OldReplica
+		var applied *plan.Plan
+		apply := func() (err error) {
+			if applied, err = plan.Apply(command.Context(), cfg, file, opts); err == nil && !opts.DryRun && opts.Wait > 0 {
+				err = awaitDeclared(command.Context(), job, applied)
+			}
+			return err
+		}
+		if opts.DryRun {
+			err = apply()
+		} else {
+			err = client.Noted(command.Context(), command.ErrOrStderr(), "apply", withChecksum(args[0]), apply)
 		}
 		if err != nil {
 			return errors.New(text.Clean(err.Error()))
@@ -112,6 +124,16 @@ can't tell it something, it changes nothing, and asks for --key-shards, --group 
 		return printErr
 	}
 	return command
+}
+
+// withChecksum names a file for the history. A pipe gets no checksum, since it can't be read again.
+func withChecksum(path string) string {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		if content, err := os.ReadFile(path); err == nil {
+			return fmt.Sprintf("%s, SHA-256 %x", path, sha256.Sum256(content))
+		}
+	}
+	return path
 }
 
 // awaitDeclared waits for the replicas to take what their groups declare, and says what is left to do.

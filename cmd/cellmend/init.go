@@ -29,6 +29,8 @@ type initReport struct {
 	Bundles int      `json:"bundles"`
 	// Withdrawn names the holders whose keys were taken out of some machine's earlier bundle.
 	Withdrawn []string `json:"withdrawn,omitempty"`
+	// Unlisted names the operators who are not in the configuration, and whose certificates still work.
+	Unlisted []string `json:"unlisted_operators,omitempty"`
 }
 
 func initCommand() *cobra.Command {
@@ -41,7 +43,7 @@ With no --cell, the fleet is three cells on this machine's loopback addresses.
 
 If the directory has a cellmend.yaml already, that is kept, and only what it lacks is made. A password
 that has gone missing is not made again, since the databases have the old one.
-Run init again after adding a machine, and to renew certificates near their end.
+Run init again after adding a machine or an operator, and to renew certificates near their end.
 --revoke lists every certificate that a holder has had in certs/ca.crl, and issues it a new one
 if it is still in the configuration.`,
 		Example: `  cellmend init --dir fleet --fleet shop --bundles fleet/machines \
@@ -66,6 +68,10 @@ if it is still in the configuration.`,
 			}
 			if len(report.Withdrawn) > 0 {
 				fmt.Fprintf(out, "Took keys out of bundles that no longer need them. If those bundles were copied out, then once the move is done, run init with --revoke %s\n", strings.Join(report.Withdrawn, ","))
+			}
+			if len(report.Unlisted) > 0 {
+				fmt.Fprintf(out, "Some operators' certificates still work, though they are not listed. To end that, run init with --revoke %s\n",
+					strings.Join(report.Unlisted, ","))
 			}
 			if report.Created {
 				fmt.Fprintf(out, "Start the stores, hosts and agents, then: cellmend apply --config %s %s\n", report.Config, filepath.Join(opts.dir, "shards.yaml"))
@@ -105,6 +111,7 @@ func (o initOptions) run(named bool) (initReport, error) {
 		return report, err
 	}
 	issued, err := plan.Provision(cfg, o.renew)
+	report.Unlisted = pki.UnlistedOperators(cfg)
 	if report.Issued = append([]string{}, issued...); err == nil && o.bundles != "" {
 		report.Bundles, report.Withdrawn, err = plan.WriteBundles(cfg, report.Config, o.bundles)
 	}

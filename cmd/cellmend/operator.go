@@ -1,12 +1,10 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"sync"
 	"time"
@@ -18,7 +16,6 @@ import (
 	"cellmend/internal/config"
 	"cellmend/internal/console/operator"
 	"cellmend/internal/console/text"
-	"cellmend/internal/pki"
 )
 
 func operatorCommands() []*cobra.Command {
@@ -26,7 +23,7 @@ func operatorCommands() []*cobra.Command {
 		statusCommand(), faultsCommand(), explainCommand(), historyCommand(), routesCommand(),
 		switchoverCommand(), failoverCommand(), regionCommand(), replaceCommand(),
 		holdCommand(), releaseCommand(), drainCommand(), undrainCommand(),
-		rollCommand(), rebalanceCommand(), removeCommand(), backupCommand(), restoreCommand(),
+		rollCommand(), rebalanceCommand(), removeCommand(), backupCommand(), restoreCommand(), upgradeCommand(),
 	}
 }
 
@@ -45,7 +42,7 @@ type operation struct {
 type operatorCommand struct {
 	*cobra.Command
 	load   func() (*config.Config, error)
-	as     *string
+	as     func() string
 	asJSON *bool
 }
 
@@ -53,7 +50,7 @@ func newOperatorCommand(command *cobra.Command, complete nameKinds, run func(con
 	c := operatorCommand{
 		Command: command,
 		load:    program.ConfigFlag(command),
-		as:      command.Flags().String("as", "", "the `certificate` to use: operator, or viewer, which can change nothing (default $CELLMEND_AS, or operator)"),
+		as:      program.AsFlag(command),
 		asJSON:  command.Flags().Bool("json", false, "print JSON"),
 	}
 	command.ValidArgsFunction = func(_ *cobra.Command, args []string, prefix string) ([]cobra.Completion, cobra.ShellCompDirective) {
@@ -86,7 +83,7 @@ func (c operatorCommand) open() (*operation, error) {
 	if err != nil {
 		return nil, err
 	}
-	client, err := operator.DialAs(cfg, cmp.Or(*c.as, os.Getenv("CELLMEND_AS"), pki.Operator))
+	client, err := operator.DialAs(cfg, c.as())
 	if err != nil {
 		return nil, err
 	}

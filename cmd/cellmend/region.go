@@ -16,8 +16,12 @@ import (
 	"cellmend/internal/console/text"
 )
 
-// progressEvery is how often a move back says what it still waits for.
-const progressEvery = 5 * time.Second
+const (
+	// progressEvery is how often a move back says what it still waits for.
+	progressEvery = 5 * time.Second
+	// promotionPatience is how long a promotion goes on with no shard promoted. It outlasts the restart of a replica or an agent.
+	promotionPatience = 10 * time.Second
+)
 
 func regionCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -71,12 +75,16 @@ func (p *promotion) run(ctx context.Context, op *operation, args []string) error
 	if p.dryRun {
 		return op.show(survey, text.SiteStakes(request, survey))
 	}
-	if len(operator.InState(survey, api.SiteState_SITE_STATE_PROMOTABLE)) > 0 {
-		fmt.Fprintln(op.notes, text.SiteStakes(request, survey))
-		if err := p.attest(ctx, op); err != nil {
-			return err
+	run := op.NewPromotion(request, survey, promotionPatience)
+	for stakes := survey; len(operator.InState(stakes, api.SiteState_SITE_STATE_PROMOTABLE)) > 0; {
+		fmt.Fprintln(op.notes, text.SiteStakes(request, stakes))
+		if !p.attested(ctx, op) {
+			if stakes == survey {
+				return errors.New("not confirmed, and nothing was changed: type the lost region's name, or give --yes in a script")
+			}
+			break
 		}
-		_, err := whileWaiting(op, "the shards' new primaries", func() (any, error) { return nil, op.Promote(ctx, request, survey) })
+		stakes, err = whileWaiting(op, "the shards' new primaries", func() (*api.SiteSurvey, error) { return run.Continue(ctx) })
 		if err != nil {
 			return err
 		}
@@ -84,8 +92,7 @@ func (p *promotion) run(ctx context.Context, op *operation, args []string) error
 	if err := op.show(survey, text.SiteOutcome(survey, api.SiteState_SITE_STATE_PROMOTED, "Promoted in "+args[0])); err != nil {
 		return err
 	}
-	failed := len(operator.InState(survey, api.SiteState_SITE_STATE_PROMOTABLE)) + len(operator.InState(survey, api.SiteState_SITE_STATE_STRANDED))
-	if failed > 0 {
+	if failed := operator.Unpromoted(survey); failed > 0 {
 		return fmt.Errorf("%d shards were not promoted: see to the reasons given, and run the command again", failed)
 	}
 	return nil
@@ -108,15 +115,12 @@ func (p *promotion) request(cfg *config.Config, siteName string) (*api.SiteReque
 	return &api.SiteRequest{Site: site, Lost: lost, Group: strings.ToLower(p.group)}, nil
 }
 
-func (p *promotion) attest(ctx context.Context, op *operation) error {
+func (p *promotion) attested(ctx context.Context, op *operation) bool {
 	if p.yes {
-		return nil
+		return true
 	}
 	fmt.Fprintf(op.notes, "To attest that %s is stopped or closed to clients, and go on, type its name:\n", text.Clean(p.lost))
-	if !strings.EqualFold(readLine(ctx, op), p.lost) {
-		return errors.New("not confirmed, and nothing was changed: type the lost region's name, or give --yes in a script")
-	}
-	return nil
+	return strings.EqualFold(readLine(ctx, op), p.lost)
 }
 
 func moveBackCommand() *cobra.Command {

@@ -12,6 +12,7 @@ import (
 
 	"cellmend/cmd/internal/program"
 	"cellmend/internal/config"
+	"cellmend/internal/console/operator"
 	"cellmend/internal/cpu"
 	"cellmend/internal/lab/inject"
 	"cellmend/internal/pki"
@@ -83,7 +84,7 @@ func (c chosenStore) String() string {
 
 // onStore makes a command that acts on one running store.
 func onStore(command *cobra.Command, run func(chosenStore, []string) error) *cobra.Command {
-	load := program.ConfigFlag(command)
+	load, as := program.ConfigFlag(command), program.AsFlag(command)
 	cell := command.Flags().String("cell", "", "act on this `cell`'s store, not the global store")
 	command.RunE = func(_ *cobra.Command, args []string) error {
 		cfg, err := load()
@@ -99,7 +100,7 @@ func onStore(command *cobra.Command, run func(chosenStore, []string) error) *cob
 			}
 			chosen.cell = found.Name
 		}
-		creds, err := pki.Load(cfg.Certs, cfg.Fleet, pki.Operator)
+		creds, err := pki.Load(cfg.Certs, cfg.Fleet, as())
 		if err != nil {
 			return err
 		}
@@ -107,7 +108,13 @@ func onStore(command *cobra.Command, run func(chosenStore, []string) error) *cob
 			return err
 		}
 		defer chosen.Close()
-		return run(chosen, args)
+		agents, err := operator.DialAs(cfg, as())
+		if err != nil {
+			return err
+		}
+		defer agents.Close()
+		name := "store-" + command.Name()
+		return agents.Noted(command.Context(), command.ErrOrStderr(), name, chosen.String(), func() error { return run(chosen, args) })
 	}
 	return command
 }

@@ -104,7 +104,7 @@ func mutants() []mutant {
 			{globalGo, "slices.Concat(stillLocked, ranked(counterPrefix+r.name, r.term), ranked(key, r.old))", "stillLocked[:0]"},
 		}},
 		{"former", "the bar on a former member's return, on which rule 6 relies", []edit{
-			{"internal/repair/waiver.go", "	asked = withoutFormer(p.Record, asked, p.Registered)", "	_ = asked"},
+			{"internal/repair/waiver.go", "withoutFormer(p.Record, asked, p.Registered)", "asked"},
 			{"internal/repair/reopened.go", "if len(c.plan.Options) == 0 || ", "if true || "},
 		}},
 		{"cross-region", "the regions in a write quorum: any other cell counts", []edit{

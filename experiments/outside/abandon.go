@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// abandonCommits makes a PostgreSQL commit stop waiting in each of the ways that docs/postgres.md lists.
+// abandonCommits makes a PostgreSQL commit stop waiting in each of the ways that journal/postgres-relay.md lists.
 func (f *fleet) abandonCommits(ctx context.Context) error {
 	ways := []string{"a cancel request", "pg_cancel_backend", "pg_terminate_backend", "statement_timeout", serverAlone, "a closed connection"}
 	return f.eachShard(func(i int, shard string) error {

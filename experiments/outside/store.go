@@ -38,7 +38,7 @@ func (f *fleet) dialStore(ctx context.Context, member string, credentials *tls.C
 	return clientv3.New(clientv3.Config{Endpoints: []string{members[0].Addr}, TLS: credentials, Logger: zap.NewNop()})
 }
 
-// judgeStore replays the global store from its first revision, by the keys in docs/stores.md.
+// judgeStore replays the global store from its first revision, by the keys in internal/store/doc.go.
 func (f *fleet) judgeStore(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()

@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The ticks of docs/simdb.md.
+// The ticks of journal/simdb.md.
 const shortTick, longTick = 14 * time.Millisecond, 28 * time.Millisecond
 
 // ticksSuite crowds primaries onto two processors, so that they tick, and keeps their logs on a real disk.

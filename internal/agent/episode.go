@@ -50,6 +50,8 @@ type retryState struct {
 	reseeds int
 	// refused is when an attempt at an operator's move was last refused before its lock, if the latest was.
 	refused time.Time
+	// excusedUntil is the end of a wait that outlasts its reason.
+	excusedUntil time.Time
 }
 
 // retries holds the state of each fault that is present, or may return.
@@ -97,10 +99,19 @@ func (cs retries) forget(now time.Time, relapse time.Duration) {
 
 // waiting is the pause for a fault that may yet be a passing state, or has no remedy. The slack is that of the replicas concerned.
 func (c *retryState) waiting(a *Agent, finding *fault.Finding, patience, slack time.Duration) *pause {
+	const reason = "a moment, in case it passes"
+	now, excused := a.Sched.Now(), patience > finding.Patience
 	if patience > 0 {
 		patience += max(a.delay.ChangeSlack(), slack)
 	}
-	if p := until(c.present.Add(patience), a.Sched.Now(), api.Wait_WAIT_NONE, "a moment, in case it passes"); p != nil {
+	if p := until(c.present.Add(patience), now, api.Wait_WAIT_NONE, reason); p != nil {
+		// A cause ends a moment before the fault that it explained. If the wait ended with it, a primary would be moved just as it recovered.
+		if excused {
+			c.excusedUntil = now.Add(min(p.length, a.Timing.Watch()))
+		}
+		return p
+	}
+	if p := until(c.excusedUntil, now, api.Wait_WAIT_NONE, reason); p != nil {
 		return p
 	}
 	if finding.Remedy == fault.None {

@@ -87,6 +87,9 @@ func (c *Config) check(source *Source) error {
 			}
 		}
 	}
+	for i, name := range c.Operators {
+		k.name(fmt.Sprintf("operators[%d]", i), string(name), "an operator")
+	}
 	return k.err
 }
 

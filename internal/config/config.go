@@ -25,6 +25,8 @@ type Config struct {
 	Engines  map[string]Engine `yaml:"engines,omitempty"`
 	Webhooks []Webhook         `yaml:"webhooks,omitempty"`
 	Gateways []Gateway         `yaml:"gateways,omitempty"`
+	// Operators are the people who each have a certificate of their own, in place of the shared one.
+	Operators []Word `yaml:"operators,omitempty"`
 	// CopyLimits are read by the hosts.
 	CopyLimits CopyLimits `yaml:"copy-limits,omitempty"`
 }
@@ -90,6 +92,8 @@ type Gateway struct {
 	// Aliases are the other names and IP addresses by which clients reach it. Its certificate has them too.
 	// Under one such as "*.db.example", a client names its shard as the host s0007.db.example.
 	Aliases []string `yaml:"aliases,omitempty"`
+	// ClientCertificates has it ask each TLS client for a certificate, which it passes on to the replica.
+	ClientCertificates bool `yaml:"client-certificates,omitempty"`
 }
 
 const wildcard = "*."

@@ -28,16 +28,33 @@ type Source struct {
 
 // Decode reads a YAML file into a struct. See DecodeBytes.
 func Decode(path string, into any) (*Source, error) {
+	data, err := readFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return DecodeBytes(path, data, into)
+}
+
+// readFile stops a byte after the limit.
+func readFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, MaxFileBytes+1))
+	return io.ReadAll(io.LimitReader(file, MaxFileBytes+1))
+}
+
+// ReadText reads a file of text in the encodings that Decode takes.
+func ReadText(path string) (string, error) {
+	data, err := readFile(path)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
-	return DecodeBytes(path, data, into)
+	if len(data) > MaxFileBytes {
+		return "", fmt.Errorf("%s: larger than the limit of %d MiB", path, MaxFileBytes>>20)
+	}
+	return textOf(data)
 }
 
 // DecodeBytes decodes one YAML document into a struct, and refuses unknown and
@@ -51,7 +68,7 @@ func DecodeBytes(name string, data []byte, into any) (*Source, error) {
 	if err != nil {
 		return nil, s.explain(err)
 	}
-	s.text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
+	s.text = text
 	tokens, err := s.tokenize()
 	if err != nil {
 		return nil, err
@@ -76,10 +93,10 @@ func DecodeBytes(name string, data []byte, into any) (*Source, error) {
 	return s, nil
 }
 
-// textOf decodes UTF-8, or UTF-16 with a byte-order mark.
+// textOf decodes UTF-8, or UTF-16 with a byte-order mark, and ends each line with a line feed.
 func textOf(data []byte) (string, error) {
 	text, _, err := transform.String(unicode.BOMOverride(unicode.UTF8.NewDecoder()), string(data))
-	return text, err
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), err
 }
 
 func (s *Source) onlyDocument(file *ast.File) (ast.Node, error) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/goccy/go-yaml/ast"
 	"github.com/goccy/go-yaml/token"
@@ -64,6 +65,9 @@ type indexer struct {
 
 // index walks a node that will be decoded into a type, which is nil if unknown.
 func (x *indexer) index(slot *ast.Node, path string, into reflect.Type) error {
+	if into == reflect.TypeFor[time.Duration]() {
+		return x.asDuration(slot, path)
+	}
 	node, into := *slot, plain(into)
 	x.values++
 	if x.values > maxValues {
@@ -111,6 +115,12 @@ func (x *indexer) asTyped(slot *ast.Node, into reflect.Type) error {
 	switch zero := reflect.Zero(into); {
 	case into.Kind() == reflect.String:
 		*slot = ast.String(typed)
+	case into.Kind() == reflect.Bool:
+		i := slices.Index([]string{"true", "false", "yes", "no", "on", "off"}, strings.ToLower(typed.Value))
+		if i < 0 {
+			return x.at(typed.Position.Line, "expected true or false, not %.40q", typed.Value)
+		}
+		*slot = &ast.BoolNode{BaseNode: &ast.BaseNode{}, Token: typed, Value: i%2 == 0}
 	case zero.CanInt() || zero.CanUint():
 		digits := strings.ReplaceAll(typed.Value, "_", "")
 		number := &ast.IntegerNode{BaseNode: &ast.BaseNode{}, Token: typed}
@@ -127,6 +137,27 @@ func (x *indexer) asTyped(slot *ast.Node, into reflect.Type) error {
 		}
 		*slot = number
 	}
+	return nil
+}
+
+// asDuration has a time.Duration read as a Duration is. The packages below this one can have only the first.
+func (x *indexer) asDuration(slot *ast.Node, path string) error {
+	if err := x.index(slot, path, nil); err != nil {
+		return err
+	}
+	if anchor, has := (*slot).(*ast.AnchorNode); has {
+		slot = &anchor.Value
+	}
+	if (*slot).Type() == ast.AliasType {
+		return nil
+	}
+	var d Duration
+	err := d.UnmarshalYAML(*slot)
+	if err != nil {
+		return x.explain(err)
+	}
+	text := ast.String((*slot).GetToken())
+	text.Value, *slot = d.String(), text
 	return nil
 }
 

@@ -22,6 +22,7 @@ const (
 // ages keeps a fault's age from starting again with this agent, which would put off the alerts on it.
 // The agent keeps nothing on disk, so it takes the other agents' word, and what it last left in its cell's store.
 type ages struct {
+	*Options
 	started time.Time
 	// since has the start of each fault that was open at this agent's own, in Unix milliseconds.
 	since map[subject]int64
@@ -30,24 +31,23 @@ type ages struct {
 // subject is a replica, or with none a whole shard. Its age runs on through a change of fault.
 type subject struct{ shard, replica string }
 
-// recoverAges asks the other agents what this agent's last run told them. If all of a cell's agents have restarted,
+// recall asks the other agents what this agent's last run told them. If all of a cell's agents have restarted,
 // nothing else says how old that cell's faults are.
-func (c *Console) recoverAges() {
-	request := &api.DigestRequest{Fleet: c.Config.Fleet, Recall: c.Self.GetName()}
-	sched.Each(c.Sched, c.peers, func(p *peer) {
-		if packed := new(api.PackedDigest); p.at.Name != c.Self.GetName() && c.Net.Call(p.at, request, packed, peerTimeout()) == nil {
-			c.inherit([]*agentReport{{digest: packed.GetDigest()}})
+func (a *ages) recall(peers []*peer) {
+	request := &api.DigestRequest{Fleet: a.Config.Fleet, Recall: a.Self.GetName()}
+	sched.Each(a.Sched, peers, func(p *peer) {
+		if packed := new(api.PackedDigest); p.at.Name != a.Self.GetName() && a.Net.Call(p.at, request, packed, peerTimeout()) == nil {
+			a.inherit([]*agentReport{{digest: packed.GetDigest()}})
 		}
 	})
 }
 
 // inherit notes the faults that others have seen since before this agent started.
-func (c *Console) inherit(heard []*agentReport) {
-	a := &c.ages
-	if c.Sched.Wall().Sub(a.started) > inheritWithin {
+func (a *ages) inherit(heard []*agentReport) {
+	if a.Sched.Wall().Sub(a.started) > inheritWithin {
 		return
 	}
-	sched.Each(c.Sched, heard, func(t *agentReport) { c.Sched.Outside(t.decode) })
+	sched.Each(a.Sched, heard, func(t *agentReport) { a.Sched.Outside(t.decode) })
 	for _, t := range heard {
 		a.take(t.said.GetFaults())
 	}
@@ -61,24 +61,24 @@ func (a *ages) take(faults []*api.Fault) {
 	}
 }
 
-// keepAges reads the ages that this agent's last run stored, and then stores this run's. They are all that is left when every agent restarts at once.
-func (c *Console) keepAges() {
-	stored, at, err := c.Stores.OpenFaults(c.Self)
-	for ; err != nil; stored, at, err = c.Stores.OpenFaults(c.Self) {
-		c.Sched.Sleep(storeAgesEvery / 5)
+// keep reads the ages that this agent's last run stored, and then stores this run's. They are all that is left when every agent restarts at once.
+func (a *ages) keep() {
+	stored, at, err := a.Stores.OpenFaults(a.Self)
+	for ; err != nil; stored, at, err = a.Stores.OpenFaults(a.Self) {
+		a.Sched.Sleep(storeAgesEvery / 5)
 	}
-	if c.ages.started.Sub(at) < storedAgesLast {
-		c.ages.take(stored)
+	if a.started.Sub(at) < storedAgesLast {
+		a.take(stored)
 	}
 	for {
-		c.Sched.Sleep(storeAgesEvery)
+		a.Sched.Sleep(storeAgesEvery)
 		var old []*api.Fault
-		for _, f := range c.ages.backdate(c.Agent.Survey("").GetFaults()) {
-			if c.Sched.Wall().Sub(time.UnixMilli(f.GetSinceUnixMs())) >= storeAgesEvery && len(old) < maxStoredAges {
+		for _, f := range a.backdate(a.Agent.Survey("").GetFaults()) {
+			if a.Sched.Wall().Sub(time.UnixMilli(f.GetSinceUnixMs())) >= storeAgesEvery && len(old) < maxStoredAges {
 				old = append(old, &api.Fault{Shard: f.GetShard(), Replica: f.GetReplica(), SinceUnixMs: f.GetSinceUnixMs()})
 			}
 		}
-		if len(old)+len(stored) > 0 && c.Stores.PutOpenFaults(c.Self, old) == nil {
+		if len(old)+len(stored) > 0 && a.Stores.PutOpenFaults(a.Self, old) == nil {
 			stored = old
 		}
 	}

@@ -55,8 +55,9 @@ func carryOut[Answer transport.Message](c *Console, from transport.Peer, o order
 	running := &command{id: o.asker.GetCommandId()}
 	c.commands = append(c.commands[max(0, len(c.commands)+1-maxCommands):], running)
 
+	// The login is only the caller's claim, so it stands beside no person's name.
 	by := from.Name
-	if user := o.asker.GetUser(); user != "" && user != by {
+	if user := o.asker.GetUser(); by == transport.SharedOperator && user != "" && user != by {
 		by = user + " as " + by
 	}
 	wall, start := c.Sched.Wall(), c.Sched.Now()
@@ -135,5 +136,17 @@ func (c *Console) restart(from transport.Peer, request *api.RestartRequest) (*ap
 	return carryOut(c, from, o, func(by string) (*api.Repair, *api.Repair, error) {
 		entry, err := c.Agent.Restart(request.GetShard(), request.GetReplica(), request.GetBootId(), by)
 		return entry, entry, err
+	})
+}
+
+// note records a command that goes straight to the stores, the hosts or the databases. It can't pass for one that an agent carries out.
+func (c *Console) note(from transport.Peer, request *api.NoteRequest) (*api.Empty, error) {
+	known := []string{"apply", "exec", "store-snapshot", "store-reopen", "store-resume"}
+	if !slices.Contains(known, request.GetCommand()) || len(request.GetError()) > maxReason {
+		return nil, api.Refuse(api.Code_CODE_INVALID, "a note is of one of %q, with an error of at most %d bytes", known, maxReason)
+	}
+	entry := &api.Repair{Fault: request.GetCommand(), Detail: request.GetDetail(), Error: request.GetError()}
+	return carryOut(c, from, order{request.GetAsker(), entry}, func(string) (*api.Empty, *api.Repair, error) {
+		return new(api.Empty), nil, nil
 	})
 }

@@ -34,6 +34,7 @@ type Agent interface {
 	Restart(shard, replica string, bootID uint64, by string) (*api.Repair, error)
 	Remove(shard, by string, lost bool) (*api.Repair, error)
 	RestoreShard(request *api.RestoreRequest, by string) (*api.Repair, error)
+	UpgradeShard(request *api.UpgradeRequest, by string) (*api.Repair, error)
 	Obey(hold *api.Hold)
 }
 
@@ -99,14 +100,15 @@ func New(options Options) *Console {
 			c.peers = append(c.peers, &peer{cell: cell.Name, at: transport.Endpoint{Name: agent.Name, Addr: agent.Addr}})
 		}
 	}
-	c.ages = ages{started: c.Sched.Wall(), since: map[subject]int64{}}
+	c.ages = ages{Options: &c.Options, started: c.Sched.Wall(), since: map[subject]int64{}}
+	c.members = storeMembers{Options: &c.Options, found: findings{}, pending: map[string]bool{}}
 	c.changes.bootID = uint64(c.Sched.Wall().UnixNano())
 	c.Directory.Subscribe(c.changes.note)
-	c.Sched.Go(c.recoverAges)
+	c.Sched.Go(func() { c.ages.recall(c.peers) })
 	c.Sched.Go(c.keepInTouch)
 	c.Sched.Go(c.keepGreeting)
 	c.Sched.Go(c.keepOutages)
-	c.Sched.Go(c.keepAges)
+	c.Sched.Go(c.ages.keep)
 	return c
 }
 
@@ -128,8 +130,8 @@ func (c *Console) Register(mux *transport.Mux) {
 	transport.Handle(mux, c.hold, operator)
 	transport.Handle(mux, c.move, operator)
 	transport.Handle(mux, c.restart, operator)
-	transport.Handle(mux, c.removeShard, operator)
-	transport.Handle(mux, c.removeHost, operator)
+	transport.Handle(mux, c.note, operator)
+	removalAPI{c}.register(mux)
 	siteAPI{c}.register(mux)
 	backupAPI{c}.register(mux)
 

@@ -93,7 +93,7 @@ func (c *Console) digest(request *api.DigestRequest) (*api.PackedDigest, error) 
 	}
 	var members findings
 	if request.GetWithStoreMembers() {
-		members = c.askStoreMembers()
+		members = c.members.ask()
 	}
 	packed := &api.PackedDigest{Holds: c.Directory.Holds()}
 	var err error
@@ -215,5 +215,6 @@ func acknowledges(s *api.Status) bool {
 
 // troubled reports whether a replica finds fault with itself, though it may play its part.
 func troubled(s *api.Status) bool {
-	return s.GetFlow() != api.Flow_FLOW_OK || cmp.Or(s.GetUnusable(), s.GetDatabaseError(), s.GetShutOut(), s.GetOutOfRoom()) != ""
+	return s.GetFlow() != api.Flow_FLOW_OK || s.GetStarting() ||
+		cmp.Or(s.GetUnusable(), s.GetDatabaseError(), s.GetShutOut(), s.GetOutOfRoom(), s.GetClientsWait()) != ""
 }

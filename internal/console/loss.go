@@ -37,7 +37,7 @@ func (c *Console) loss(place string, planned bool) (*api.Loss, error) {
 	}
 	c.askUnwatched(v, place)
 	if best, worst := v.worlds(c.Config, nil, place); !planned && best.stopped[GlobalStore] != worst.stopped[GlobalStore] {
-		c.awaitStoreMembers(v)
+		c.members.await(v)
 	}
 	holds, loss := c.Holds(), &api.Loss{Scope: place}
 	c.Sched.Outside(func() {

@@ -156,7 +156,7 @@ func (c *Console) gather(shard string, withStoreMembers bool) []*agentReport {
 func (c *Console) keepInTouch() {
 	for wait := firstTouch; ; wait = min(2*wait, touchInterval) {
 		c.Sched.Sleep(sched.Jitter(c.Sched, wait))
-		c.inherit(c.gather("", false))
+		c.ages.inherit(c.gather("", false))
 		if !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.digest == nil }) {
 			wait = touchInterval
 		}

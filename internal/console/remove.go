@@ -10,7 +10,15 @@ import (
 	"cellmend/internal/transport"
 )
 
-func (c *Console) removeShard(from transport.Peer, request *api.RemoveShardRequest) (*api.Repair, error) {
+// removalAPI serves the command remove.
+type removalAPI struct{ *Console }
+
+func (c removalAPI) register(mux *transport.Mux) {
+	transport.Handle(mux, c.removeShard, transport.RoleOperator)
+	transport.Handle(mux, c.removeHost, transport.RoleOperator)
+}
+
+func (c removalAPI) removeShard(from transport.Peer, request *api.RemoveShardRequest) (*api.Repair, error) {
 	name := request.GetShard()
 	return c.changeTerm(from, order{request.GetAsker(), &api.Repair{Fault: "remove", Shard: name}}, func(by string) (*api.Repair, error) {
 		if c.Directory.Spec(name) == nil {
@@ -24,9 +32,9 @@ func (c *Console) removeShard(from transport.Peer, request *api.RemoveShardReque
 	})
 }
 
-func (c *Console) removeHost(from transport.Peer, request *api.RemoveHostRequest) (*api.Empty, error) {
+func (c removalAPI) removeHost(from transport.Peer, request *api.RemoveHostRequest) (*api.Empty, error) {
 	name := request.GetHost()
-	return carryOut(c, from, order{request.GetAsker(), &api.Repair{Fault: "remove", Detail: name}}, func(string) (*api.Empty, *api.Repair, error) {
+	return carryOut(c.Console, from, order{request.GetAsker(), &api.Repair{Fault: "remove", Detail: name}}, func(string) (*api.Empty, *api.Repair, error) {
 		host, known := c.Directory.Host(name)
 		if !known {
 			return nil, nil, c.unknown("host of cell "+c.Self.GetCell(), name)
@@ -48,7 +56,7 @@ func (c *Console) removeHost(from transport.Peer, request *api.RemoveHostRequest
 }
 
 // checkUnneeded refuses to forget a host's replica while its shard may yet need it, or need to know of it.
-func (c *Console) checkUnneeded(name, host string) error {
+func (c removalAPI) checkUnneeded(name, host string) error {
 	registered := c.Directory.Replicas(name)
 	for _, r := range registered {
 		if r.GetMember().GetHost() != host {

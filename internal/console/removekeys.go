@@ -9,7 +9,7 @@ import (
 
 // checkKeysUnused refuses to remove a shard that owns a share of the keys, unless no such shard has ever had a write.
 // Keys never move, so in a fleet that uses them the removal would leave some with no place.
-func (c *Console) checkKeysUnused(name string) error {
+func (c removalAPI) checkKeysUnused(name string) error {
 	if !c.ownsKeys(c.Directory.Spec(name)) {
 		return nil
 	}
@@ -36,7 +36,7 @@ func (c *Console) checkKeysUnused(name string) error {
 }
 
 // ownsKeys reports whether clients may find the shard by a key's hash. Version 0.2 gave slots to shards of every engine.
-func (c *Console) ownsKeys(spec *api.Spec) bool {
+func (c removalAPI) ownsKeys(spec *api.Spec) bool {
 	engine := c.Config.Kind(spec.GetEngine())
 	return spec.GetSlots() > 0 && (engine.OwnsKeys || !engine.Known())
 }

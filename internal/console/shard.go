@@ -116,6 +116,11 @@ func (s *shardView) warnings() []string {
 	if record != nil && len(record.GetCohort()) <= shard.K(record)+1 {
 		all = append(all, fmt.Sprintf("The cohort has only %d members: writes stop if either side of the write quorum is lost, and a primary lost for good needs `cellmend failover --accept-data-loss`.", len(record.GetCohort())))
 	}
+	for _, r := range s.replicas {
+		if why := r.status.GetClientsWait(); why != "" && r.fresh {
+			all = append(all, r.id+" keeps clients waiting: "+why+". No repair is made for that, since they would follow a move.")
+		}
+	}
 	waived := slices.DeleteFunc(slices.Clone(record.GetWaived()), func(id string) bool { return s.replica(id) == nil })
 	if len(waived) > 0 {
 		all = append(all, "An operator waived the answers of "+strings.Join(waived, ", ")+". They return only by reseed.")

@@ -36,6 +36,7 @@ func (f findings) addTo(digest *api.Digest) {
 
 // storeMembers is what this agent has found of the members of the two stores that it uses.
 type storeMembers struct {
+	*Options
 	// found has the latest answers, and asked is when the latest were asked for.
 	found   findings
 	asked   time.Time
@@ -43,32 +44,28 @@ type storeMembers struct {
 	changed sched.Signal
 }
 
-// askStoreMembers returns what is known of the members after a short wait. It asks
+// ask returns what is known of the members after a short wait. It asks
 // them only when a report does, so that an idle fleet's stores stay idle.
-func (c *Console) askStoreMembers() findings {
-	m, now := &c.members, c.Sched.Now()
-	if c.ProbeMember == nil {
+func (m *storeMembers) ask() findings {
+	now := m.Sched.Now()
+	if m.ProbeMember == nil {
 		return nil
-	}
-	if m.found == nil {
-		m.found, m.pending = findings{}, map[string]bool{}
 	}
 	if age := now.Sub(m.asked); age >= membersLife {
 		if m.asked = now; age > sightingLife() {
 			clear(m.found)
 		}
-		for _, name := range []string{GlobalStore, c.Self.GetCell()} {
-			for _, member := range membersOf(c.Config, name) {
-				c.probeMember(name, member.Addr)
+		for _, name := range []string{GlobalStore, m.Self.GetCell()} {
+			for _, member := range membersOf(m.Config, name) {
+				m.probe(name, member.Addr)
 			}
 		}
 	}
-	sched.Until(c.Sched, &m.changed, m.asked.Add(patience/2).Sub(now), func() bool { return len(m.pending) == 0 })
+	sched.Until(m.Sched, &m.changed, m.asked.Add(patience/2).Sub(now), func() bool { return len(m.pending) == 0 })
 	return maps.Clone(m.found)
 }
 
-func (c *Console) probeMember(store, addr string) {
-	m := &c.members
+func (m *storeMembers) probe(store, addr string) {
 	if m.pending[addr] {
 		return
 	}
@@ -76,18 +73,17 @@ func (c *Console) probeMember(store, addr string) {
 	if m.pending[addr] = true; m.found[addr].up {
 		delete(m.found, addr)
 	}
-	c.Sched.Go(func() {
-		cutFrom, err := c.ProbeMember(store, addr)
+	m.Sched.Go(func() {
+		cutFrom, err := m.ProbeMember(store, addr)
 		m.found[addr] = finding{up: err == nil, cutFrom: cutFrom}
 		delete(m.pending, addr)
 		m.changed.Broadcast()
 	})
 }
 
-// awaitStoreMembers adds to a view the slow answers, or failures, of the members that this agent has asked.
-func (c *Console) awaitStoreMembers(v *view) {
-	m := &c.members
-	sched.Until(c.Sched, &m.changed, membersTimeout, func() bool { return len(m.pending) == 0 })
+// await adds to a view the slow answers, or failures, of the members that this agent has asked.
+func (m *storeMembers) await(v *view) {
+	sched.Until(m.Sched, &m.changed, membersTimeout, func() bool { return len(m.pending) == 0 })
 	v.lateMembers = maps.Clone(m.found)
 }
 

@@ -42,6 +42,8 @@ const (
 	OutOfRoom
 	// HostUnfit comes with Stopped. The machine has lost something that the database ran with, so the replica is replaced on another.
 	HostUnfit
+	// ClientsWait means that some clients have lately been kept waiting or turned away. No repair or move would end that.
+	ClientsWait
 )
 
 // Blocks is what a replica may not do while it has a condition for this reason.

@@ -1,8 +1,3 @@
-// Package engine is the contract between a replica's guard and its database: what an Engine must do,
-// what it reports as its State, and what it may ask of the guard through the Gate.
-//
-// It holds no logic and names no database. docs/engines.md is the guide to adding one, package
-// enginetest checks an implementation, and package kind tells the control plane that it exists.
 package engine
 
 import (
@@ -103,6 +98,8 @@ type State struct {
 	Backlogged bool
 	// ApplyWaits says that applying is held up on purpose, as for a user's query, which is no stall.
 	ApplyWaits bool
+	// Due is the last index that a delayed replica may apply by now, or 0 if it holds nothing back.
+	Due uint64
 	// Slots names the readers' positions in the log, such as logical slots, that a primary has, or that a follower would keep if it led.
 	Slots []string
 	// Alerts are for a person. Their text changes only when their cause does.

@@ -194,11 +194,16 @@ func when(present bool, evidence string) string {
 
 // Patience is how long a fault must last before it is acted on. That is longer while something that may pass could explain it.
 func (s *Shard) Patience(f *Finding) time.Duration {
+	ofDisk := f.Name == primaryDiskStalled || s.BlamesDisk(f)
 	switch robbed := Stolen(s.primaryMachine()) && Strained(s.primaryMachine()); {
 	case f.Name == primarySlow && (s.sharesSlowDisk() || robbed):
 		return f.Patience + s.Timing.Machine().SickAfter() + s.Timing.Watch() // if it lasts, the machine's drain comes first
 	case f.Name == primarySlow && s.Starved(), f.Name == primaryDiskStalled && robbed:
 		return f.Patience + s.Timing.Watch()
+	case ofDisk && s.othersDisksSlow():
+		return f.Patience + s.Timing.Watch() // their syncs may be under way too, and end no sooner than the primary's
+	case ofDisk && s.stalledWhileIdle():
+		return f.Patience + s.Timing.Pause // the others have had nothing to sync, and only now try their disks
 	case f.Name == primarySlow && Short(s.primaryMachine()):
 		return f.Patience + s.Timing.Machine().Look() // the next verdict may be that it is full
 	case f.Name == primaryStalled && s.eligible(s.parked) > 0:

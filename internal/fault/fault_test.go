@@ -181,6 +181,22 @@ func TestASlowPrimaryIsNotMovedToADrainedPlace(t *testing.T) {
 	}
 }
 
+// A quick link is the last to be reported, since it takes a whole run of probes to show that it is one.
+func TestOneSlowLinkDoesNotBlameAPrimaryWhoseOtherIsUnmeasured(t *testing.T) {
+	for other, want := range map[uint32]string{0: "primary-badly-placed", 200_000: "primary-slow"} {
+		s := healthy()
+		for _, a := range s.Answers {
+			a.Position, a.AppliedIndex, a.Vitals = &api.Position{Term: 5, Index: 1}, 1, &api.Vitals{SyncMicros: 100}
+		}
+		s.Answers["p"].Flow, s.Answers["p"].Vitals.CommitMicros = api.Flow_FLOW_SLOW, 300_000
+		s.Answers["f"].Vitals.Links = []*api.Link{{Peer: "p", RoundTripMicros: 200_000}, {Peer: "g", RoundTripMicros: 100}}
+		s.Answers["g"].Vitals.Links = []*api.Link{{Peer: "p", RoundTripMicros: other}}
+		if got := fault.Table().OfShard(s)[0].Name; got != want {
+			t.Errorf("with %d µs to the other follower: got %s, want %s", other, got, want)
+		}
+	}
+}
+
 func TestAShardIsJudgedFromAnyOfItsReplicas(t *testing.T) {
 	const down = api.Contact_CONTACT_DOWN
 	for _, test := range []struct {

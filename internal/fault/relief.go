@@ -175,12 +175,14 @@ func (s relief) notSlow() []string {
 
 // causeMayLieElsewhere reports whether the primary's disk is quick beside its commits, and either its link to some
 // member is as quick as a new primary's would have to be, or links that are not its own fail as well.
+// A working link that has no figure yet may be such a one, since it takes many probes to call a link quick, and one to call it slow.
 func (s relief) causeMayLieElsewhere() bool {
 	primary, quick := s.Record.GetPrimary(), micros(s.primary().GetVitals().GetCommitMicros())/(4*margin)
 	asGood := max(quick, s.leastCommit()/margin)
 	return s.syncTime(primary) < quick && len(s.members(func(id string, _ *api.Status) bool {
 		trip := s.network().roundTrip(primary, id)
-		return trip > 0 && trip < asGood || s.network().failsAnother(id)
+		unmeasured := trip == 0 && id != primary && s.Answers[id].GetStreaming()
+		return unmeasured || trip > 0 && trip < asGood || s.network().failsAnother(id)
 	})) > 0
 }
 

@@ -66,7 +66,8 @@ func (g *Guard) troubled() bool {
 // a few round trips at most, and a try that fails leaves the evidence as it was.
 func (g *Guard) recheck(primaryAnswers bool, roundTrip time.Duration) {
 	record, said := g.promise.Record(), g.follower.PrimaryTrouble()
-	timeout := g.Timing.Recheck(max(g.peers.RoundTrip(), min(roundTrip, g.Timing.LongestRoundTrip())))
+	roundTrip = max(g.peers.RoundTrip(), min(roundTrip, g.Timing.LongestRoundTrip()))
+	timeout := g.Timing.Recheck(roundTrip)
 	var tries []func()
 	slow := g.reporter.own.flow == api.Flow_FLOW_SLOW || said.GetFlow() == api.Flow_FLOW_SLOW
 	if slow {
@@ -87,7 +88,7 @@ func (g *Guard) recheck(primaryAnswers bool, roundTrip time.Duration) {
 	if l := g.leader; l != nil && g.flow.Current() == api.Flow_FLOW_STALLED {
 		// Its followers are being rechecked too, and fetch afresh, which may end the stall.
 		ended := func() bool { return g.leader != l || g.flow.Current() != api.Flow_FLOW_STALLED }
-		tries = append(tries, func() { sched.Until(g.Sched, &g.StatusChanged, g.Timing.Change(), ended) })
+		tries = append(tries, func() { sched.Until(g.Sched, &g.StatusChanged, g.Timing.Refetch(roundTrip), ended) })
 	}
 	if g.port.Closed() != "" {
 		tries = append(tries, func() { g.port.Recheck(record, timeout) })

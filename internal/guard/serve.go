@@ -25,6 +25,8 @@ func (g *Guard) Register(mux *transport.Mux) {
 	transport.Handle(mux, g.serveBackup, agent)
 	transport.Handle(mux, g.serveRestoreStep, agent)
 	transport.Handle(mux, g.serveInstall, agent)
+	transport.Handle(mux, g.serveConvert, agent)
+	transport.Handle(mux, admitting(g, g.serveCatalog), host)
 	transport.Handle(mux, admitting(g, g.serveOutline), host)
 	transport.Handle(mux, g.serveShowPlacement, host)
 	transport.Handle(mux, admitting(g, g.serveConfirm), host)
@@ -142,7 +144,13 @@ func (g *Guard) serveLocate(_ transport.Peer, request *api.LocateRequest) (*api.
 	sched.Until(g.Sched, &g.StatusChanged, env.WaitOf(request.GetWaitMs()), func() bool {
 		return g.promise.Record().GetTerm() > request.GetAfterTerm() || request.GetWantsSuccessor() && successor()
 	})
-	return &api.Location{Record: g.promise.Record(), Successor: successor(), FailoverAfterMs: env.Millis(g.Timing.FailoverAfter())}, nil
+	location := &api.Location{Record: g.promise.Record(), Successor: successor(), FailoverAfterMs: env.Millis(g.Timing.FailoverAfter())}
+	if request.GetWantsReports() {
+		if location.Reports = (&api.Reports{Declared: g.db.Declared().GetReports()}); g.leader != nil {
+			location.Reports.Replicas = g.leader.ForReports()
+		}
+	}
+	return location, nil
 }
 
 func (g *Guard) serveConfirm(_ transport.Peer, request *api.ConfirmRequest) (*api.Vote, error) {

@@ -24,10 +24,22 @@ type Line struct {
 	Host    string
 	Method  string
 	Options []string
+	// HasAuthority says that there is one for clients' certificates.
+	HasAuthority bool
+}
+
+// Written is a Line, with some of its fields as they were written.
+type Written struct {
+	Line
+	Databases, Users string
+	address          string
 }
 
 // Unsupported names what in the line can't be honoured, if anything.
 func (l Line) Unsupported() string {
+	if l.HasAuthority && l.Type == "hostssl" {
+		l = l.withoutCertificate()
+	}
 	switch {
 	case !slices.Contains([]string{"reject", "trust", "password", "md5", "scram-sha-256"}, l.Method):
 		return "the method " + l.Method
@@ -46,9 +58,9 @@ func (l Line) Unsupported() string {
 // IsPattern reports whether a database's or user's name is a regular expression.
 func IsPattern(name string) bool { return strings.HasPrefix(name, "/") }
 
-// Check refuses a line of pg_hba.conf that the port could not honour, with no server to ask. A line
+// Parse refuses a line of pg_hba.conf that the port could not honour, with no server to ask. A line
 // that passes may still be wrong in ways that only a server finds.
-func Check(line string) error {
+func Parse(line string, hasAuthority bool) (Written, error) {
 	// A field runs on through quotes, and past the space after a comma. A # outside quotes begins a comment.
 	var fields []string
 	for _, field := range fieldOrComment.FindAllString(line, -1) {
@@ -64,22 +76,26 @@ func Check(line string) error {
 		}
 	}
 	if len(fields) <= method {
-		return errors.New("a rule needs a type, a database, a user, an address and a method")
+		return Written{}, errors.New("a rule needs a type, a database, a user, an address and a method")
 	}
-	names := func(field string) (list []string) {
-		for _, name := range listedName.FindAllString(field, -1) {
-			list = append(list, strings.ReplaceAll(name, `"`, ""))
-		}
-		return list
-	}
-	l := Line{Type: fields[0], Names: names(fields[databases] + "," + fields[users])}
-	l.Method, l.Options = strings.Trim(fields[method], `"`), fields[method+1:]
+	l := Line{Type: fields[0], Names: namesIn(fields[databases] + "," + fields[users]), HasAuthority: hasAuthority}
+	l.Method, l.Options = strings.Trim(fields[method], `"`), namesIn(strings.Join(fields[method+1:], ","))
 	if method == address+1 && !strings.Contains(fields[address], "/") {
 		l.Host = fields[address]
 	}
 	if why := l.Unsupported(); why != "" {
-		return fmt.Errorf("cellmend does not support %s, so this rule would refuse every client that it might match: "+
-			"give plain names, an IP network, and scram-sha-256 or reject with no option", why)
+		advice := "give plain names, an IP network, and scram-sha-256, cert or reject, with no option but clientcert"
+		if l.AsksForCertificate() && (!hasAuthority || l.Type != "hostssl") {
+			why, advice = why+" here", "a certificate needs a hostssl rule, and an authority under client-certificates"
+		}
+		return Written{}, fmt.Errorf("cellmend does not support %s, so this rule would refuse every client that it might match: %s", why, advice)
 	}
-	return nil
+	return Written{l, fields[databases], fields[users], strings.Join(fields[address:method], " ")}, nil
+}
+
+func namesIn(field string) (list []string) {
+	for _, name := range listedName.FindAllString(field, -1) {
+		list = append(list, strings.ReplaceAll(name, `"`, ""))
+	}
+	return list
 }

@@ -21,7 +21,7 @@ func TestALineThatThePortCannotHonourIsRefusedByName(t *testing.T) {
 		"host all all 10.0.0.0 md5":                                    "a rule needs",
 		"host all all":                                                 "a rule needs",
 	} {
-		if err := Check(line); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+		if _, err := Parse(line, false); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", line, err, want)
 		}
 	}

@@ -252,7 +252,7 @@ func checkWriter(f Fault) error {
 }
 
 func checkCatch(f Fault) error {
-	methods := []string{"MendRequest", "FenceRequest", "SyncRequest", "InstallRequest", "StartRequest", "RetireRequest"}
+	methods := []string{"MendRequest", "FenceRequest", "SyncRequest", "ConvertRequest", "InstallRequest", "StartRequest", "RetireRequest"}
 	if f.Method != "" && !slices.Contains(methods, f.Method) {
 		return fmt.Errorf("the method is one of %s, not %q", strings.Join(methods, ", "), f.Method)
 	}

@@ -2,9 +2,11 @@ package lab
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"cellmend/internal/mysql"
+	"cellmend/internal/mysql/server"
 )
 
 // mysqlCommand runs a server that is small enough for one machine to hold hundreds.
@@ -14,6 +16,15 @@ func mysqlCommand() []string {
 		command = append(command, "--set", setting)
 	}
 	return command
+}
+
+// checkMySQL fails if a lab's replicas would find no server that they can run.
+func checkMySQL() error {
+	program, err := server.Find("")
+	if err != nil {
+		return errors.New("a MySQL lab needs the mysqld of MySQL 8.4 or 9 on PATH: docs/mysql.md says how to install one")
+	}
+	return program.Supported()
 }
 
 func (s *supervisor) setMySQL(p *part, setting, value string) error {

@@ -137,6 +137,11 @@ func (o *Options) complete() error {
 			}
 		}
 	}
+	if l.Topology.Engine == MySQL {
+		if err := checkMySQL(); err != nil {
+			return err
+		}
+	}
 	if o.Prepared == "" {
 		entries, _ := os.ReadDir(o.DataDir) // a missing one is empty
 		if len(entries) > 0 && o.DataDir != filepath.Join(o.Dir, "data") {

@@ -193,7 +193,10 @@ func TestAPlannedMoveLeavesNoCommitInDoubt(t *testing.T) {
 		// If the test has stood still the move is given up, and the next request begins another.
 		_ = n.try(func() error { _, err := n.Quiesce(request); return err })
 	}
-	for _, statement := range []string{"create table d.u (id int primary key)", "update d.t set v = 5", "begin; update d.t set v = 6; commit"} {
+	n.write("create function d.pay() returns int begin update d.t set v = 4; return 1; end")
+	for _, statement := range []string{
+		"create table d.u (id int primary key)", "select d.pay()", "update d.t set v = 5", "begin; update d.t set v = 6; commit",
+	} {
 		// The commit is the older, so it has been interrupted by the time that the other has.
 		commit := p.hold(statement)
 		slow := n.begin("insert into d.t values (3, sleep(3600))")

@@ -83,11 +83,11 @@ func TestAStockReplicaFollowsAShardThroughAFailover(t *testing.T) {
 	dir := t.TempDir()
 	must(t, os.CopyFS(dir, os.DirFS(template.dir)))
 	stock, err := mysqltest.Program(t).Start(t.Context(),
-		server.StartOptions{Data: filepath.Join(dir, home.Data), Run: filepath.Join(dir, home.Run), Settings: SmallServer()})
+		server.StartOptions{Data: filepath.Join(dir, home.Data), Run: filepath.Join(dir, home.Run), Settings: SmallServer()},
+		mysqltest.Patience, func() {})
 	must(t, err)
 	defer stock.Close()
 	defer stock.Kill()
-	must(t, stock.AwaitAnswer(t.Context(), mysqltest.Patience, func() {}))
 	for range 2 {
 		p.primary.ask("select 1")
 		host, port, _ := net.SplitHostPort(p.primary.addr)

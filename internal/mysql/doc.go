@@ -13,7 +13,19 @@
 //   - A primary's commits pass through intake.go. Package stream speaks for both.
 //   - Clients come through package port, which asks service.go who may come in, and when an answer may leave.
 //   - copy.go gives and takes whole copies, in the format of package copies. seed.go makes a shard's first data.
-//   - upkeep.go trims the log, checks the files, and tries the disk. state.go tells the guard how it all stands.
+//   - upkeep.go trims the log, checks the files with package pages, and tries the disk.
+//   - state.go tells the guard how it all stands.
+//
+// # Its other packages
+//
+// None of these imports this package.
+//
+//   - wire and binlog have MySQL's own formats, and home the layout of a replica's directory. replay finds a server's place in
+//     the log.
+//   - server runs mysqld and has all of the guard's SQL, and settings applies what a fleet file declares.
+//   - screen refuses statements that would make servers differ, and pages finds files that are corrupt or have been put back.
+//   - exchange says what each answer needs of the read gate, and brake slows a primary whose followers lag.
+//   - gateway gives a shard a fixed address, and handover adopts, releases and backs up its data.
 //
 // # Turns and locks
 //

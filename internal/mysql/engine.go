@@ -65,6 +65,7 @@ type Engine struct {
 	home     home.Dir
 	settings *settings.Keeper
 	reads    *readgate.Gate
+	door     *port.Port
 	pulse    child.Pulse
 	brake    brake.Brake
 	// guarded is set by Serve. Until then the guard is still opening.
@@ -113,7 +114,7 @@ func Open(opts Options, gate engine.Gate) (*Engine, error) {
 	opts.SegmentBytes = cmp.Or(opts.SegmentBytes, txlog.DefaultSegmentBytes)
 	e := &Engine{opts: opts, t: timing.Default().Engine(), gate: gate, home: home.In(opts.Dir), stopSupervision: func() {}}
 	e.wanted, e.moved.L = &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true}, &e.mu
-	e.reads = e.newReadGate()
+	e.reads, e.door = e.newReadGate(), port.New(opts.TLS, e.admit)
 	var err error
 	e.life, e.close = context.WithCancel(context.Background())
 	opts.Sched.Outside(func() {
@@ -188,14 +189,13 @@ func (e *Engine) Serve(ctx context.Context, listener net.Listener) error {
 	e.guarded.Store(true)
 	e.tellGuard()
 	served := make(chan error, 1)
-	door := port.New(e.opts.TLS, e.admit)
-	go func() { served <- door.Serve(ctx, listener) }()
+	go func() { served <- e.door.Serve(ctx, listener) }()
 	var preparing sync.WaitGroup
 	defer preparing.Wait()
 	preparing.Go(func() {
 		// A guard often starts amid a failover, which needs the processors more.
 		if e.await(ctx, func() bool { return e.run != nil }) == nil {
-			door.Prepare()
+			e.door.Prepare()
 		}
 	})
 	err := e.keepPulse(ctx)

@@ -208,18 +208,16 @@ func (n *node) repair() {
 	})
 }
 
-// server waits until one runs.
-func (n *node) server() (process *server.Process) {
+// currentRun waits until a server runs.
+func (n *node) currentRun() (r *run) {
 	n.t.Helper()
-	await(n.t, "its server runs", func() bool {
-		n.get(func() {
-			if n.run != nil {
-				process = n.run.process
-			}
-		})
-		return process != nil
-	})
-	return process
+	await(n.t, "its server runs", func() bool { n.get(func() { r = n.run }); return r != nil })
+	return r
+}
+
+func (n *node) server() *server.Process {
+	n.t.Helper()
+	return n.currentRun().process
 }
 
 // meddle runs statements as a superuser on the replica's machine could.

@@ -1,6 +1,7 @@
 package mysql
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,7 +11,7 @@ import (
 
 	"cellmend/internal/engine"
 	"cellmend/internal/mysql/home"
-	"cellmend/internal/mysql/pages"
+	"cellmend/internal/mysql/server"
 )
 
 // checkpoint returns once the server's recovery would repeat nothing that it has committed.
@@ -46,10 +47,109 @@ func (p *pair) outdate(name string) (old, file string) {
 	return old, file
 }
 
+// inPlace neither empties the file nor makes a new one.
+const inPlace = `dd if="$old" of="$file" bs=1M conv=notrunc`
+
+func (p *pair) restartFollower(meanwhile func()) {
+	p.unlink()
+	p.follower.halt()
+	meanwhile()
+	p.follower.start()
+	p.link()
+}
+
+// verdict is what a promotion would learn of the replica's files now.
+func (n *node) verdict() (err error) {
+	var r *run
+	await(n.t, "its server runs, or its files are damaged", func() bool {
+		n.get(func() {
+			if r = n.run; n.files.damage != "" {
+				err = server.ErrDamaged
+			}
+		})
+		return r != nil || err != nil
+	})
+	if err == nil {
+		err = r.marks.Verify()
+	}
+	return err
+}
+
+func TestAnOldFileIsFoundThoughNothingShowsWhoWroteIt(t *testing.T) {
+	t.Parallel()
+	// With so few, a writer that closes a file may be the server itself.
+	fewOpenFiles := func(o *Options) { o.Settings = append(o.Settings, "innodb_open_files=12") }
+	for name, putBack := range map[string]func(*pair){
+		"an undo file": func(p *pair) {
+			old, file := p.outdate("undo_001")
+			// The server takes its undo files in turn.
+			p.primary.write(strings.Repeat("update d.t set v = v + 1;", 8))
+			p.settle()
+			p.follower.checkpoint()
+			shell(p.t, inPlace, old, file)
+		},
+		"a file that the server has not opened": func(p *pair) {
+			old, file := p.outdate("d/t.ibd")
+			p.restartFollower(func() {})
+			p.follower.server()
+			shell(p.t, inPlace, old, file)
+		},
+		"a file that has not changed since a whole copy brought it": func(p *pair) {
+			old, file := p.outdate("d/t.ibd")
+			p.primary.write("create table d.later (id int primary key)")
+			p.primary.checkpoint()
+			p.unlink()
+			p.follower.copyFrom(p.primary)
+			p.link()
+			p.follower.checkpoint()
+			must(p.t, p.follower.currentRun().marks.MarkNew())
+			shell(p.t, inPlace, old, file)
+		},
+		"a server that closes files to open others": func(p *pair) {
+			old, file := p.outdate("d/t.ibd")
+			shell(p.t, inPlace, old, file)
+		},
+		"a writer that keeps the file open": func(p *pair) {
+			old, file := p.outdate("d/t.ibd")
+			content, unread := os.ReadFile(old)
+			writer, err := os.OpenFile(file, os.O_WRONLY, 0)
+			must(p.t, errors.Join(unread, err))
+			p.t.Cleanup(func() { writer.Close() })
+			_, err = writer.Write(content)
+			must(p.t, err)
+		},
+		"a file that was being flushed as the server died": func(p *pair) {
+			old, file := p.outdate("d/t.ibd")
+			p.restartFollower(func() {
+				// This gives a doublewrite file the header of a page of the table's, with a change that is beyond any checkpoint.
+				const flushing = `journal="$(dirname "$file")/../#ib_16384_0.dblwr"; dd if="$file" of="$journal" bs=38 count=1 conv=notrunc
+					printf 1 | dd of="$journal" bs=1 seek=16 conv=notrunc; sleep 0.02;`
+				shell(p.t, flushing+inPlace, old, file)
+			})
+		},
+		"a directory that is then moved": func(p *pair) {
+			old, file := p.outdate("d/t.ibd")
+			p.restartFollower(func() {
+				shell(p.t, inPlace, old, file)
+				shell(p.t, `mv "$file" "$old"; cp -a "$old" "$file"; touch "$file"/current/data/*.dblwr`, old+".home", p.follower.home.Path())
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t, fewOpenFiles)
+			if putBack(p); !errors.Is(p.follower.verdict(), server.ErrDamaged) {
+				p.failOver()
+				t.Fatalf("it was promoted, with the rows %s of 1 2", p.primary.ask(rows))
+			}
+			p.reseed("damaged")
+			p.primary.expect(rows, "1 2")
+		})
+	}
+}
+
 func TestAFileThatIsPutBackIsDamage(t *testing.T) {
 	t.Parallel()
 	const overwrite, replace = `cp "$old" "$file"`, `rm -r "$file"; sleep 0.1; cp -a "$old" "$file"`
-	const inPlace = `dd if="$old" of="$file" bs=1M conv=notrunc`
 	for name, test := range map[string]struct {
 		file, script string
 		running      bool
@@ -58,6 +158,7 @@ func TestAFileThatIsPutBackIsDamage(t *testing.T) {
 		"overwritten while running": {"d/t.ibd", overwrite, true},
 		"in place while stopped":    {"d/t.ibd", inPlace, false},
 		"in place while running":    {"d/t.ibd", inPlace, true},
+		"undo file while running":   {"undo_001", `dd if="$file" of="$file" count=0 conv=notrunc`, true},
 		"database while running":    {"d", replace, true},
 		"dictionary while stopped":  {"mysql.ibd", replace, false},
 		"redo log while stopped":    {"#innodb_redo", replace, false},
@@ -68,11 +169,7 @@ func TestAFileThatIsPutBackIsDamage(t *testing.T) {
 			if test.running {
 				shell(t, test.script, old, file)
 			} else {
-				p.unlink()
-				p.follower.halt()
-				shell(t, test.script, old, file)
-				p.follower.start()
-				p.link()
+				p.restartFollower(func() { shell(t, test.script, old, file) })
 			}
 			p.reseed("damaged")
 			p.primary.expect(rows, "1 2")
@@ -81,14 +178,19 @@ func TestAFileThatIsPutBackIsDamage(t *testing.T) {
 }
 
 func TestAFileFromBeforeATableWasRebuiltIsDamage(t *testing.T) {
-	p := newPair(t)
-	old, file := p.outdate("d/t.ibd")
-	p.primary.write("alter table d.t force")
-	p.settle()
-	p.follower.checkpoint()
-	shell(t, `cp "$old" "$file"`, old, file)
-	p.reseed("damaged")
-	p.primary.expect(rows, "1 2")
+	t.Parallel()
+	for name, script := range map[string]string{"overwritten": `cp "$old" "$file"`, "in place": inPlace} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			old, file := p.outdate("d/t.ibd")
+			p.primary.write("alter table d.t force")
+			p.settle()
+			p.follower.checkpoint()
+			shell(t, script, old, file)
+			p.reseed("damaged")
+			p.primary.expect(rows, "1 2")
+		})
+	}
 }
 
 func TestFilesThatAreMovedOrChangeOwnerAreSound(t *testing.T) {
@@ -115,15 +217,30 @@ func TestAScrubFindsAPageThatNoQueryReads(t *testing.T) {
 	p.primary.write("insert into d.a values (1); insert into d.b values (1)")
 	p.settle()
 	p.follower.checkpoint()
+	marks := p.follower.currentRun().marks
+	must(t, marks.Scrub(t.Context()))
 	p.unlink()
 	p.follower.halt()
-	data := t.TempDir()
-	must(t, os.CopyFS(filepath.Join(data, "d"), os.DirFS(p.follower.home.Path(home.CurrentData, "d"))))
-	must(t, pages.Scrub(t.Context(), p.follower.home.Path(home.CurrentData)))
-	shell(t, `printf x | dd of="$file" bs=1 seek=$((4 * 16384 + 5000)) conv=notrunc`, "", filepath.Join(data, "d/t.ibd"))
-	if err := pages.Scrub(t.Context(), data); err == nil || !strings.Contains(err.Error(), "d/t.ibd has a wrong checksum in page 4") {
+	shell(t, `printf x | dd of="$file" bs=1 seek=$((4 * 16384 + 5000)) conv=notrunc`, "", p.follower.home.Path(home.CurrentData, "d/t.ibd"))
+	if err := marks.Scrub(t.Context()); err == nil || !strings.Contains(err.Error(), "d/t.ibd has a wrong checksum in page 4") {
 		t.Fatal(err)
 	}
+}
+
+func TestAnIndexThatFailsToBuildIsNoDamage(t *testing.T) {
+	// With so small a buffer, the equal values meet only once most of the index has been built, on the pages of the one that was dropped.
+	p := newPair(t, func(o *Options) {
+		o.Settings = append(o.Settings, "innodb_ddl_buffer_size=64K", "innodb_idle_flush_pct=0")
+	})
+	n := p.primary
+	n.write(`create table d.r (id int primary key, v char(255), key (v)); insert into d.r with recursive n (i) as
+		(select 1 union all select i + 1 from n where i < 999) select i, if(i = 1, 999, i) from n; alter table d.r drop key v`)
+	if n.admin.Do(t.Context(), "alter table d.r add unique (v)") == nil {
+		t.Fatal("equal values were taken for unique")
+	}
+	n.meddle("set global innodb_idle_flush_pct = 100")
+	n.checkpoint()
+	must(t, n.verdict())
 }
 
 // A mistake here would condemn every replica at once, since each runs the same statements.
@@ -141,14 +258,25 @@ func TestTheServersOwnWorkOnItsFilesIsNoDamage(t *testing.T) {
 			t.Fatal("a missing table was renamed")
 		}
 	}
+	p.primary.meddle("create undo tablespace u add datafile 'u.ibu'")
+	for _, undo := range []string{"u", "innodb_undo_001"} {
+		p.primary.meddle("alter undo tablespace " + undo + " set inactive")
+		await(t, "the undo file has been made anew", func() bool {
+			return p.primary.ask("select state from information_schema.innodb_tablespaces where name = '"+undo+"'") == "empty"
+		})
+		p.primary.meddle("alter undo tablespace " + undo + " set active")
+	}
 	p.expectAlike()
-	p.follower.checkpoint()
 	for _, n := range []*node{p.primary, p.follower} {
+		n.checkpoint()
 		var r *run
 		if n.get(func() { r = n.run }); r == nil {
 			t.Fatalf("it has stopped: %v", n.State().Conditions)
 		}
 		must(t, r.marks.Verify())
 	}
-	must(t, pages.Scrub(t.Context(), p.follower.home.Path(home.CurrentData, "e")))
+	marks := p.follower.currentRun().marks
+	must(t, errors.Join(marks.Scrub(t.Context()), marks.Verify()))
+	p.restartFollower(func() {})
+	must(t, p.follower.verdict())
 }

@@ -52,6 +52,11 @@ func TestAStatementWithNoQuorumIsUndoneAndCanBeApplied(t *testing.T) {
 			"alter table d.b add index (v), algorithm = inplace", "alter table d.b modify v bigint, algorithm = copy",
 			"alter table d.b partition by hash (id) partitions 2", "rename table d.b to d.c",
 		},
+		"moves between databases": {
+			"create database e; update d.t set v = 2 | rename table d.t to e.t",
+			"create table d.t like e.t; insert into d.t values (7, 7) | rename table d.t to e.x, e.t to d.t, e.x to e.t",
+			"alter table e.t partition by hash (id) partitions 2 | alter table e.t rename d.moved, algorithm = copy",
+		},
 		"catalog": {
 			"create view d.w as select 1", "create procedure d.p() select 1", "create trigger d.g before insert on d.t for each row set new.v = 1",
 			"create user u", "grant all on d.* to u",

@@ -48,7 +48,9 @@ func (e *Engine) supervise(log *txlog.Log) {
 	mayStart := func() bool { return e.stop.fault == nil && e.files.damage == "" && e.files.reading == 0 }
 	running.Go(func() {
 		for e.await(ctx, mayStart) == nil && ctx.Err() == nil {
-			if reached, why := e.runServer(ctx, log); ctx.Err() == nil && !errors.Is(why, errYielded) {
+			reached, why := e.runServer(ctx, log)
+			// The next start may have no way to find the same damage.
+			if errors.Is(why, server.ErrDamaged) || ctx.Err() == nil && !errors.Is(why, errYielded) {
 				e.noteStop(reached, why)
 			}
 		}
@@ -62,6 +64,9 @@ func (e *Engine) runServer(ctx context.Context, log *txlog.Log) (reached uint64,
 		return 0, err
 	}
 	defer marks.Close()
+	if err := marks.Store(); err != nil {
+		e.opts.Log.Warn("what the server last wrote to its files could not be stored", "error", err)
+	}
 	if err := marks.Watch(); err != nil {
 		e.opts.Log.Warn("the server's files can't be watched, and are polled: raise fs.inotify.max_user_instances", "error", err)
 	}
@@ -83,19 +88,10 @@ func (e *Engine) runServer(ctx context.Context, log *txlog.Log) (reached uint64,
 }
 
 func (e *Engine) startServer(ctx context.Context) (*server.Process, error) {
-	process, err := e.opts.Program.Start(ctx, server.StartOptions{
+	return e.opts.Program.Start(ctx, server.StartOptions{
 		Data: e.home.Path(home.CurrentData), Run: e.home.Path(home.Run),
 		Settings: e.settings.ForStart(), Log: e.opts.Log, DiskStalled: e.pulse.Overdue,
-	})
-	if err != nil {
-		return nil, err
-	}
-	if err := process.AwaitAnswer(ctx, e.t.Start(), func() { e.steps.Add(1) }); err != nil {
-		process.Kill()
-		process.Close()
-		return nil, err
-	}
-	return process, nil
+	}, e.t.Start(), func() { e.steps.Add(1) })
 }
 
 // verifyFiles fails if any of the server's files has been put back. With no run, the caller must keep a server from starting.

@@ -11,7 +11,6 @@ import (
 	"cellmend/api"
 	"cellmend/internal/disk"
 	"cellmend/internal/mysql/home"
-	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/server"
 	"cellmend/internal/sched"
 )
@@ -111,7 +110,7 @@ func (r *run) trim() error {
 	return errors.Join(err, r.log.Trim(unneeded, e.opts.KeepLog))
 }
 
-// keepMarking runs rounds from a write until the server has had time to flush it, and all that it flushed has been read.
+// keepMarking runs rounds from a write until the server has had time to flush it.
 func (r *run) keepMarking() {
 	for r.marksDue.await(r.ctx) {
 		for quiet, rest := 0, markEvery; quiet < quietRounds && sched.Rest(r.ctx, rest); quiet++ {
@@ -129,16 +128,22 @@ func (r *run) keepMarking() {
 // keepVerifying looks at each file that comes, goes or is closed by a writer.
 func (r *run) keepVerifying() {
 	for due := true; due; due = r.marks.AwaitNews(r.ctx) {
-		r.noteFileCheck(r.marks.Verify())
+		r.noteFileCheck(r.marks.VerifyNews())
 		r.noteFileCheck(r.marks.MarkNew())
 	}
 }
 
-// keepScrubbing reads every page once a day. The first pass waits until a start's own work is over.
+// keepScrubbing reads every page once a day, and after a gap in the redo log. A pass first waits until a start or a burst is over.
 func (r *run) keepScrubbing() {
-	const first, every = time.Minute, 24 * time.Hour
-	for rest := first + rand.N(first); sched.Rest(r.ctx, rest); rest = every {
-		r.noteFileCheck(pages.Scrub(r.ctx, r.e.home.Path(home.CurrentData)))
+	const delay, every = time.Minute, 24 * time.Hour
+	for sched.Rest(r.ctx, delay+rand.N(delay)) {
+		r.noteFileCheck(r.marks.Scrub(r.ctx))
+		select {
+		case <-r.ctx.Done():
+		case <-time.After(every):
+		case <-r.marks.Gaps():
+			r.e.opts.Log.Warn("a part of the redo log was missed, so every page is read: if this recurs, raise innodb_redo_log_capacity")
+		}
 	}
 }
 

@@ -213,3 +213,8 @@ func (c *Credentials) ServerTLS() *tls.Config {
 	}
 	return config
 }
+
+// CheckGateway refuses a chain that is not that of one of the fleet's gateways, by name.
+func (c *Credentials) CheckGateway(chain []*x509.Certificate, name string) error {
+	return cmp.Or(c.verifyServer(chain, RoleGateway), CheckHolder(tls.ConnectionState{PeerCertificates: chain}, name))
+}

@@ -13,13 +13,13 @@ import (
 	"cellmend/internal/transport"
 )
 
-// IssuedFile has copies of the client's, viewer's and operator's certificates, so that agents know the end of one that nobody uses.
+// IssuedFile has copies of the client's, viewer's and operators' certificates, so that agents know the end of one that nobody uses.
 // The copies are not under their own names, where they could replace a certificate that a machine has the key of.
 func IssuedFile(dir string) string { return filepath.Join(dir, "issued.pem") }
 
 func writeIssued(c *config.Config) error {
 	var all []byte
-	for _, name := range []string{Operator, Viewer, Client} {
+	for _, name := range append(Operators(c), Viewer, Client) {
 		creds, err := Load(c.Certs, c.Fleet, name)
 		if err != nil {
 			return err

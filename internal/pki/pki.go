@@ -22,7 +22,7 @@ import (
 
 // The names of the certificates that belong to no server.
 const (
-	Operator = "operator"
+	Operator = transport.SharedOperator
 	Viewer   = "viewer"
 	Client   = "client"
 )

@@ -60,7 +60,9 @@ func subjects(c *config.Config) []Subject {
 	add := func(name string, role transport.Role, cell string, addrs ...string) {
 		all = append(all, Subject{transport.Peer{Name: name, Role: role, Cell: cell}, addrs})
 	}
-	add(Operator, transport.RoleOperator, "")
+	for _, name := range Operators(c) {
+		add(name, transport.RoleOperator, "")
+	}
 	add(Viewer, transport.RoleViewer, "")
 	add(Client, transport.RoleClient, "")
 	for _, m := range c.Global.Members {

@@ -38,6 +38,8 @@ type Options struct {
 	Sampler KeySampler
 	// Notary signs placements. Apply sets it.
 	Notary transport.Notary
+	// As names the operator's certificate. The default is the shared one.
+	As string
 	// Patience is how long a store or host may fail to answer. The default is 30 s.
 	Patience time.Duration
 	// Wait is how long to wait for the agents to commit every shard's record.
@@ -46,6 +48,8 @@ type Options struct {
 	Tester Tester
 	// Vetter may be nil. A dry run then asks no server about new settings.
 	Vetter Vetter
+	// OldReplica, if set, names a replica of some shards that still runs 0.3, or returns "". It is called without the turn.
+	OldReplica func(shards []string) (string, error)
 	// Planned is called before the first change.
 	Planned  func(*Plan)
 	Progress func(stage string, done, total int)
@@ -56,7 +60,7 @@ func Apply(ctx context.Context, cfg *config.Config, file File, opts Options) (pl
 	if err := Check(file, cfg); err != nil {
 		return nil, err
 	}
-	creds, err := pki.Load(cfg.Certs, cfg.Fleet, pki.Operator)
+	creds, err := pki.Load(cfg.Certs, cfg.Fleet, cmp.Or(opts.As, pki.Operator))
 	if err != nil {
 		return nil, err
 	}
@@ -116,6 +120,12 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 		a.Planned(plan)
 	}
 	if err := plan.CheckRetirements(a.Retire); err != nil {
+		return plan, err
+	}
+	if err := a.checkReplicasKnow(plan); err != nil {
+		return plan, err
+	}
+	if err := a.vetReports(plan); err != nil {
 		return plan, err
 	}
 	if a.DryRun {
@@ -241,6 +251,7 @@ func (a *applier) place(plan *Plan) error {
 // usual name, which was once that of a replica whose token was lost.
 func (a *applier) rename(member *api.Member, spec *api.Spec) {
 	id := config.ReplacementName(spec.GetShard(), member.GetCell(), a.sched.Rand().Uint32N(1<<16))
+	id = api.ForReport(id, api.ReportOf(member.GetId()))
 	if spec.GetFirstPrimary() == member.GetId() {
 		spec.FirstPrimary = id
 	}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/config"
@@ -27,6 +28,16 @@ func (g Group) checkBlocks(cfg *config.Config) (string, error) {
 		if key, err := given[name].Check(g.Shards); err != nil {
 			return name + "." + key, err
 		}
+		deaf := slices.IndexFunc(cfg.Gateways, func(gateway config.Gateway) bool { return !gateway.ClientCertificates })
+		if deaf >= 0 && g.ClientCertificates() != nil {
+			return name + ".client-certificates", fmt.Errorf("%s asks no client for a certificate, so these rules would refuse its clients: "+
+				"give it `client-certificates: true` in the configuration, and restart it", cfg.Gateways[deaf].Name)
+		}
+		for _, report := range slices.Sorted(maps.Keys(g.Reports())) {
+			if cell, err := checkCounts(cfg, g.Reports()[report].Placement, MaxObservers); err != nil {
+				return name + ".reports." + report + ".placement." + cell, err
+			}
+		}
 		if size := given[name].Declaration(ShardName(1)).SizeVT(); size > maxDeclaration {
 			return name, fmt.Errorf("the settings and rules take %d bytes, and the limit is %d", size, maxDeclaration)
 		}
@@ -36,14 +47,20 @@ func (g Group) checkBlocks(cfg *config.Config) (string, error) {
 
 // readSecrets reads the files that the groups name, which are relative to the fleet file's path.
 func (f File) readSecrets(source *config.Source, path string, cfg *config.Config) error {
-	read := func(name string) (string, error) {
-		if !filepath.IsAbs(name) {
-			name = filepath.Join(filepath.Dir(path), name)
+	beside := func(name string) string {
+		if filepath.IsAbs(name) {
+			return name
 		}
-		return config.ReadSecret(name)
+		return filepath.Join(filepath.Dir(path), name)
 	}
+	read := func(name string) (string, error) { return config.ReadSecret(beside(name)) }
 	for i, g := range f.Groups {
 		name := cfg.Kind(g.engine()).Name
+		if certificates := g.ClientCertificates(); certificates != nil {
+			if err := certificates.Read(func(file string) (string, error) { return config.ReadText(beside(file)) }, time.Now()); err != nil {
+				return source.Errorf(fmt.Sprintf("groups[%d].%s.client-certificates", i, name), "group %s: %v", g.Name, err)
+			}
+		}
 		if block, has := g.Given()[name].(kind.SecretReader); has {
 			if key, err := block.ReadSecrets(cfg.Fleet, read); err != nil {
 				return source.Errorf(fmt.Sprintf("groups[%d].%s.%s", i, name, key), "group %s: %v", g.Name, err)
@@ -76,11 +93,35 @@ func (d *draft) declare() (same bool) {
 		wanted = block.Declaration(d.Spec.GetShard())
 	}
 	stored := d.stored.GetDeclaration()
-	if same = wanted.Same(stored) && wanted.GetObjects().EqualVT(stored.GetObjects()) && d.stored.GetTrial() == nil; same {
+	same = wanted.Same(stored) && wanted.GetObjects().EqualVT(stored.GetObjects())
+	same = same && slices.EqualFunc(wanted.GetReports(), stored.GetReports(), (*api.Report).EqualVT)
+	same = same && wanted.GetClientAuthority().EqualVT(stored.GetClientAuthority())
+	if same = same && d.stored.GetTrial() == nil; same {
 		wanted = stored
 	}
 	d.Spec.Declaration = wanted
 	return same
+}
+
+func unknownTo(part, key string) error {
+	return fmt.Errorf("%s runs a release that does not know the key %s: finish the upgrade first, with `cellmend roll` for the replicas", part, key)
+}
+
+// checkReplicasKnow refuses a declaration of which a replica would drop a part. No store lists the replicas' releases.
+func (a *applier) checkReplicasKnow(plan *Plan) (err error) {
+	var shards []string
+	var key, old string
+	for _, s := range plan.Shards {
+		if needs := s.Spec.GetDeclaration().NeedsLevel4(); needs != "" && s.record != nil && s.was.GetDeclaration().NeedsLevel4() == "" {
+			shards, key = append(shards, s.Spec.GetShard()), needs
+		}
+	}
+	if len(shards) > 0 && a.OldReplica != nil {
+		if a.sched.Outside(func() { old, err = a.OldReplica(shards) }); old != "" {
+			return unknownTo(old, key)
+		}
+	}
+	return err
 }
 
 // Tester tries a group's new declaration on one replica. Its methods are called without the turn.
@@ -121,13 +162,20 @@ func (p *Plan) needTrials() (sets [][]*Shard) {
 	return sets
 }
 
+func (a *applier) vet(group string, declarations map[string]*api.Declaration, forNewShard bool) (err error) {
+	if a.Vetter != nil && len(declarations) > 0 {
+		if a.sched.Outside(func() { err = a.Vetter.Vet(declarations, forNewShard) }); err != nil {
+			err = fmt.Errorf("group %s: %w", group, err)
+		}
+	}
+	return err
+}
+
 // vetDeclarations is a dry run's stand-in for the trials. A new group's settings are put to a shard that has the same engine.
 func (a *applier) vetDeclarations(plan *Plan) (err error) {
 	vet := func(group string, declarations map[string]*api.Declaration, forNewShard bool) {
-		if err == nil && a.Vetter != nil && len(declarations) > 0 {
-			if a.sched.Outside(func() { err = a.Vetter.Vet(declarations, forNewShard) }); err != nil {
-				err = fmt.Errorf("group %s: %w", group, err)
-			}
+		if err == nil {
+			err = a.vet(group, declarations, forNewShard)
 		}
 	}
 	for _, shards := range plan.needTrials() {

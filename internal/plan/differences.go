@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/clientcert"
 )
 
 // Difference is what changes alike in some shards of a group.
@@ -26,7 +27,7 @@ func (p *Plan) differences() (all []Difference) {
 		if len(s.Changes) == 0 || s.was.GetRevision() == 0 {
 			continue
 		}
-		lines := slices.Concat(differ(specValues(s.was), specValues(s.Spec)), s.settingDifferences(), s.objectDifferences())
+		lines := slices.Concat(differ(specValues(s.was), specValues(s.Spec)), s.settingDifferences(), s.objectDifferences(), s.reportDifferences())
 		if len(lines) == 0 {
 			continue
 		}
@@ -62,7 +63,8 @@ func specValues(spec *api.Spec) map[string]string {
 		"cohort": fmt.Sprint(len(spec.GetCohort())), "mode": api.Word(spec.GetMode()),
 		"policy": api.Word(policy.GetDurability()), "k": fmt.Sprint(policy.GetK()), "reads": api.Word(policy.GetReads()),
 		"prefer-cells": strings.Join(spec.GetPreferredCells(), ", "), "never-promote": strings.Join(spec.GetNeverPromote(), ", "),
-		"replace-after": duration(spec.GetReplaceAfterMs()), "failover-after": duration(spec.GetFailoverAfterMs()),
+		"client authority": clientcert.Describe(spec.GetDeclaration().GetClientAuthority()),
+		"replace-after":    duration(spec.GetReplaceAfterMs()), "failover-after": duration(spec.GetFailoverAfterMs()),
 	}
 }
 
@@ -70,16 +72,20 @@ func specValues(spec *api.Spec) map[string]string {
 func (s *Shard) settingDifferences() []string {
 	values := func(d *api.Declaration) map[string]string {
 		found := map[string]string{"locale": d.GetLocale()}
-		for _, setting := range d.GetSettings() {
-			name, value, _ := strings.Cut(setting, "=")
-			found["setting "+name] = cmp.Or(strings.ReplaceAll(value, s.Spec.GetShard(), "{shard}"), "''")
-		}
+		s.noteSettings(found, "", d.GetSettings())
 		for i, rule := range d.GetAccess() {
 			found[fmt.Sprintf("access rule %02d", i+1)] = rule
 		}
 		return found
 	}
 	return differ(values(s.was.GetDeclaration()), values(s.Spec.GetDeclaration()))
+}
+
+func (s *Shard) noteSettings(values map[string]string, prefix string, settings []string) {
+	for _, setting := range settings {
+		name, value, _ := strings.Cut(setting, "=")
+		values[prefix+"setting "+name] = cmp.Or(strings.ReplaceAll(value, s.Spec.GetShard(), "{shard}"), "''")
+	}
 }
 
 func (s *Shard) objectDifferences() []string {

@@ -44,7 +44,7 @@ func Init(cfg *config.Config, path string) error {
 func Provision(cfg *config.Config, renew bool) (issued []string, err error) {
 	exists := func(path string) bool { _, err := os.Stat(path); return !errors.Is(err, fs.ErrNotExist) }
 	// With an authority whose key is elsewhere, the certificates are there before the first run.
-	ranBefore := exists(pki.Paths(cfg.Certs, pki.Operator).Cert) && (exists(cfg.ViewerTokenFile) || exists(pki.Paths(cfg.Certs, "ca").Key))
+	ranBefore := exists(pki.Paths(cfg.Certs, pki.Viewer).Cert) && (exists(cfg.ViewerTokenFile) || exists(pki.Paths(cfg.Certs, "ca").Key))
 	if ranBefore && !exists(cfg.PasswordFile) {
 		return nil, fmt.Errorf("%s is missing, and the fleet's databases may have its password: copy it back from a client or a backup, or write a new one there", cfg.PasswordFile)
 	}

@@ -83,6 +83,9 @@ func Protect(cfg *config.Config, configPath string, lookUp func(user string) (Ac
 // readersOf gives each of the fleet's files the sorted users that read it. A part is on this machine if its key is.
 func readersOf(cfg *config.Config) map[string][]string {
 	readers := map[string][]string{pki.Paths(cfg.Certs, "ca").Key: nil, pki.Paths(cfg.Certs, pki.Operator).Key: nil}
+	for _, name := range pki.Operators(cfg) {
+		readers[pki.Paths(cfg.Certs, name).Key] = nil
+	}
 	for _, parts := range partsByMachine(cfg) {
 		for _, p := range parts {
 			if _, missing := os.Stat(pki.Paths(cfg.Certs, p.name).Key); missing != nil {

@@ -75,11 +75,7 @@ func (a archiveFolder) backUp(n *node) *plain {
 func (a archiveFolder) restores(backup *plain, rows string) {
 	a.t.Helper()
 	backup.start()
-	conn := backup.connect()
-	eventually(a.t, "the restore ends", func() bool { return query(a.t, conn, "select pg_is_in_recovery()") == "f" })
-	if got := query(a.t, conn, listRows); got != rows {
-		a.t.Fatalf("the restore has %q, not %q", got, rows)
-	}
+	backup.endsRecoveryWith(rows)
 }
 
 // fillSegment writes a row in a segment, and returns that segment's name.

@@ -205,3 +205,34 @@ func TestACopyThatHidesItsFailureLeavesNoGap(t *testing.T) {
 		return err == nil && info.ModTime().After(old.Add(time.Minute))
 	})
 }
+
+// The stand-in does what WAL-G does with a folder: it stores the file in any that it is given.
+func TestWALGArchivesIntoNoFolderThatIsNotTheShards(t *testing.T) {
+	t.Parallel()
+	store, unshared, programs := newArchive(t), newArchive(t), newArchive(t)
+	const standIn = "#!/bin/sh\nmkdir -p $WALG_FILE_PREFIX/wal_005 && cp $2 $WALG_FILE_PREFIX/wal_005\n"
+	must(t, os.WriteFile(programs.dir+"/wal-g", []byte(standIn), 0o755))
+	into := func(folder archiveFolder) []string {
+		return []string{"archive_mode=on", "archive_command=WALG_FILE_PREFIX=" + folder.dir + " " + programs.dir + "/wal-g wal-push %p"}
+	}
+	a, b, stop := newPair(t, into(store)...)
+	segment := fillSegment(t, a.connect(), "a")
+	eventually(t, "the shard's folder has it", func() bool { return store.size("wal_005/"+segment) > 0 })
+	stop()
+	b.stop()
+	b.settings = into(unshared)
+	b.start()
+	must(t, a.do(a.engine.Yield))
+	b.catchUp(a)
+	b.lead(2)
+	replicate(b, a)
+	segment = fillSegment(t, b.connect(), "b")
+	b.awaitAlertWith("keeps the WAL: " + unshared.dir + " is not the folder")
+	b.awaitArchiverEnd()
+	if files, _ := os.ReadDir(unshared.dir); len(files) > 0 {
+		t.Fatalf("the other folder has %v", files)
+	}
+	must(t, os.Remove(unshared.dir))
+	must(t, os.Symlink(store.dir, unshared.dir))
+	eventually(t, "the archive goes on", func() bool { return store.size("wal_005/"+segment) > 0 })
+}

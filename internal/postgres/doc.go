@@ -16,9 +16,26 @@
 //   - The server is started and stopped in supervise.go. Package supervisor says when a run must end, package integrity what its
 //     files have lost, and package rebuild replaces them.
 //
-// Every other concern is a package that owns its state; docs/architecture.md lists them. One that needs the engine sees it through
+// Every other concern is a package that owns its state, as listed below. One that needs the engine sees it through
 // a small interface. That is mostly implemented here in the file of the same name, but in supervise.go for package supervisor, in
 // staleness.go for freshness, in settings.go for unlogged, and in port.go and portgate.go for front.
+//
+// # Its packages
+//
+// None of these imports this package, or reaches a store.
+//
+//   - wal and stream have the WAL's format and the replication protocol. sealed and envelope have the engine's own formats.
+//   - server runs PostgreSQL's programs, and serverlog keeps their log.
+//   - front speaks to clients, at a replica's port and in package gateway. hba and access decide who gets in, door which
+//     transactions wait under overload, and commitgate when an answer may leave.
+//   - handshake proves to a replica that a gateway's client has its certificate's key.
+//   - delay says how far a delayed replica may replay.
+//   - sessionstate and relogin take a session to the next primary.
+//   - settings, unlogged and objects carry out what a fleet file declares, and script runs an operator's SQL on every shard.
+//   - sequences and collation check a promoted server. slots and subscriptions keep logical replication going through a failover.
+//   - archive, pgbackrest, backups and restore keep the WAL archive and the backups. room stops writes before kept WAL fills the
+//     disks. upgrade converts the data to a later major version.
+//   - survey and adopt take a plain server's data in, and hand it back.
 //
 // # Turns and locks
 //

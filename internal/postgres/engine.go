@@ -154,6 +154,7 @@ type Engine struct {
 	end, commit wal.LSN
 	// replayLimit bounds what the server's data may reflect. It is fed no further.
 	replayLimit wal.LSN
+	delaying    delaying
 	readers     readers
 	// rewrites counts the cuts and copies, which void a read that they overlap.
 	rewrites int
@@ -186,7 +187,8 @@ func Open(opts Options, gate engine.Gate) (*Engine, error) {
 	e.readers.period = e.t.Reader()
 	e.freshness = freshness.NewJudge(standby{e})
 	e.logins = newLoginSteps(e)
-	e.front = front.New(timedPort{port{e: e}}, portTLS(opts.Creds))
+	e.front = front.New(timedPort{port{e: e}}, portTLS(opts.Creds, func() bool { return e.home.AsksForCertificates() }))
+	e.front.MayAskNoPassword = func() bool { return e.home.MayAskNoPassword() }
 	e.front.WatchLogins = e.logins.counting(newsroom{e}.watchLogin)
 	e.front.Door = port{e: e}.newDoor()
 	e.front.Usher, e.front.Moves.Log = moves{e}, opts.Log
@@ -271,9 +273,9 @@ func (e *Engine) takeUp() error {
 			e.end, e.adoption = log.End(), nil
 			e.archive.SetMark(book.Archived)
 		}
-		e.replayLimit = e.end // how much an earlier run was fed is not recorded
+		e.replayLimit = e.end // how much an earlier run was fed is recorded only under a delay
 	})
-	return nil
+	return delayer{e}.resume()
 }
 
 func (e *Engine) releaseLog() {
@@ -332,49 +334,6 @@ func (e *Engine) Close() error {
 	e.session.Close()
 	e.releaseLog()
 	return e.home.Close()
-}
-
-// State implements engine.Engine.
-func (e *Engine) State() engine.State {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	state := engine.State{Settings: e.actualSettings(), Disk: e.disk, BusySince: e.busySince, DataBytes: e.dataBytes, SpareRest: feedEvery, Leases: true}
-	if pulse := e.pulse.Since(); !pulse.IsZero() && (e.busySince.IsZero() || pulse.Before(e.busySince)) {
-		state.BusySince = pulse
-	}
-	state.Report(engine.Unready, e.unready())
-	state.WantsCopy = e.rebuilder.WantsCopy()
-	state.Alerts = e.alerts
-	state.Slots = e.slots.Usable()
-	if e.adoption != nil {
-		state.DataBytes = e.adoption.Bytes
-	}
-	if e.ledger != nil {
-		e.reportLog(&state)
-	}
-	e.reportHealth(&state)
-	e.reportRoom(&state)
-	return state
-}
-
-// reportLog fills in the positions. The caller holds mu, and there is a log.
-func (e *Engine) reportLog(state *engine.State) {
-	state.End = e.ledger.position(e.end)
-	state.Durable, state.Terms = e.ledger.position(e.durable()), e.ledger.termsUpTo(e.end)
-	state.HasClientData = len(e.ledger.erasUpTo(e.end)) > 1 || len(e.ledger.Restores) > 0
-	switch {
-	case e.server.fault != "" || e.ledger.Data != sound:
-	case !e.server.Up:
-		// A closed server replays, and a promotion opens it. As a backlogged one, it comes after those that are open.
-		if e.server.Closed && !e.leading {
-			state.Applied, state.Backlogged = uint64(min(e.server.reported, e.end)), true
-		}
-	case e.leading:
-		state.Applied = uint64(e.commit)
-	default:
-		state.Applied = uint64(min(e.server.Replayed, e.end))
-		state.Backlogged = e.server.HeldUp || e.end > e.server.Replayed+maxBacklog
-	}
 }
 
 // set changes the fields under mu, tells the commit gate, and wakes whatever waits on them.

@@ -48,6 +48,8 @@ type node struct {
 	stop     func()
 	// unconfirmed makes it a primary that has lost its followers, or a follower that has lost its primary.
 	unconfirmed atomic.Bool
+	// horizon is the commit that its primary has last confirmed. A delay begins only once there is one.
+	horizon atomic.Uint64
 	// deposed makes it a primary whose term nobody confirms, though its clocks say that its lease runs.
 	deposed atomic.Bool
 	// readsOnLease is the mode that its next lease has, and leases counts those.
@@ -102,7 +104,7 @@ func (g openGate) Horizon() engine.Horizon {
 	if g.node.unconfirmed.Load() {
 		return engine.Horizon{}
 	}
-	return engine.Horizon{At: time.Now()}
+	return engine.Horizon{At: time.Now(), Commit: g.node.horizon.Load()}
 }
 
 // strangerHost is the one host that the shard is not placed on.

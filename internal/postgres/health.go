@@ -12,7 +12,8 @@ import (
 )
 
 // reportHealth adds to the state whether the server can do its work. The caller holds mu.
-func (e *Engine) reportHealth(state *engine.State) {
+func (r reporter) reportHealth(state *engine.State) {
+	e := r.e
 	s := &e.server
 	if state.Recovered = e.steps; e.ledger == nil {
 		state.NeedsCopy = e.adoption == nil

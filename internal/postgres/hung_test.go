@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"cellmend/internal/engine"
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/supervisor"
 
 	"golang.org/x/sys/unix"
@@ -74,4 +75,36 @@ func TestPrimaryWhoseLoginsAllWaitForALockIsShutOutAndNotMoved(t *testing.T) {
 	staysUsable(t, supervisor.ProbeEvery, a)
 	query(t, conn, "commit")
 	eventually(t, "clients get in", func() bool { return a.state().Why(engine.ShutOut) == "" })
+}
+
+func TestALoginOfTheGuardsDoesNotHoldUpAStandbysReplay(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t, "max_standby_streaming_delay=-1", "autovacuum=off")
+	a.run("create database shop")
+	deleter, locker := a.enter("shop"), a.enter("shop")
+	query(t, deleter, "create table doomed as select 1")
+	b.connect()
+	query(t, deleter, "begin; delete from doomed")
+	// The first login to a database opens every catalog that has a cache.
+	query(t, locker, "begin; lock pg_ts_parser; select pg_switch_wal()")
+	awaitLock := func(granted string) {
+		b.onceOpen("a lock is "+granted, func() bool {
+			return b.inside("select 1 from pg_locks where relation = 'pg_ts_parser'::regclass and "+granted) == "1"
+		})
+	}
+	awaitLock("granted and mode = 'AccessExclusiveLock'")
+	refused := make(chan error, 1)
+	go func() {
+		_, err := b.engine.home.Connect(t.Context(), server.Local+" dbname=shop")
+		refused <- err
+	}()
+	awaitLock("not granted")
+	query(t, deleter, "commit")
+	query(t, deleter, "vacuum (truncate off) doomed")
+	a.run(insert("later"))
+	b.shows("later")
+	eventually(t, "the login has ended", func() bool { return len(refused) > 0 })
+	if err := <-refused; !server.Blocked(err) {
+		t.Errorf("the login was told %v", err)
+	}
 }

@@ -83,6 +83,7 @@ type timedPort struct{ port }
 
 func (p timedPort) Admit(ctx context.Context, client front.Client) (gate front.Gate, err error) {
 	if isPeer(client) {
+		client.Arrived.Leave()
 		return p.port.Admit(ctx, client) // a rebuild waits for a check of the files, which no client does
 	}
 	p.e.logins.clients.Add(1)
@@ -93,7 +94,7 @@ func (p timedPort) Admit(ctx context.Context, client front.Client) (gate front.G
 	caller := callerOf(client, leading)
 	awaitTurn := p.e.logins.storm.Arrive(ctx, caller, client.Session, watched.turnedAway.Load)
 	if client.Gateway == nil { // a gateway follows the agents, and does not search
-		p.slowSearch(ctx, caller, client.Session, watched)
+		p.slowSearch(ctx, caller, client, watched)
 	}
 	if awaitTurn(func(until time.Time) { p.restInRole(ctx, leading, until) }); ctx.Err() != nil {
 		return nil, ctx.Err()
@@ -148,12 +149,18 @@ func callerOf(client front.Client, leading bool) logins.Caller {
 }
 
 // slowSearch holds a login that is likely to be part of a search for the primary. Its two waits overlap.
-func (p timedPort) slowSearch(ctx context.Context, caller logins.Caller, session *front.Session, gate *searchGate) {
+func (p timedPort) slowSearch(ctx context.Context, caller logins.Caller, client front.Client, gate *searchGate) {
 	leading := !caller.OfStandby
 	rest, end := p.e.logins.searches.Begin(caller)
-	context.AfterFunc(ctx, func() { end(gate.use(session, leading)) })
+	context.AfterFunc(ctx, func() { end(gate.use(client.Session, leading)) })
 	rested := time.Now().Add(rest)
-	if p.awaitTermChange(ctx); rest > 0 {
+	// Of these waits, only a standby's rest is long enough for a client to time out, so only that counts against the port.
+	client.Arrived.Pause()
+	defer client.Arrived.Resume()
+	if p.awaitTermChange(ctx); !leading {
+		client.Arrived.Resume()
+	}
+	if rest > 0 {
 		p.restInRole(ctx, leading, rested)
 	}
 }

@@ -26,16 +26,20 @@ func (m moves) Quiesce(request *api.QuiesceRequest) (open *api.Transactions, err
 const terminateQuery = `select case when lower(wait_event) in ('walwrite', 'walsync', 'walinitwrite', 'walinitsync', 'syncrep')
 	then 'spared' else pg_terminate_backend(pid)::text end from pg_stat_get_activity(%d)`
 
-func (m moves) Interrupt(ctx context.Context, backend uint32, force bool) (committing bool) {
-	query := "select pg_cancel_backend(%[1]d)"
-	if force {
-		query = terminateQuery + "; " + query
-	}
+func (m moves) Cancel(ctx context.Context, backend uint32) {
+	m.interrupt(ctx, "select pg_cancel_backend(%d)", backend)
+}
+
+func (m moves) Terminate(ctx context.Context, backend uint32) (committing bool) {
+	return m.interrupt(ctx, terminateQuery, backend) == "spared"
+}
+
+func (m moves) interrupt(ctx context.Context, query string, backend uint32) (outcome string) {
 	row, err := m.e.access.AskForLogin(ctx, fmt.Sprintf(query, backend))
 	if err != nil && ctx.Err() == nil {
 		m.e.opts.Log.Warn("can't interrupt a session", "pid", backend, "error", err)
 	}
-	return len(row) > 0 && row[0] == "spared"
+	return append(row, "")[0]
 }
 
 const sealedTicket envelope.Kind = "ticket"
@@ -95,6 +99,9 @@ func (m moves) RedeemTicket(ctx context.Context, client front.Client, sealed str
 	}
 	if defaults != t.Defaults {
 		return key, fmt.Errorf("%w: the default settings of its role or database have changed since it logged in", front.ErrForbidden)
+	}
+	if client.Shown.Suffices {
+		return key, nil
 	}
 	if key, err = t.Proof.Key(verifier); err != nil {
 		return key, fmt.Errorf("%w: %w", front.ErrForbidden, err)

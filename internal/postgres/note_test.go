@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -146,6 +147,43 @@ func TestFailoverKeepsThePrimarysSettings(t *testing.T) {
 	eventually(t, "it says what it has left out", func() bool { return b.alerts("left out for max_files_per_process") })
 	b.run("alter system reset max_files_per_process")
 	eventually(t, "that has been heard", func() bool { return !b.alerts("left out") })
+}
+
+// newPairWithObstacle returns a fenced primary with a setting, and a follower that can't take that over until the obstacle is removed.
+func newPairWithObstacle(t *testing.T) (a, b *node, obstacle string) {
+	a, b, stop := newPair(t)
+	a.run("alter system set default_transaction_isolation = serializable")
+	b.noted("serializable")
+	stop()
+	// The file can't be replaced for a while, which stands for any failure, such as a timeout on a busy machine.
+	obstacle = b.engine.home.Path(currentData + "/pgsql_tmp." + server.OverridesFile + ".draft")
+	must(t, os.MkdirAll(obstacle+"/in the way", 0o755))
+	return a, b, obstacle
+}
+
+func TestANewPrimaryTakesNoClientUntilTheLastOnesSettingsAreInForce(t *testing.T) {
+	t.Parallel()
+	a, b, obstacle := newPairWithObstacle(t)
+	clearing := time.AfterFunc(patience, func() { _ = os.RemoveAll(obstacle) })
+	defer clearing.Stop()
+	failOver(a, b, 2)
+	clearing.Reset(2 * time.Second)
+	if got := b.run("show default_transaction_isolation"); got != "serializable" {
+		t.Errorf("its first client has %s", got)
+	}
+}
+
+func TestAPrimaryThatHadToOpenWithoutTheLastOnesSettingsTakesThemOverLater(t *testing.T) {
+	t.Parallel()
+	const alert = "is not in force here yet"
+	a, b, obstacle := newPairWithObstacle(t)
+	failOver(a, b, 2)
+	if b.run(insert("one")); !b.alerts(alert) {
+		t.Error("it has opened with no alert")
+	}
+	must(t, os.RemoveAll(obstacle))
+	eventually(t, "the setting is in force", func() bool { return b.run("show default_transaction_isolation") == "serializable" })
+	eventually(t, "the alert has ended", func() bool { return !b.alerts(alert) })
 }
 
 func TestFailoverRevivesNoSettingThatWasReset(t *testing.T) {

@@ -20,7 +20,7 @@ func (p *promotion) keepOpening(ctx context.Context) {
 		return
 	}
 	e.set(func() { e.stage = termRelaying })
-	if e.await(ctx, func() bool { return e.commits.Serving() && e.objects.Ready() }) != nil {
+	if e.await(ctx, func() bool { return e.commits.Serving() && e.objects.Ready() && e.settings.Debt.Ready() }) != nil {
 		return
 	}
 	// The guard's own login is spared these waits of a client's.

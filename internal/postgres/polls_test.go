@@ -33,6 +33,7 @@ func TestPollIsRefusedHoweverItIsSentAndMovesNothing(t *testing.T) {
 	poll, peek := fmt.Sprintf(changesOf, "get"), fmt.Sprintf(changesOf, "peek")
 	a.run("select pg_create_logical_replication_slot('text', 'test_decoding')", insert("one"), "create view polled (rows) as "+poll,
 		"create function hidden() returns text language sql set log_min_messages = panic as $$"+poll+"$$",
+		"create function listed() returns setof text language sql as $$select pg_logical_slot_get_changes('text', null, null)::text$$",
 		"create function caught() returns text language plpgsql as $$begin return hidden(); exception when others then return ''; end$$")
 	const positions = "select string_agg(confirmed_flush_lsn::text, ' ' order by slot_name) from pg_replication_slots"
 	before := a.inside(positions)
@@ -43,6 +44,9 @@ func TestPollIsRefusedHoweverItIsSentAndMovesNothing(t *testing.T) {
 			poll, "select * from pg_logical_slot_get_changes('text', null, 1)", "select * from PG_LOGICAL_SLOT_GET_CHANGES('text', '0/1', null)",
 			"table polled", "select hidden()", "select caught()", "insert into t " + poll, "copy (" + poll + ") to stdout",
 			"prepare p as " + poll + "; execute p", "execute p", "declare c cursor with hold for " + poll, peek + "; " + poll,
+			// Each of these names a peek and no poll.
+			"select hidden() where (" + peek + ") <> ''", "select caught(), (" + peek + ")", peek + " union all table polled",
+			peek + "; select hidden()", "table polled -- pg_logical_slot_peek_changes", "select listed(), (" + peek + ")",
 		} {
 			_, err := server.Row(t.Context(), conn, sql)
 			refusedAsPoll(t, sql, err)
@@ -65,6 +69,7 @@ func TestWhatLosesNoChangeIsNotRefused(t *testing.T) {
 	query(t, conn, "select pg_create_logical_replication_slot('brief', 'test_decoding', true)")
 	query(t, conn, insert("one"))
 	for _, step := range [][2]string{
+		{"create view peeked as " + peek, ""}, {"table peeked -- pg_logical_slot_peek_changes", "one"},
 		{"prepare p as " + peek, ""}, {"execute p", "one"},
 		{"begin; declare c cursor for " + peek, ""}, {"fetch c", "one"}, {"commit", ""},
 		{"select count(*) from pg_logical_slot_get_changes('brief', null, null) where data like '%one%'", "1"},

@@ -47,7 +47,9 @@ func (e *Engine) durable() wal.LSN { return cmp.Or(e.relaying.flushed, e.end) }
 func (e *Engine) Commit(index uint64) {
 	e.set(func() {
 		e.commit = max(e.commit, min(wal.LSN(index), e.durable()))
-		e.replayLimit = max(e.replayLimit, e.commit)
+		if e.delaying.schedule == nil {
+			e.replayLimit = max(e.replayLimit, e.commit)
+		}
 	})
 	e.acknowledge()
 }

@@ -1,12 +1,14 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"cellmend/api"
 	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/handshake"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/shard"
 )
@@ -26,14 +28,21 @@ func (p port) admitRelayed(ctx context.Context, client front.Client) error {
 	if err := shard.CheckIdentity(own, gateway.Target); err != nil {
 		return err
 	}
+	if shown := client.Shown; shown != nil && len(shown.Chain) > 0 {
+		spokenTo, err := handshake.Verify(shown.Handshake, shown.Chain[0])
+		shown.Unproven = cmp.Or(err, e.opts.Creds.CheckGateway(spokenTo, gateway.Name))
+	}
 	var leading bool
+	forReports := api.ReportOf(own.GetReplica()) != ""
 	switch e.get(func() { leading = e.leading }); {
 	case leading && gateway.Standby:
 		return errors.New("this replica is the primary")
-	case !leading && !gateway.Standby:
+	case forReports && gateway.Standby:
+		return errors.New("this replica is for reports")
+	case !leading && !gateway.Standby && !forReports:
 		return errors.New("this replica is not the primary")
 	}
-	if gateway.Standby && client.Parameters["user"] != server.Superuser && p.lacksRoom(ctx) {
+	if !leading && client.Parameters["user"] != server.Superuser && p.lacksRoom(ctx) {
 		return fmt.Errorf("%w: this standby has only reserved connections left", front.ErrFull)
 	}
 	return nil

@@ -53,8 +53,8 @@ func (p roomPrimary) Changed() {
 }
 
 // reportRoom adds to a primary's state what is filling its disks.
-func (e *Engine) reportRoom(state *engine.State) {
-	why, holds := e.room.Trouble()
+func (r reporter) reportRoom(state *engine.State) {
+	why, holds := r.e.room.Trouble()
 	if state.Report(engine.FillingDisk, why); holds {
 		state.Report(engine.OutOfRoom, why)
 		state.Alerts = append(slices.Clip(state.Alerts), why)

@@ -123,15 +123,11 @@ func (f founder) found(dir string, control server.Control, term uint64, secret s
 	if err := e.home.RemoveAll(filepath.Join(dir, logDir)); err != nil {
 		return err
 	}
-	log, err := wal.Create(e.home.Path(filepath.Join(dir, logDir)), written, control.Checkpoint)
+	log, err := wal.CreateFrom(e.home.Path(filepath.Join(dir, logDir)), written, control.Checkpoint)
 	if err != nil {
 		return err
 	}
 	defer log.Release()
-	end, err := written.Walk(control.Checkpoint, log.Append)
-	if err != nil || end == control.Checkpoint {
-		return errors.Join(fmt.Errorf("reading the checkpoint at %s", control.Checkpoint), err)
-	}
 	if err := addEarlier(written, log.Files); err != nil {
 		return fmt.Errorf("keeping the WAL that its logical slots need: %w", err)
 	}
@@ -140,7 +136,7 @@ func (f founder) found(dir string, control server.Control, term uint64, secret s
 		return err
 	}
 	book := ledger{
-		System: control.System, Secret: secret, SegmentSize: control.SegmentSize, Ancestry: string(ancestry), Sealed: end, Data: sound,
+		System: control.System, Secret: secret, SegmentSize: control.SegmentSize, Ancestry: string(ancestry), Sealed: log.End(), Data: sound,
 		Eras: []era{{Term: term, Timeline: control.Timeline, Begin: control.Checkpoint}},
 	}
 	err = errors.Join(e.home.Put(filepath.Join(dir, ledgerFile), book.encode()), e.home.Put(filepath.Join(data, standbyFile), nil))

@@ -9,12 +9,14 @@ import (
 	"cellmend/internal/transport"
 )
 
-// portTLS shows any client the host's certificate, and asks a peer for its own.
-func portTLS(creds *pki.Credentials) *tls.Config {
-	config := creds.PublicTLS()
+// portTLS shows any client the host's certificate, and asks a peer for its own. It asks others too if the rules may want one.
+func portTLS(creds *pki.Credentials, asksClients func() bool) *tls.Config {
+	config, asking := creds.PublicTLS(), front.AskingForCertificates(creds.PublicTLS())
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (mutual *tls.Config, _ error) {
 		if hello.ServerName == pki.PeerName {
 			mutual = creds.ServerTLS()
+		} else if asksClients() {
+			mutual = asking
 		}
 		return mutual, nil
 	}

@@ -19,7 +19,9 @@ func (t *Tools) ReseedSource(target Target, own shard.Position, failed int) (sou
 		// The log of one that is in an open term stands still, and may be too old for the primary's to be joined to.
 		fenced := a.GetToken().GetTerm() > a.GetRecord().GetTerm()
 		recent := !position(a).Before(own) && a.GetToken().GetTerm() >= target.Record.GetTerm() && (!fenced || first)
-		return m.GetId() != self.GetId() && recent && fitToCopy(a)
+		// A delayed replica's copy would have the whole delay to replay.
+		prompt := a.GetDueIndex() == 0 || !first
+		return m.GetId() != self.GetId() && recent && prompt && fitToCopy(a)
 	}
 	unseen := func(m *api.Member) bool {
 		return m.GetId() != self.GetId() && m.GetCell() != self.GetCell() && !round.Answers.has(m.GetId())
@@ -29,9 +31,10 @@ func (t *Tools) ReseedSource(target Target, own shard.Position, failed int) (sou
 		usable = unseen
 	} else if failed > 0 {
 		round.Linger(t.Timing.Answer()) // the quickest to answer may be the one that fails
-		// A peer that has no primary may be as far behind as the replica, so those that can't be seen get every other turn.
-		current := func(m *api.Member) bool { return usable(m) && keepsUp(round.Answers[m.GetId()]) }
-		if !slices.ContainsFunc(peers, current) && slices.ContainsFunc(peers, unseen) {
+		// A peer that has no primary may be as far behind as the replica, and one that keeps up may be out of the replica's reach.
+		// So once those that keep up have each had two turns, the peers that can't be seen get every other one.
+		current := slices.DeleteFunc(slices.Clone(peers), func(m *api.Member) bool { return !usable(m) || !keepsUp(round.Answers[m.GetId()]) })
+		if failed > 2*len(current) && slices.ContainsFunc(peers, unseen) {
 			if failed%2 == 1 {
 				usable = unseen
 			}
@@ -46,6 +49,7 @@ func (t *Tools) ReseedSource(target Target, own shard.Position, failed int) (sou
 		a, b := round.Answers[x.GetId()], round.Answers[y.GetId()]
 		return cmp.Or(
 			shard.Prefer(keepsUp(a), keepsUp(b)),
+			shard.Prefer(a.GetDueIndex() == 0, b.GetDueIndex() == 0),
 			shard.Prefer(near(x), near(y)),
 			shard.Prefer(x.GetCell() == self.GetCell(), y.GetCell() == self.GetCell()),
 			shard.Prefer(!a.GetLeading(), !b.GetLeading()),

@@ -23,8 +23,15 @@ func (holds Holds) grace(primary *api.Member) time.Duration {
 // quiesce has the primary that an elective change moves hold new transactions, and returns once the open ones have ended.
 // It changes no promise and no log, so the fence is as safe without it.
 func (c *termChange) quiesce(entry *api.Repair, planned *api.Record) error {
+	if planned.GetPrimary() == c.plan.Record.GetPrimary() {
+		return nil
+	}
+	return c.endTransactions(entry, planned)
+}
+
+func (c *termChange) endTransactions(entry *api.Repair, planned *api.Record) error {
 	old := shard.Primary(c.plan.Record)
-	if planned.GetPrimary() == old.GetId() || !c.seen[old.GetId()].GetQuiesces() {
+	if !c.seen[old.GetId()].GetQuiesces() {
 		return nil
 	}
 	defer c.watch.lap("transactions")
@@ -59,6 +66,9 @@ func (c *termChange) stillReady(planned *api.Record) bool {
 	return round.Await(c.Timing.Change(), func() bool {
 		return c.plan.complete(planned, func(id string) bool {
 			a := round.Answers[id]
+			if id == planned.GetPrimary() && a.GetStarting() {
+				return false
+			}
 			return a != nil && a.GetBootId() == c.seen[id].GetBootId() && (id == c.plan.Record.GetPrimary() || ready(a))
 		})
 	})

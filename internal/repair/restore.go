@@ -68,7 +68,11 @@ func (t *Tools) Restore(entry *api.Repair, p Planner, try Attempt, order *api.Re
 	r.token = &api.Token{Term: r.lock.Term(), Holder: r.lock.Holder()}
 	entry.Lock, entry.Token = "global", r.token
 	r.watch.lap("lock")
-	return r.replaceLog(entry)
+	fenced, err := r.fenceAll()
+	if err != nil {
+		return err
+	}
+	return r.putInPlace(entry, fenced)
 }
 
 // checkPrepared is step 0. Of the members that are ready, the one with the highest log knows most of the old history, so its lineage is used.
@@ -88,7 +92,7 @@ func (r *restore) checkPrepared(point *api.RestorePoint, lastRestore uint64) err
 	if len(members) > 0 && r.seen[members[0].GetId()].GetBackups().GetRestored().GetTerm() != lastRestore {
 		return errors.New("the shard has been restored meanwhile")
 	}
-	preparations := r.askPreparations(members)
+	preparations := r.askPreparations(members, &api.RestoreStepRequest{Point: point})
 	for _, m := range members {
 		said := preparations[m.GetId()]
 		if said.GetPrepared().GetPoint().GetUnixMicros() != point.GetUnixMicros() {
@@ -107,10 +111,11 @@ func (r *restore) checkPrepared(point *api.RestorePoint, lastRestore uint64) err
 
 func (r *restore) isReady(id string) bool { return r.ready[id] }
 
-func (r *restore) askPreparations(members []*api.Member) map[string]*api.Preparation {
+func (r *restore) askPreparations(members []*api.Member, about *api.RestoreStepRequest) map[string]*api.Preparation {
 	preparations := map[string]*api.Preparation{}
 	r.round(members, func(m *api.Member) (*api.Status, error) {
-		said, question := new(api.Preparation), &api.RestoreStepRequest{Target: shard.Identity(r.Fleet, r.plan.Shard, m)}
+		said, question := new(api.Preparation), about.CloneVT()
+		question.Target = shard.Identity(r.Fleet, r.plan.Shard, m)
 		err := r.Net.Call(Endpoint(m), question, said, r.stepDeadline())
 		if err == nil {
 			preparations[m.GetId()] = said
@@ -138,12 +143,8 @@ func (r *restore) asRestored(answers Answers) Answers {
 	return judged
 }
 
-// replaceLog takes steps 2 to 6.
-func (r *restore) replaceLog(entry *api.Repair) error {
-	fenced, err := r.fenceAll()
-	if err != nil {
-		return err
-	}
+// putInPlace takes steps 3 to 6.
+func (r *restore) putInPlace(entry *api.Repair, fenced Answers) error {
 	installed, err := r.install(fenced)
 	if err != nil {
 		return err
@@ -156,8 +157,13 @@ func (r *restore) replaceLog(entry *api.Repair) error {
 	if installed, err = r.recheck(next, fenced, installed); err != nil {
 		return err
 	}
+	return r.conclude(entry, next, installed)
+}
+
+// conclude takes steps 5 and 6.
+func (r *restore) conclude(entry *api.Repair, next *api.Record, synced Answers) error {
 	r.outlastLease()
-	if err := r.commit(next, installed); err != nil {
+	if err := r.commit(next, synced); err != nil {
 		return err
 	}
 	entry.Replica = next.GetPrimary()

@@ -50,7 +50,8 @@ func (c *termChange) catchUp(planned *api.Record) (Answers, error) {
 			}
 		}
 		// What the change depends on must pass every test at once: different members may each fail one.
-		if c.plan.complete(planned, func(id string) bool {
+		// Nor can the next primary apply what the present one does not commit, and the cure for that may need this lock.
+		if answers[old].GetFlow() != api.Flow_FLOW_STALLED && c.plan.complete(planned, func(id string) bool {
 			return fenceable(id) && (c.plan.catchesUp(answers, id) || onlySetNotToApply(answers[id]))
 		}) {
 			hopeful = c.Sched.Now()
@@ -69,6 +70,9 @@ func (c *termChange) catchUp(planned *api.Record) (Answers, error) {
 		case !c.plan.complete(planned, fenceable):
 			return nil, errors.New("a replica that the change depends on restarted; nothing was changed")
 		case c.Sched.Now().Sub(hopeful) > c.Timing.Change()+c.Allowance:
+			if answers[old].GetFlow() == api.Flow_FLOW_STALLED {
+				return nil, errors.New("the primary's commits have stalled, so no other replica can catch up; nothing was changed")
+			}
 			return nil, errors.New("a replica that the change depends on does not follow the primary; nothing was changed")
 		case c.Sched.Now().Sub(marked) > c.Timing.Turn+max(c.Allowance, c.slowestOfNewCohort(planned)) && answers.has(old):
 			mark, marked = position(answers[old]).Index, c.Sched.Now()

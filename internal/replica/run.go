@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cellmend/api"
+	"cellmend/internal/arrival"
 	"cellmend/internal/config"
 	"cellmend/internal/cpu"
 	"cellmend/internal/disk"
@@ -50,6 +51,7 @@ type Env struct {
 
 	tcp      *mtls.TCP
 	services []func(context.Context) error
+	arrivals arrival.Meter
 }
 
 // Serve runs a function on a goroutine with no turn, once the guard is open.
@@ -171,7 +173,7 @@ func (e *Env) open(ctx context.Context, open Engine, files disk.FS, hooks Hooks)
 		Data: e.Data, Host: wrapped(hooks.Host), Witness: files,
 		DataDir: e.Launch.DataDir, PromiseDir: e.Launch.PromiseDir, WitnessPath: e.Launch.WitnessPath, PromiseMade: e.Launch.PromiseMade, ByHand: e.Launch.ByHand,
 		Placement: placement.Own{Notary: e.Creds, FS: files, Path: filepath.Join(e.Launch.Dir, placement.File)},
-		Engine:    func(gate engine.Gate) (engine.Engine, error) { return open(e, gate) },
+		Engine:    func(gate engine.Gate) (engine.Engine, error) { return e.openMetered(open, gate) },
 		TryPort: func(addr string, timeout time.Duration) (err error) {
 			e.Sched.Outside(func() { err = e.tcp.TryPort(ctx, addr, timeout) })
 			return err

@@ -71,3 +71,12 @@ func TestQuorumAndCoverAgreeWithTheirDefinitions(t *testing.T) {
 		}
 	})
 }
+
+// The entry at the log's end may have been acknowledged before the request came, by a follower that has been fenced since.
+func TestOnlyTheCommitOfALaterEntryConfirmsARequest(t *testing.T) {
+	for commit, want := range map[uint64]bool{6: false, 7: false, 8: true} {
+		if got := shard.CommitConfirms(7, commit); got != want {
+			t.Errorf("with the log at 7, a commit of %d confirms it: %t", commit, got)
+		}
+	}
+}

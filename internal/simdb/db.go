@@ -1,12 +1,3 @@
-// Package simdb is a small key-value database with a real log, as an engine for
-// the guard.
-//
-// A write is appended to the log, and executed only once it is on disk here and
-// the guard has committed it. So the data, its snapshots and every reply hold
-// committed entries only. Data that fails a checksum, other than a torn last
-// write, is never served: the engine reports damage and waits for a whole copy.
-//
-// All of it runs under one scheduler, and is deterministic.
 package simdb
 
 import (

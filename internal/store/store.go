@@ -1,8 +1,3 @@
-// Package store keeps the fleet's state in the global store and in the cells'.
-//
-// Everything here is deterministic code under a scheduler, over a small
-// key-value interface that etcd implements. Every call has a deadline of its
-// own, and an error from a write means that its outcome is unknown.
 package store
 
 import (

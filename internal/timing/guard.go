@@ -155,6 +155,11 @@ func (t Guard) Recheck(roundTrip time.Duration) time.Duration {
 	return t.policy.Turn + tripsPerCall*roundTrip
 }
 
+// Refetch is ample for a follower to try its primary on a new connection, confirm it, and acknowledge what a lost fetch had.
+func (t Guard) Refetch(roundTrip time.Duration) time.Duration {
+	return min(t.Change()+2*tripsPerCall*roundTrip, t.usual.FirstAnswer())
+}
+
 // Stretched lengthens a timeout, where round trips are long, to cover a lost call and its repeat.
 func (t Guard) Stretched(timeout, roundTrip time.Duration) time.Duration {
 	return max(timeout, t.Call(t.Heartbeat(), roundTrip)+t.Call(0, roundTrip))

@@ -134,3 +134,6 @@ type Peer struct {
 func Method(request Message) string {
 	return string(request.ProtoReflect().Descriptor().Name())
 }
+
+// SharedOperator is the name in the certificate that a fleet's operators share, unless each has their own.
+const SharedOperator = "operator"

@@ -41,7 +41,7 @@ These are statements a second of one connection, with pgbench's pipelines of 50,
 | an insert, with a `Sync` after each | 1,107; 1,077; 1,413 | 744; 973; 1,367 |
 | `select 1`, with a `Sync` after each | 29,501; 24,516; 52,322 | **5,700; 6,723; 6,059** |
 
-I had guessed that the last would halve. The port can't let reads go ahead, since any statement may call a function that writes.
+I had guessed that the last would halve. I also thought that the port could not let reads go ahead, since any statement may call a function that writes. [It now does](../pipelined-reads.md).
 
 ## Test
 

@@ -9,3 +9,6 @@ It added 45 lines. The test is `TestOnlyAnOperatorReadsDeclaredValues`.
 
 A later check found that a syntax error in a configuration file quotes the stray token, which reached viewers in an alert. The guard now leaves that out, and keeps the file and the line. The replica's log still has it.
 The part "a secret" of `TestStandbyStartsFromTheLastFilesThatLoadedWhicheverHasAWrongLine` failed before that.
+
+A server's refusal of an extension's setting quoted the value in the same way. That value and the error's detail are now left out too, which added 3 lines and removed 1.
+`TestLastWordsNameTheCauseAndBlameOnlyTheData` failed before. The server's own settings that can hold a secret are commands, and it refuses no value of those.

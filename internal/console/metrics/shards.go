@@ -42,10 +42,6 @@ func ShardCatalogue() []Metric {
 		of(backupAge, "Time since the last good backup began, of a shard whose primary the agent watches.", "shard"),
 		of(backupOverdue, "1 for such a shard that has no good backup from its last two periods. Otherwise absent.", "shard"),
 		of(backupFailing, "1 for such a shard whose latest attempt at a backup failed. Otherwise absent.", "shard"),
-		of(copyLeft, "Bytes still to do of each reseed that the agent sees.",
-			"shard", "replica"),
-		of(copyTimeLeft, "Time left of each reseed that the agent sees, at its recent speed. It is 0 while that is unknown.",
-			"shard", "replica"),
 		of(hostTrouble, "1 for a host that is down, or whose machine is full, sick or silent.", "host", "state"),
 		of(holdAge, "Age of a hold (kind repairs) or a drain (kind primaries).", "kind", "scope"),
 	}

@@ -15,6 +15,7 @@ import (
 	"os/user"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -42,7 +43,8 @@ type Client struct {
 	fleet  string
 	agents []*api.Agent
 	dialer *mtls.Dialer
-	user   string
+	// user is the login on this machine, and holder the name in the certificate.
+	user, holder string
 }
 
 // Dial returns a Client with the operator's certificate. It connects on first use.
@@ -58,7 +60,7 @@ func DialAs(cfg *config.Config, name string) (*Client, error) {
 	if current, err := user.Current(); err == nil {
 		login = current.Username
 	}
-	return &Client{cfg.Fleet, cfg.Agents(), mtls.NewDialer(credentials, mtls.Options{}), login}, nil
+	return &Client{cfg.Fleet, cfg.Agents(), mtls.NewDialer(credentials, mtls.Options{}), login, credentials.Peer().Name}, nil
 }
 
 // Close ends every call and connection.
@@ -125,7 +127,9 @@ func (c *Client) pick(ctx context.Context, cell string) (greeting, error) {
 		case g := <-greetings:
 			switch {
 			case g.err != nil:
-				failure = cmp.Or(failure, g.err)
+				if failure = cmp.Or(failure, g.err); refusesCertificate(g.err) {
+					failure = g.err
+				}
 			case shortfall(g.hello) == 0:
 				return g, nil
 			case best == nil:
@@ -141,11 +145,17 @@ func (c *Client) pick(ctx context.Context, cell string) (greeting, error) {
 	if ctx.Err() != nil {
 		return greeting{}, ctx.Err()
 	}
+	if refusesCertificate(failure) {
+		return greeting{}, fmt.Errorf("the agents refuse the certificate of %s: it may have been revoked (%w)", c.holder, failure)
+	}
 	if errors.Is(failure, transport.ErrNotTried) {
 		return greeting{}, fmt.Errorf("none of the %d agents was reached, and a name can't be looked up (%w): check the name servers, and the addresses in the configuration", len(agents), failure)
 	}
 	return greeting{}, fmt.Errorf("none of the %d agents asked answers (%w): start one with `cellmend agent`, or check the addresses in the configuration. An isolated lab is reached with `cellmend lab exec`", len(agents), failure)
 }
+
+// refusesCertificate goes by the text, since the TLS library exports no value for a peer's alert.
+func refusesCertificate(err error) bool { return strings.Contains(err.Error(), "tls: bad certificate") }
 
 func unanswered(err error) bool {
 	return errors.Is(err, transport.ErrSilent) || errors.Is(err, transport.ErrDown)

@@ -13,12 +13,8 @@ import (
 )
 
 const (
-	// promotionsAtOnce fills the agent's requests to the global store.
-	promotionsAtOnce = 64
 	// movesAtOnce is as many planned moves as an agent runs together.
-	movesAtOnce = 4
-	// promotionRounds allows for a replica that restarts, or an agent that dies, in the middle.
-	promotionRounds  = 3
+	movesAtOnce      = 4
 	moveBackInterval = time.Second
 )
 
@@ -43,22 +39,6 @@ func (c *Client) SurveySite(ctx context.Context, request *api.SiteRequest) (*api
 	}
 	survey := new(api.SiteSurvey)
 	return survey, c.dialer.CallContext(ctx, agent.at, request, survey, changeTimeout)
-}
-
-// Promote promotes the shards that a survey found promotable, and notes each outcome in it. One that fails stays promotable.
-func (c *Client) Promote(ctx context.Context, request *api.SiteRequest, survey *api.SiteSurvey) error {
-	c = c.in(request.GetSite())
-	era, err := change[api.Era](ctx, c, anyCell, &api.BeginEraRequest{Asker: c.asker()})
-	promotion := func(line *api.SiteShard) transport.Message {
-		return &api.PromoteRequest{
-			Asker: c.asker(), Shard: line.GetShard(), Site: request.GetSite(), Lost: request.GetLost(), Era: era.GetNumber(),
-			Waiver: line.GetWaiver(), Lossless: line.GetLossless(),
-		}
-	}
-	for round := 0; round < promotionRounds && err == nil; round++ {
-		err = c.changeEach(ctx, InState(survey, api.SiteState_SITE_STATE_PROMOTABLE), promotionsAtOnce, promotion, api.SiteState_SITE_STATE_PROMOTED)
-	}
-	return err
 }
 
 // MoveBack moves each promoted shard of a group, or of the fleet, as soon as its own cohort has caught up, for as long as wait.

@@ -61,32 +61,34 @@ func restoredOf(report *api.ShardReport) *api.Restored {
 }
 
 func (r *Restoring) isOwn(made *api.Restored) bool {
-	return made != nil && made.GetPoint().GetUnixMicros() == r.Point.GetUnixMicros()
+	return made.GetPoint() != nil && made.GetPoint().GetUnixMicros() == r.Point.GetUnixMicros()
 }
 
 // Prepare has each shard's members recover the data beside their own, which shows that the point can be reached.
 func (r *Restoring) Prepare(ctx context.Context, shards []string) ([]*ShardRestore, error) {
-	return eachShard(shards, func(name string) (*ShardRestore, error) {
-		s := &ShardRestore{Shard: name, Prepared: []string{}}
-		var report *api.ShardReport
-		err := r.awaitShard(ctx, name, func(now *api.ShardReport) error {
-			report, s.lastRestore = now, restoredOf(now).GetTerm()
-			// No agent can finish a restore that needs a waiver.
-			unfinished := r.Lost && s.lastRestore > now.GetInspection().GetRecord().GetTerm()
-			s.Already = r.isOwn(restoredOf(now)) && !r.Again && !unfinished
-			if s.Already && serving(now) == nil {
-				return waitFor("%s to serve the data of an earlier run: see `cellmend explain %[1]s`, or add --again", name)
-			}
-			return nil
-		})
-		switch s.Restored = s.Already && err == nil; {
-		case err != nil || s.Already:
-			return s, err
-		case r.Point.Latest() && serving(report) != nil:
-			return s, errors.New("it takes writes, so it has more than its archive does: give a time")
+	return eachShard(shards, func(name string) (*ShardRestore, error) { return r.prepareShard(ctx, name) })
+}
+
+func (r *Restoring) prepareShard(ctx context.Context, name string) (*ShardRestore, error) {
+	s := &ShardRestore{Shard: name, Prepared: []string{}}
+	var report *api.ShardReport
+	err := r.awaitShard(ctx, name, func(now *api.ShardReport) error {
+		report, s.lastRestore = now, restoredOf(now).GetTerm()
+		// No agent can finish a restore that needs a waiver.
+		unfinished := r.Lost && s.lastRestore > now.GetInspection().GetRecord().GetTerm()
+		s.Already = r.isOwn(restoredOf(now)) && !r.Again && !unfinished
+		if s.Already && serving(now) == nil {
+			return waitFor("%s to serve the data of an earlier run: see `cellmend explain %[1]s`, or add --again", name)
 		}
-		return s, r.prepare(ctx, s, report)
+		return nil
 	})
+	switch s.Restored = s.Already && err == nil; {
+	case err != nil || s.Already:
+		return s, err
+	case r.Point.Latest() && serving(report) != nil:
+		return s, errors.New("it takes writes, so it has more than its archive does: give a time")
+	}
+	return s, r.prepare(ctx, s, report)
 }
 
 // archive has the primary put all that it has committed in the archive, and outlasts a failover. If it fails, the archive may still have enough.
@@ -135,7 +137,7 @@ func (r *Restoring) prepare(ctx context.Context, s *ShardRestore, report *api.Sh
 	if len(record.GetCohort()) <= shard.K(record) {
 		return errors.New("too few of its replicas answer: wait for the lost ones to be replaced, or run `cellmend replace` for each")
 	}
-	if !r.Point.Latest() {
+	if !r.Point.Latest() && r.Point.GetBeforeUpgrade() == 0 {
 		r.archive(ctx, s.Shard)
 	}
 	request := &api.RestoreStepRequest{Step: api.RestoreStep_RESTORE_STEP_PREPARE, Id: rand.Uint64(), Point: r.Point}

@@ -26,11 +26,14 @@ func postgres() Kind {
 type Postgres struct {
 	Settings map[string]string `yaml:"settings,omitempty"`
 	// Access has the lines of pg_hba.conf.
-	Access    []string   `yaml:"access,omitempty"`
-	Locale    string     `yaml:"locale,omitempty"`
-	Overrides Overrides  `yaml:"overrides,omitempty"`
-	Roles     []Role     `yaml:"roles,omitempty"`
-	Databases []Database `yaml:"databases,omitempty"`
+	Access    []string          `yaml:"access,omitempty"`
+	Locale    string            `yaml:"locale,omitempty"`
+	Overrides Overrides         `yaml:"overrides,omitempty"`
+	Roles     []Role            `yaml:"roles,omitempty"`
+	Databases []Database        `yaml:"databases,omitempty"`
+	Reports   map[string]Report `yaml:"reports,omitempty"`
+	// ClientCertificates is nil unless Access asks for any.
+	ClientCertificates *ClientCertificates `yaml:"client-certificates,omitempty"`
 	// Backup is nil unless cellmend is to take the group's backups.
 	Backup *backupplan.Plan `yaml:"backup,omitempty"`
 }
@@ -43,14 +46,20 @@ func (p *Postgres) Check(shards int) (string, error) {
 	if key, err := p.checkObjects(); err != nil {
 		return key, err
 	}
+	if key, err := p.checkReports(shards); err != nil {
+		return key, err
+	}
 	for i, line := range p.Access {
 		kind, _, _ := strings.Cut(strings.Join(strings.Fields(line), " "), " ")
 		if !oneLine(line) || !slices.Contains([]string{"host", "hostssl", "hostnossl"}, kind) {
 			return fmt.Sprintf("access[%d]", i), errors.New("a rule is one line of pg_hba.conf that begins with host, hostssl or hostnossl")
 		}
-		if err := hbaline.Check(line); err != nil {
-			return fmt.Sprintf("access[%d]", i), err
-		}
+	}
+	if i, err := hbaline.CheckAll(p.Access, p.ClientCertificates != nil); err != nil {
+		return fmt.Sprintf("access[%d]", i), err
+	}
+	if err := p.ClientCertificates.check(p.Access); err != nil {
+		return "client-certificates", err
 	}
 	if !regexp.MustCompile(`^([A-Za-z][\w.@-]*)?$`).MatchString(p.Locale) {
 		return "locale", fmt.Errorf("%q is not a locale such as en_US.UTF-8", p.Locale)
@@ -112,17 +121,22 @@ func (p *Postgres) settingsOf(shard string) map[string]string {
 
 // Declaration implements Block.
 func (p *Postgres) Declaration(shard string) *api.Declaration {
-	d := &api.Declaration{Locale: p.Locale, Objects: p.objects()}
-	settings := p.settingsOf(shard)
+	d := &api.Declaration{Locale: p.Locale, Objects: p.objects(), ClientAuthority: p.ClientCertificates.declared()}
+	d.Settings, d.Reports = listSettings(p.settingsOf(shard), shard), p.reports(shard)
+	for _, line := range p.Access {
+		d.Access = append(d.Access, strings.TrimSpace(line))
+	}
+	return d
+}
+
+// listSettings gives a shard's settings as name=value, sorted by name.
+func listSettings(settings map[string]string, shard string) (list []string) {
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		value := settings[name]
 		if strings.ContainsAny(value, "\r\n") { // a block's; spaces that are quoted are meant
 			value = strings.TrimSpace(value)
 		}
-		d.Settings = append(d.Settings, name+"="+strings.ReplaceAll(value, shardMark, shard))
+		list = append(list, name+"="+strings.ReplaceAll(value, shardMark, shard))
 	}
-	for _, line := range p.Access {
-		d.Access = append(d.Access, strings.TrimSpace(line))
-	}
-	return d
+	return list
 }

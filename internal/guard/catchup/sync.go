@@ -36,6 +36,10 @@ func (c *Catchup) Sync(gr promise.Grant, request *api.SyncRequest) error {
 	if err != nil {
 		return err
 	}
+	// The disk's monitor does not see a copy's writes, so the term change would wait on a stalled disk for ever.
+	if c.taking != nil && c.taking.HeldUpByFiles() {
+		c.Sched.Go(func() { c.Disk.Probe() })
+	}
 	sched.Until(c.Sched, &job.finished, env.WaitOf(request.GetWaitMs()), func() bool { return job.done })
 	if job.done && c.syncing == job {
 		c.syncing = nil

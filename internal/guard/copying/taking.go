@@ -143,6 +143,11 @@ func (t *Taking) write(change func() error) error {
 	return change()
 }
 
+// HeldUpByFiles reports whether the copy has stood still for some time, in a change of the incoming files. It does not yield.
+func (t *Taking) HeldUpByFiles() bool {
+	return t.writers > 0 && t.Sched.Now().Sub(t.heard) >= t.Timing.GiveWay()
+}
+
 // Close ends the transfer. It returns what puts the copy in place or gives it up, which is nil if the source never answered.
 func (t *Taking) Close() engine.Installer {
 	t.closed = true

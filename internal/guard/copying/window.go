@@ -5,10 +5,12 @@ import "time"
 const (
 	// leastAnswer is many packets, so a link that loses all large ones shows as stalled.
 	leastAnswer = 2 * blockBytes
-	// The largest window fills a link of 60 ms at 550 MB a second, and bounds a copy's memory.
+	// The largest window fills a link of 60 ms at 550 MB a second.
 	firstWindow, largestWindow = 8 * leastAnswer, 32 << 20
 	// mostCalls bounds the requests under way, and usualCalls is how many a window is divided into while it is small.
 	mostCalls, usualCalls = 64, 8
+	// nearCalls keep the processors of both ends busy. A link holds another for each tripPerCall of its round trip.
+	nearCalls, tripPerCall = 12, time.Millisecond
 	// mostAhead bounds the blocks in one page of a source that holds them in memory.
 	mostAhead = largestWindow / blockBytes
 
@@ -38,7 +40,10 @@ func newWindow(roundTrip time.Duration) window {
 	return window{size: firstWindow, roundTrip: roundTrip, latency: roundTrip, share: 1}
 }
 
-func (w *window) hasRoom() bool { return w.calls < mostCalls && float64(w.reserved) < w.size }
+// hasRoom also bounds a copy's memory. Each call holds about three times its run at either end, however little crosses the link.
+func (w *window) hasRoom() bool {
+	return w.calls < min(nearCalls+int(w.roundTrip/tripPerCall), mostCalls) && float64(w.reserved) < w.size
+}
 
 // nextRun returns how many blocks to ask for, given the most bytes that an answer should have.
 func (w *window) nextRun(limit float64) int {

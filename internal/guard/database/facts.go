@@ -80,6 +80,6 @@ func (f Facts) Describe(status *api.Status) {
 	status.ShutOut, status.HostUnfit = f.Why(engine.ShutOut), f.Why(engine.HostUnfit)
 	status.FillingDisk, status.OutOfRoom = f.Why(engine.FillingDisk), f.Why(engine.OutOfRoom)
 	status.HasClientData, status.Starting, status.Backlogged = f.hasClientData, f.starting, status.GetBacklogged() || f.backlogged
-	status.DatabaseVersion = f.version
+	status.DatabaseVersion, status.ClientsWait = f.version, f.Why(engine.ClientsWait)
 	status.Settings, status.Alerts, status.Slots = f.Settings, f.alerts, f.slots
 }

@@ -116,7 +116,9 @@ func (p *pipeline) fetchInTurn(by *fetcher) (made transfer.Request, batch *api.B
 	}
 	p.taking = true
 	err = p.take(made, p.Promise.Position(), batch)
-	p.taking = false
+	if p.taking = false; p.fetchers > 1 {
+		p.askedAt = p.Sched.Now() // the others are still under way, and one may have been lost
+	}
 	p.signalFor(p.stampNumber + 1).Broadcast()
 	return made, batch, err
 }

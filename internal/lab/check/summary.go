@@ -1,11 +1,3 @@
-// Package check judges a drill's history.
-//
-// It does not trust the controller, and shares no code with it. Its evidence is
-// what clients sent and got back, what replicas were asked and answered, the
-// global store's own revisions, the drill's probes and the schedule of faults.
-// Evidence that is missing makes a verdict inconclusive, never a pass. It
-// streams a history, and keeps state for each key, replica, shard and void fault,
-// and a bounded amount to time the stages.
 package check
 
 import (

@@ -28,7 +28,7 @@ const (
 )
 
 // conduct follows the timeline, lets the fleet recover, and gathers the evidence.
-func (r *run) conduct() error {
+func (r *run) conduct(awaitStart func(time.Time) reading) error {
 	audit := &trails{
 		history: r.history, since: r.rejoined, readers: map[string]*trail.Reader{}, latest: map[string]int64{},
 		hosts: filter(r.roster.byKind[lab.Host], func(p lab.Process) bool { return p.Local }),
@@ -40,8 +40,7 @@ func (r *run) conduct() error {
 	auditor.Go(func() { audit.follow(auditing) })
 	auditor.Go(func() { r.recordSteal(auditing) })
 
-	sched.Rest(r.life, time.Until(r.start))
-	r.measure(r.life, "", r.play)
+	r.measure(awaitStart(r.start), "", r.play)
 	r.Progress("waiting for the fleet to recover")
 	r.settle()
 	sched.Rest(r.life, r.scatter()) // the timeline ends on every machine at once

@@ -11,6 +11,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/lab"
 	"cellmend/internal/lab/history"
+	"cellmend/internal/sched"
 	"cellmend/internal/store/etcd"
 	"cellmend/internal/timing"
 )
@@ -112,9 +113,23 @@ func (r *run) read(ctx context.Context) reading {
 	return m
 }
 
-// measure records what the fleet uses while during runs.
-func (r *run) measure(ctx context.Context, label string, during func()) {
-	first := r.read(ctx)
+// readAhead takes a reading before the start has been chosen, since one of thousands of processes takes seconds, and the load that came
+// due meanwhile would be sent as one burst. The function that it returns waits for the start, and reads again if there is time.
+func readAhead(ctx context.Context, read func(context.Context) reading) (awaitStart func(time.Time) reading) {
+	began := time.Now()
+	latest := read(ctx)
+	took := time.Since(began)
+	return func(start time.Time) reading {
+		if spare := time.Until(start) - 2*took; spare > 0 && sched.Rest(ctx, spare) {
+			latest = read(ctx)
+		}
+		sched.Rest(ctx, time.Until(start))
+		return latest
+	}
+}
+
+// measure records what the fleet uses from a first reading until during has returned.
+func (r *run) measure(first reading, label string, during func()) {
 	during()
 	last := r.read(r.life)
 	meter := &history.Meter{Label: label, Stores: map[string]history.StoreUse{}, Processes: map[string]history.ProcessUse{}}

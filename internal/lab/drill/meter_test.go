@@ -37,3 +37,19 @@ func TestAReadingWaitsOnlyForAMemberThatIsSlow(t *testing.T) {
 		})
 	}
 }
+
+func TestASlowReadingDoesNotDelayTheStart(t *testing.T) {
+	const takes = 2 * time.Second
+	for _, notice := range []time.Duration{0, takes, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			awaitStart := readAhead(t.Context(), func(context.Context) reading {
+				defer time.Sleep(takes)
+				return reading{at: time.Now()}
+			})
+			start := time.Now().Add(notice)
+			if first := awaitStart(start); !time.Now().Equal(start) || start.Sub(first.at) > 3*takes {
+				t.Errorf("with %v of notice, the load starts %v late, and %v after its reading", notice, time.Since(start), start.Sub(first.at))
+			}
+		})
+	}
+}

@@ -276,11 +276,14 @@ func (r *run) record(ctx context.Context) (err error) {
 	if r.load != nil {
 		defer r.load.Close()
 	}
-	if err == nil && r.start.IsZero() {
-		r.start, err = r.agreeStart(ctx)
-	}
 	if err != nil {
 		return err
+	}
+	awaitStart := readAhead(r.life, r.read)
+	if r.start.IsZero() {
+		if r.start, err = r.agreeStart(ctx); err != nil {
+			return err
+		}
 	}
 	r.history, err = history.Create(r.Out, history.Begin{
 		Drill: r.Name, About: r.About, Seed: r.Seed, Size: r.Size, Engine: r.lab.Topology().Engine, Packed: r.lab.Topology().Packed,
@@ -297,5 +300,5 @@ func (r *run) record(ctx context.Context) (err error) {
 	r.global.start(0)
 	defer r.global.close()
 	defer end()
-	return r.conduct()
+	return r.conduct(awaitStart)
 }

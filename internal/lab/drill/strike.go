@@ -75,7 +75,7 @@ func (r *run) triesAgain(o occurrence, err error, spent time.Duration) bool {
 
 func (r *run) attempt(ctx context.Context, o occurrence) (hit bool, err error) {
 	if o.action.name == doMeasure {
-		r.measure(ctx, o.label, func() { sched.Rest(ctx, time.Until(r.start.Add(o.at+o.lasts))) })
+		r.measure(r.read(ctx), o.label, func() { sched.Rest(ctx, time.Until(r.start.Add(o.at+o.lasts))) })
 		return true, nil
 	}
 	k := &strike{run: r, occurrence: o, id: int(r.lastFault.Add(1)), fault: o.fault, repair: o.action.repair, outside: slices.Contains(r.Outside, o.action.name)}

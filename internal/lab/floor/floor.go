@@ -28,7 +28,7 @@ func (p Path) after(wait time.Duration) Path {
 	return p
 }
 
-// paths has each kind of work that a drill's goal may name. docs/drills.md derives them.
+// paths has each kind of work that a drill's goal may name. journal/drills.md derives them.
 func paths() map[string]Path {
 	t := timing.Default()
 	restart := Path{Syncs: 3, Trips: 5, Handshakes: 1, Starts: 1}

@@ -42,3 +42,24 @@ func TestSeedsThatOnceFailedWithEveryStoreLost(t *testing.T) {
 		})
 	}
 }
+
+// The agent's recheck must have the follower fetch again, and the primary must wait for that over a long link too.
+func TestALostFetchMovesNoPrimary(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{20435700, 20599577, 30011999, 30046939} {
+		passes(t, Run(Generate(seed), true))
+	}
+}
+
+func TestSeedsThatOnceWaitedForEver(t *testing.T) {
+	for name, seed := range map[string]uint64{
+		"a planned change keeps the lock of a shard that has stalled":    20583631,
+		"the only source that the agent sees is out of the copy's reach": 30009379,
+		"a disk stalls under a term change's whole copy":                 30016316,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			passes(t, Run(Generate(seed), true))
+		})
+	}
+}

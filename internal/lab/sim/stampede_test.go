@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -86,4 +87,47 @@ func TestShardsWhoseDisksAreAllSlowAreProbedLittle(t *testing.T) {
 		probes := float64(counts["host ConfirmRequest"]) / (20 * shards)
 		s.expect(probes > 0 && probes < calm/2, "a slow shard makes %.1f probes a second, and a calm one %.1f requests in all", probes, calm)
 	})
+}
+
+// The members learn of each change in the disk's speed at different times, and an idle one only when it next syncs.
+func TestADiskThatAllMembersShareMovesNoPrimary(t *testing.T) {
+	for _, seed := range []uint64{0, 1, 3} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			shape := spread("abc")
+			shape.OtherShards, shape.Agents, shape.Processors = 19, 2, 32
+			passes(t, play(seed, shape, true, func(sh *simShard) {
+				s := story{sh, t}
+				s.awaitFleet(time.Minute)
+				for _, each := range s.shards {
+					each.load.start([]time.Duration{50 * time.Millisecond, 1500 * time.Millisecond}[seed%2])
+					s.world.Run(70 * time.Millisecond)
+				}
+				s.world.Run(4 * time.Second)
+				s.shareErraticDisk(rand.New(rand.NewPCG(seed, 1)))
+				s.world.Run(10 * time.Second)
+				for _, each := range s.shards {
+					s.expect(each.judge.latest == 1, "%s is in term %d", each.name, each.judge.latest)
+				}
+			}))
+		})
+	}
+}
+
+// shareErraticDisk takes every replica through the same spells of slow syncs. Each sync takes from half to one and a half of its spell's time.
+func (s story) shareErraticDisk(random *rand.Rand) {
+	var all []*replica
+	for _, m := range s.machines {
+		all = append(all, m.placed()...)
+	}
+	for range 14 {
+		spell := []time.Duration{0, 20, 100, 300, 600, 1500}[random.IntN(6)] * time.Millisecond
+		for range 2 + random.IntN(20) {
+			for _, r := range all {
+				s.slowDisks([]*replica{r}, time.Duration(float64(spell)*(0.5+random.Float64())))
+			}
+			s.world.Run(100 * time.Millisecond)
+		}
+	}
+	s.slowDisks(all, 0)
 }

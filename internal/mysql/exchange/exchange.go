@@ -40,11 +40,14 @@ type Tracker struct {
 	chosen            wire.Capabilities
 	requests, answers framer
 	classes           map[uint32]class
-	// inTransaction is as the last status said. Failed says that an error has come since, and spoke that the server has spoken last.
+	// inTransaction is as the last status said. Failed says that an error has come since, and spoke that the server has spoken last,
+	// with no word of more results.
 	inTransaction, failed, spoke bool
 	// screening says that the screen reads the present command.
 	screen    screen.Screen
 	screening bool
+	// several says that the present command may have more than one statement.
+	several bool
 	// alone says that the last request was one whole command, which came when no answer was due.
 	alone bool
 
@@ -91,8 +94,9 @@ func (t *Tracker) beginScreening(command byte, text []byte) {
 	if command == wire.ComSetOption {
 		t.chosen |= wire.MultiStatements
 	}
-	several := command == wire.ComQuery && t.chosen&wire.MultiStatements != 0
-	t.screening = several || (command == wire.ComQuery || command == wire.ComPrepare) && classOf(bytes.TrimPrefix(text, []byte(noAttributes))) == other
+	t.several = command == wire.ComQuery && t.chosen&wire.MultiStatements != 0
+	hasText := command == wire.ComQuery || command == wire.ComPrepare
+	t.screening = t.several || hasText && classOf(bytes.TrimPrefix(text, []byte(noAttributes))) == other
 	if t.screen.Begin(); t.screening {
 		t.screen.Read(text)
 	}
@@ -151,7 +155,7 @@ func (t *Tracker) Answer(p []byte) readgate.Need {
 // Standing reports whether the server has answered every command, and whether a transaction is open. Once the thread is lost it guesses.
 func (t *Tracker) Standing() (answered, inTransaction bool) {
 	if t.stage == lost {
-		return t.spoke, false
+		return t.spoke, t.inTransaction
 	}
 	return t.Idle(), t.inTransaction
 }
@@ -166,11 +170,18 @@ func (t *Tracker) AwaitsRowWork() bool {
 	return t.stage == result && (t.class == reads || t.class == writes)
 }
 
-// MayCommit reports whether the command that is being answered may commit a transaction.
+// MayCommit reports whether the command that is being answered may commit a transaction. Outside one, even a SELECT may,
+// through a function that writes. And after an error there may be none, since that may have rolled it back.
 func (t *Tracker) MayCommit() bool {
-	answered, inTransaction := t.Standing()
-	return !answered && t.need == readgate.Commit && (t.class != writes || !inTransaction)
+	if answered, _ := t.Standing(); answered {
+		return false
+	}
+	oneRowStatement := t.stage != lost && !t.several && (t.class == reads || t.class == writes)
+	return !oneRowStatement || !t.inTransaction || t.failed
 }
+
+// Reads reports whether the latest answer is known to be that of a read.
+func (t *Tracker) Reads() bool { return t.need == readgate.Read }
 
 // NextCommand returns the kind of command that the next bytes of an idle session begin, or 0.
 func (t *Tracker) NextCommand(p []byte) byte {
@@ -190,8 +201,10 @@ func (t *Tracker) Query(text string) []byte {
 
 func (t *Tracker) message(head []byte, long bool) {
 	switch {
-	case t.stage == lost || t.stage == nothing || len(head) == 0:
+	case t.stage == nothing || len(head) == 0:
 		t.lose()
+	case t.stage == lost:
+		t.guess(head)
 	case head[0] == wire.Err:
 		// It has no status, and the statement may have opened a transaction.
 		t.stage, t.failed = nothing, true
@@ -209,6 +222,14 @@ func (t *Tracker) message(head []byte, long bool) {
 		} else {
 			t.endResult(status)
 		}
+	}
+}
+
+// guess takes a message for the end of a result if it looks like one. A row that only looks so is soon followed by the real end.
+func (t *Tracker) guess(head []byte) {
+	if t.spoke = true; head[0] == wire.OK || head[0] == wire.EOF {
+		_, status := t.outcome(head)
+		t.spoke, t.inTransaction = status&moreResults == 0, status&inTransaction != 0
 	}
 }
 

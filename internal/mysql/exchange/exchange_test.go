@@ -99,6 +99,37 @@ func TestWhatAnswersNeed(t *testing.T) {
 	}
 }
 
+func TestWhichCommandsMayCommit(t *testing.T) {
+	begin, changeUser := query("begin", 0, ok(0, inTransaction)), step{request: "\x11u", answers: []string{ok(0, 0)}}
+	for name, test := range map[string]struct {
+		chosen wire.Capabilities
+		steps  []step
+		may    bool
+	}{
+		"a write in a transaction":        {0, []step{begin, query("update t", 0)}, false},
+		"a commit that has been answered": {0, []step{begin, query("commit", 0, ok(0, 0))}, false},
+		"a read outside a transaction":    {0, []step{query("select pay()", 0)}, true},
+		"a write after an error":          {0, []step{begin, query("update t", 0, failure), query("update t", 0)}, true},
+		"the first of several statements": {wire.MultiStatements, []step{begin, query("update t; commit", 0)}, true},
+		"a later one, after a change of user": {
+			wire.MultiStatements, []step{changeUser, query("begin; commit", 0, ok(0, inTransaction|moreResults))}, true,
+		},
+	} {
+		tracker := NewTracker(wire.Protocol41|test.chosen, false)
+		for _, s := range test.steps {
+			if _, err := tracker.Request(packets(0, s.request)); err != nil {
+				t.Fatal(err)
+			}
+			for _, answer := range s.answers {
+				tracker.Answer(packets(0, answer))
+			}
+		}
+		if tracker.MayCommit() != test.may {
+			t.Errorf("%s: MayCommit is %v", name, !test.may)
+		}
+	}
+}
+
 func TestAnAlterThatFollowersWouldRunDifferentlyIsRefused(t *testing.T) {
 	long := strings.Repeat(" ", 2*headBytes)
 	// A | ends a command.

@@ -67,15 +67,12 @@ func rename(from, to string) error {
 
 func (m Mover) run(ctx context.Context, opts server.StartOptions, change func(*server.Process) error) error {
 	fmt.Fprintln(m.Progress, "starting a server on the copy")
-	process, err := m.Program.Start(ctx, opts)
+	process, err := m.Program.Start(ctx, opts, timing.Default().Engine().Start(), func() {})
 	if err != nil {
-		return err
+		return fmt.Errorf("a server does not start on the data, so give any setting that it needs with --set: %w", err)
 	}
 	defer process.Close()
 	defer process.Kill()
-	if err := process.AwaitAnswer(ctx, timing.Default().Engine().Start(), func() {}); err != nil {
-		return fmt.Errorf("a server does not start on the data, so give any setting that it needs with --set: %w", err)
-	}
 	if err := errors.Join(process.Damage(), process.Unfollow(ctx)); err != nil {
 		return err
 	}

@@ -83,8 +83,12 @@ func (t *tablespace) header(page int64) (header [headerBytes]byte, err error) {
 // lastChange is 0 for a page that has never been written.
 func (t *tablespace) lastChange(page int64) (uint64, error) {
 	header, err := t.header(page)
-	if err != nil || int64(binary.BigEndian.Uint32(header[numberAt:])) != page || binary.BigEndian.Uint32(header[spaceAt:]) != t.id {
-		return 0, err
+	return t.changeIn(page, header[:]), err
+}
+
+func (t *tablespace) changeIn(page int64, header []byte) uint64 {
+	if int64(binary.BigEndian.Uint32(header[numberAt:])) != page || binary.BigEndian.Uint32(header[spaceAt:]) != t.id {
+		return 0
 	}
-	return binary.BigEndian.Uint64(header[changeAt:]), nil
+	return binary.BigEndian.Uint64(header[changeAt:])
 }

@@ -11,20 +11,23 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"cellmend/internal/mysql/redo"
 )
 
 // journals are a stopped server's redo log and doublewrite files. The server puts each page in a doublewrite file before it writes it in
 // place, and its checkpoint passes the page only afterwards. So they show which files it may have written as its last act.
 type journals struct {
-	data              string
-	redo, doublewrite []string
+	data        string
+	doublewrite []string
+	checkpoint  uint64
 	// newest is the one that was written last, or nil.
 	newest fs.FileInfo
 }
 
-func findJournals(data string) journals {
-	j := journals{data: data, redo: glob(data, "#innodb_redo/#ib_redo*[0-9]"), doublewrite: glob(data, "#ib_*.dblwr")}
-	for _, name := range slices.Concat(j.redo, j.doublewrite) {
+func findJournals(data string, checkpoint uint64) journals {
+	j := journals{data: data, doublewrite: glob(data, "#ib_*.dblwr"), checkpoint: checkpoint}
+	for _, name := range slices.Concat(glob(data, redo.Dir+"/#ib_redo*[0-9]"), j.doublewrite) {
 		if info, err := os.Stat(filepath.Join(data, name)); err == nil && (j.newest == nil || info.ModTime().After(j.newest.ModTime())) {
 			j.newest = info
 		}
@@ -34,11 +37,7 @@ func findJournals(data string) journals {
 
 // check finds a file that something else has written since the server ended.
 func (j journals) check(name string, m mark, t *tablespace) error {
-	// The server also lengthens files, which leaves no trace in the journals.
-	if t.info.ModTime().UnixNano() == m.Modified || t.pages > m.Pages || !j.precede(t.info) || j.mayHavePageFor(t.id) {
-		return nil
-	}
-	if j.endedCleanlyWith(t) {
+	if !m.rewritten(t) || !j.precede(t.info) || j.mayHavePageFor(t.id) || j.endedCleanlyWith(t) {
 		return nil
 	}
 	return damage(name, "has been written since the server stopped")
@@ -49,9 +48,8 @@ func (j journals) check(name string, m mark, t *tablespace) error {
 func (j journals) endedCleanlyWith(t *tablespace) bool {
 	const systemSpace, flushedAt = 0, 26
 	var flushed [8]byte
-	checkpoint, err := j.checkpoint()
-	_, unread := t.ReadAt(flushed[:], flushedAt)
-	return t.id == systemSpace && errors.Join(err, unread) == nil && binary.BigEndian.Uint64(flushed[:]) == checkpoint
+	_, err := t.ReadAt(flushed[:], flushedAt)
+	return t.id == systemSpace && err == nil && binary.BigEndian.Uint64(flushed[:]) == j.checkpoint
 }
 
 // precede reports whether a file has changed since the journals last did.
@@ -76,33 +74,15 @@ func changeTime(file fs.FileInfo) time.Time {
 // mayHavePageFor is also true of journals that can't be read, about which the server has more to say.
 func (j journals) mayHavePageFor(space uint32) bool {
 	const smallestPage = 4096
-	checkpoint, err := j.checkpoint()
+	var err error
 	for _, name := range j.doublewrite {
 		content, failed := os.ReadFile(filepath.Join(j.data, name))
 		err = errors.Join(err, failed)
 		for page := range slices.Chunk(content[:len(content)/smallestPage*smallestPage], smallestPage) {
-			if binary.BigEndian.Uint32(page[spaceAt:]) == space && binary.BigEndian.Uint64(page[changeAt:]) > checkpoint {
+			if binary.BigEndian.Uint32(page[spaceAt:]) == space && binary.BigEndian.Uint64(page[changeAt:]) > j.checkpoint {
 				return true
 			}
 		}
 	}
 	return err != nil
-}
-
-func (j journals) checkpoint() (latest uint64, err error) {
-	// Each file of the redo log has two places for one, which are used in turn.
-	const firstAt, secondAt = 512 + 8, 3*512 + 8
-	for _, name := range j.redo {
-		file, err := os.Open(filepath.Join(j.data, name))
-		if err != nil {
-			return 0, err
-		}
-		var header [secondAt + 8]byte
-		_, err = file.ReadAt(header[:], 0)
-		if err = errors.Join(err, file.Close()); err != nil {
-			return 0, err
-		}
-		latest = max(latest, binary.BigEndian.Uint64(header[firstAt:]), binary.BigEndian.Uint64(header[secondAt:]))
-	}
-	return latest, nil
 }

@@ -22,6 +22,9 @@ type record struct {
 	Dir identity `json:"dir"`
 	// Marks is by the file's path in the data directory.
 	Marks map[string]mark `json:"marks"`
+	// Changes has those of the redo log up to the position Followed.
+	Changes  changes `json:"changes"`
+	Followed uint64  `json:"followed"`
 }
 
 // Server is a server that has recovered.
@@ -31,19 +34,29 @@ type Server struct {
 	OpenFiles int
 }
 
+// sighting is how a file stood when it last passed its checks. It needs none until it, or what is known of its changes, differs.
+type sighting struct {
+	space   uint32
+	changed time.Time
+	latest  uint64
+}
+
 // Keeper is that of one run of a server.
 type Keeper struct {
-	data  string
-	file  home.Note
-	wake  chan struct{}
-	watch *watch
-	// sweeps belongs to the caller of Round.
-	sweeps map[string]*sweep
+	data       string
+	file       home.Note
+	wake, gaps chan struct{}
+	watch      *watch
 
 	// The locks are taken in this order. Nothing is synced under mu, since a promotion waits for it.
-	storing, mu sync.Mutex
+	marking, storing, mu sync.Mutex
 	record
-	server Server
+	// unstored says that the record has changed since it was stored, and storeDue that the redo log will soon lack those changes.
+	unstored, storeDue bool
+	server             Server
+	// checkpoint is the redo log's, when that was last read.
+	checkpoint uint64
+	passed     map[string]sighting
 	// unmarked has the files that may need a new mark, and found is the damage that has been found.
 	unmarked map[string]bool
 	found    error
@@ -53,7 +66,8 @@ type Keeper struct {
 
 // Open returns server.ErrDamaged if a file of a data directory has been put back. It waits until no server runs on that.
 func Open(ctx context.Context, data string, file home.Note) (*Keeper, error) {
-	k := &Keeper{data: data, file: file, wake: make(chan struct{}, 1), record: record{Marks: map[string]mark{}}, unmarked: map[string]bool{}}
+	k := &Keeper{data: data, file: file, wake: make(chan struct{}, 1), gaps: make(chan struct{}, 1)}
+	k.Marks, k.Changes, k.unmarked, k.passed = map[string]mark{}, changes{}, map[string]bool{}, map[string]sighting{}
 	dir, err := server.LockData(ctx, data)
 	if err != nil {
 		return nil, err
@@ -63,48 +77,73 @@ func Open(ctx context.Context, data string, file home.Note) (*Keeper, error) {
 	if err = errors.Join(err, file.Load(&k.record)); err != nil {
 		return nil, err
 	}
-	journals, moved := findJournals(data), k.Dir != now
-	for name, m := range k.Marks {
-		if moved {
-			m = mark{Space: m.Space, Page: m.Page, Change: m.Change}
-			k.Marks[name] = m
-		}
-		err := k.examine(name, func(t *tablespace) error {
-			if m.File == (identity{}) {
-				return nil
-			}
-			return journals.check(name, m, t)
-		})
-		if err != nil {
-			return nil, err
+	if k.Dir != now {
+		for name, m := range k.Marks {
+			k.Marks[name] = mark{Space: m.Space}
 		}
 	}
 	k.Dir = now
+	if err := k.follow(); err != nil {
+		return nil, err
+	}
+	journals := findJournals(data, k.checkpoint)
+	for _, name := range k.unverified() {
+		if err := k.examine(name, func(t *tablespace) error { return journals.check(name, k.Marks[name], t) }); err != nil {
+			return nil, err
+		}
+	}
 	return k, nil
 }
 
-// examine checks a file against its mark, and then further. The caller holds mu.
+// unverified returns the names whose files have not passed their checks as they are now. The caller holds mu.
+func (k *Keeper) unverified() []string {
+	names := slices.AppendSeq(slices.AppendSeq(tablespaces(k.data), maps.Keys(k.Marks)), maps.Keys(k.passed))
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool {
+		last := k.passed[name]
+		info, err := os.Stat(filepath.Join(k.data, name))
+		return err == nil && changeTime(info).Equal(last.changed) && k.Changes.latest(last.space) == last.latest
+	})
+}
+
+// examine checks a file's content, and if it has a mark, checks it against that and then further. The caller holds mu.
 func (k *Keeper) examine(name string, further func(*tablespace) error) error {
 	m, marked := k.Marks[name]
-	if m.File == (identity{}) {
+	if delete(k.passed, name); m.File == (identity{}) {
 		k.unmarked[name] = true
-	}
-	if !marked {
-		return nil
 	}
 	t, err := openTablespace(filepath.Join(k.data, name))
 	if err == nil {
 		defer t.Close()
-		if err = m.check(name, t); err == nil {
-			k.recall(name)
-			return further(t)
+		err = k.checkChanges(name, t)
+	}
+	if err == nil {
+		if k.passed[name] = (sighting{t.id, changeTime(t.info), k.Changes.latest(t.id)}); marked {
+			err = k.checkMark(name, m, t, further)
 		}
 	}
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case err == nil:
+	case !errors.Is(err, fs.ErrNotExist):
+		delete(k.passed, name)
+		return err
+	case marked:
 		k.forget(name)
-		return nil
 	}
-	return err
+	return nil
+}
+
+func (k *Keeper) checkMark(name string, m mark, t *tablespace, further func(*tablespace) error) error {
+	if err := m.check(name, t); err != nil {
+		return err
+	}
+	if err := further(t); err != nil {
+		return err
+	}
+	k.recall(name)
+	m.Pages, m.Modified = t.pages, t.info.ModTime().UnixNano()
+	k.Marks[name], k.unstored = m, k.unstored || m != k.Marks[name]
+	return nil
 }
 
 // forget notes that a name no longer has the tablespace of its mark. The caller holds mu.
@@ -124,7 +163,7 @@ func (k *Keeper) recall(name string) {
 	k.gone = slices.DeleteFunc(k.gone, func(other string) bool { return other == name })
 }
 
-// Watch must come before the server starts. If it fails, each Verify examines every file. The caller must Close the Keeper.
+// Watch must come before the server starts. If it fails, the files are polled. The caller must Close the Keeper.
 func (k *Keeper) Watch() (err error) {
 	k.watch, err = newWatch(k.data, k.wake)
 	return err
@@ -137,7 +176,7 @@ func (k *Keeper) Close() {
 	}
 }
 
-// AwaitNews returns once Verify and MarkNew may have work, and reports whether that was before ctx ended.
+// AwaitNews returns once VerifyNews and MarkNew may have work, and reports whether that was before ctx ended.
 func (k *Keeper) AwaitNews(ctx context.Context) bool {
 	// A statement makes, renames and deletes several files, which are best looked at together.
 	const pollEvery, gatherFor = 2 * time.Second, 10 * time.Millisecond
@@ -163,6 +202,7 @@ func (k *Keeper) Recovered(server Server) error {
 	var undone bool
 	k.locked(func() {
 		k.server, undone = server, len(k.gone) > 0
+		k.unstored = k.unstored || undone
 		for _, name := range k.gone {
 			delete(k.Marks, name)
 		}
@@ -171,21 +211,35 @@ func (k *Keeper) Recovered(server Server) error {
 	if !undone {
 		return nil
 	}
-	return k.store()
+	return k.Store()
 }
 
 // Verify returns server.ErrDamaged if a file has been put back before the call.
-func (k *Keeper) Verify() error {
+func (k *Keeper) Verify() error { return k.verify(true) }
+
+// VerifyNews is Verify for only the files that have come, gone or been closed by a writer.
+func (k *Keeper) VerifyNews() error { return k.verify(false) }
+
+// Round is Verify and Store. It reports whether the server has written anything since the last Store.
+func (k *Keeper) Round() (busy bool, err error) {
+	if err := k.Verify(); err != nil {
+		return true, err
+	}
+	k.locked(func() { busy = k.unstored })
+	return busy, k.Store()
+}
+
+func (k *Keeper) verify(all bool) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	var heard news
-	k.watch.consult(func(all *news) { heard, *all = *all, noNews() })
+	k.watch.consult(func(since *news) { heard, *since = *since, noNews() })
 	names := slices.AppendSeq(slices.Collect(maps.Keys(heard.closed)), maps.Keys(heard.renamed))
-	if heard.partial {
-		names = slices.AppendSeq(tablespaces(k.data), maps.Keys(k.Marks))
+	failure := k.follow()
+	if all = all || heard.partial; all {
+		names = append(names, k.unverified()...)
 	}
 	slices.Sort(names)
-	var failure error
 	for _, name := range slices.Compact(names) {
 		err := k.examine(name, func(t *tablespace) error {
 			if heard.closed[name] && !heard.renamed[name] && !heard.partial && k.closedByStranger(name, t) {
@@ -195,21 +249,41 @@ func (k *Keeper) Verify() error {
 		})
 		if errors.Is(err, server.ErrDamaged) {
 			k.found = err
+			sched.Nudge(k.wake)
 		} else if err != nil {
 			failure = err
 			k.watch.consult(func(next *news) { next.partial = true })
 		}
 	}
-	if k.watch != nil && len(names) > 0 && failure == nil {
+	if k.found != nil || failure != nil {
+		return errors.Join(k.found, failure)
+	}
+	if all {
+		k.prune()
+	}
+	if k.storeDue = k.storeDue || heard.recycled; k.storeDue || len(k.unmarked) > 0 {
 		sched.Nudge(k.wake)
 	}
-	return errors.Join(k.found, failure)
+	return nil
 }
 
-// closedByStranger is for a file that a writer has closed. The server closes a table's file only to rename it, to delete it, to make
+// prune forgets the changes of tablespaces that have no file, and no mark. Every file must have passed. The caller holds mu.
+func (k *Keeper) prune() {
+	present := map[uint32]bool{}
+	for _, seen := range k.passed {
+		present[seen.space] = true
+	}
+	for _, m := range k.Marks {
+		present[m.Space] = true
+	}
+	maps.DeleteFunc(k.Changes, func(space uint32, _ []change) bool { return !present[space] })
+}
+
+// closedByStranger is for a file that a writer has closed. The server closes a file only to rename it, to delete it, to make
 // room for another, or as it dies. In none of those cases does it have the file open afterwards, with no word of a new name between.
 func (k *Keeper) closedByStranger(name string, t *tablespace) (stranger bool) {
-	if filepath.Ext(name) != ".ibd" || len(k.Marks)-len(k.gone)+len(k.unmarked) >= k.server.OpenFiles/2 {
+	// The files of its sessions' temporary tables count against its limit too.
+	if len(k.Marks)-len(k.gone)+len(k.unmarked)+len(glob(k.data, "#innodb_temp/*")) >= k.server.OpenFiles/2 {
 		return false
 	}
 	open, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", k.server.PID)) // The pattern is sound.
@@ -223,19 +297,21 @@ func (k *Keeper) closedByStranger(name string, t *tablespace) (stranger bool) {
 	return stranger
 }
 
-// MarkNew seals and marks the new files that Verify has come upon.
+// MarkNew seals and marks the new files that have been come upon, and stores the record if that can't wait for a Round.
 func (k *Keeper) MarkNew() (err error) {
+	k.marking.Lock()
+	defer k.marking.Unlock()
 	var due map[string]bool
-	var marked bool
-	k.locked(func() { due = maps.Clone(k.unmarked) })
+	var urgent bool
+	k.locked(func() { due, urgent, k.storeDue = maps.Clone(k.unmarked), k.storeDue, false })
 	for name := range due {
 		failed := k.markNew(name)
-		if marked = marked || failed == nil; !errors.Is(failed, fs.ErrNotExist) {
+		if urgent = urgent || failed == nil; !errors.Is(failed, fs.ErrNotExist) {
 			err = errors.Join(err, failed)
 		}
 	}
-	if marked {
-		err = errors.Join(err, k.store())
+	if urgent {
+		err = errors.Join(err, k.Store())
 	}
 	return err
 }
@@ -250,6 +326,11 @@ func (k *Keeper) markNew(name string) error {
 	if !t.begun(name) {
 		return fs.ErrNotExist
 	}
+	// Sealing modifies a file, so it is done only once.
+	var old mark
+	if k.locked(func() { old = k.Marks[name] }); old.Space == t.id && old.File != (identity{}) {
+		return nil
+	}
 	k.locked(func() { k.watch.overlook(name, func() { seal(t.Name()) }) })
 	if t.info, err = t.Stat(); err != nil {
 		return err
@@ -261,14 +342,7 @@ func (k *Keeper) markNew(name string) error {
 		return err
 	}
 	k.locked(func() {
-		old, known := k.Marks[name]
-		if known && old.Space == m.Space {
-			if old.File != (identity{}) {
-				return
-			}
-			m.Page, m.Change = old.Page, old.Change
-		}
-		k.Marks[name] = m
+		k.Marks[name], k.unstored = m, true
 		k.recall(name)
 	})
 	return nil
@@ -280,10 +354,23 @@ func (k *Keeper) locked(work func()) {
 	work()
 }
 
-func (k *Keeper) store() error {
+// Store keeps what has been learned. It should come before the server starts, which deletes the older part of its redo log.
+func (k *Keeper) Store() error {
 	k.storing.Lock()
 	defer k.storing.Unlock()
-	var now record
-	k.locked(func() { now = record{k.Dir, maps.Clone(k.Marks)} })
-	return k.file.Store(now)
+	var now *record
+	k.locked(func() {
+		if k.unstored {
+			now, k.unstored = &record{k.Dir, maps.Clone(k.Marks), changes{}, k.Followed}, false
+			for space, list := range k.Changes {
+				now.Changes[space] = slices.Clone(list)
+			}
+		}
+	})
+	if now == nil {
+		return nil
+	}
+	err := k.file.Store(now)
+	k.locked(func() { k.unstored = k.unstored || err != nil })
+	return err
 }

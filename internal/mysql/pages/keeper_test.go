@@ -3,6 +3,7 @@ package pages
 import (
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -29,7 +30,17 @@ func page(change uint64) []byte {
 	content := make([]byte, 16<<10)
 	binary.BigEndian.PutUint32(content[spaceAt:], 7)
 	binary.BigEndian.PutUint64(content[changeAt:], change)
+	binary.BigEndian.PutUint32(content[len(content)-4:], uint32(change))
+	content[0] = 1 // Checksums that differ are of an older kind, which is not checked.
 	return content
+}
+
+// redoFile returns the beginning of one that has only a checkpoint.
+func redoFile(checkpoint uint64) []byte {
+	const blockBytes = 512
+	content := make([]byte, 2*blockBytes-4)
+	binary.BigEndian.PutUint64(content[blockBytes+8:], checkpoint)
+	return binary.BigEndian.AppendUint32(content, crc32.Checksum(content[blockBytes:], crc32.MakeTable(crc32.Castagnoli)))
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -45,6 +56,7 @@ func newFixture(t *testing.T) *fixture {
 	must(t, err)
 	t.Cleanup(func() { f.table.Close(); k.Close() })
 	f.flush(1)
+	k.Changes.add(7, change{At: 1})
 	must(t, errors.Join(k.Watch(), k.Recovered(Server{PID: os.Getpid(), OpenFiles: 100}), k.MarkNew()))
 	f.run("cp d/t.ibd ../old")
 	f.flush(2)
@@ -97,8 +109,8 @@ func TestAFileThatWasOverwrittenBeforeTheServersLastWorkIsFound(t *testing.T) {
 
 func TestAMovedDirectoryIsJudgedByItsPages(t *testing.T) {
 	f := newFixture(t)
-	_, err := f.Round()
-	must(t, err)
+	f.checkpoint = 2
+	must(t, f.Scrub(t.Context()))
 	f.run("cd ..; mv data away; cp -r away data")
 	must(t, f.reopen())
 	f.run("cp ../old d/t.ibd")
@@ -119,6 +131,26 @@ func TestWhatChangesNoPageIsNoDamage(t *testing.T) {
 	}
 }
 
+func TestOnlyAnotherProgramModifiesAFileThatTheServerHasNotChanged(t *testing.T) {
+	f := newFixture(t)
+	must(t, errors.Join(f.table.Close(), f.Verify()))
+	// A Verify that overlaps with a file's marking leaves that due again.
+	f.Changes, f.unmarked["d/t.ibd"] = changes{}, true
+	must(t, errors.Join(f.MarkNew(), f.Verify()))
+	f.run("dd if=../old of=d/t.ibd conv=notrunc")
+	if err := f.Verify(); !errors.Is(err, server.ErrDamaged) {
+		t.Fatal(err)
+	}
+}
+
+func TestAServerMayCloseAFileToOpenThoseOfItsSessions(t *testing.T) {
+	f := newFixture(t)
+	f.run("mkdir '#innodb_temp'; cd '#innodb_temp'; touch $(seq -f temp_%g.ibt 100)")
+	must(t, f.Verify())
+	f.run(": >> d/t.ibd")
+	must(t, f.Verify())
+}
+
 func TestAServerMayDieAsItFlushes(t *testing.T) {
 	f := newFixture(t)
 	must(t, os.WriteFile(filepath.Join(f.data, "#ib_16384_0.dblwr"), page(3), 0o600))
@@ -132,7 +164,8 @@ func TestTheLastWriteOfACleanShutdownIsNoDamage(t *testing.T) {
 	f.run("truncate -s 16K " + systemFile)
 	must(t, errors.Join(f.Verify(), f.MarkNew()))
 	const put = " | dd bs=1 conv=notrunc status=none "
-	f.run("printf 9" + put + "seek=527 'of=#innodb_redo/#ib_redo1'; sleep 0.02; printf 9" + put + "seek=33 of=" + systemFile)
+	must(t, os.WriteFile(filepath.Join(f.data, "#innodb_redo/#ib_redo1"), redoFile('9'), 0o600))
+	f.run("sleep 0.02; printf 9" + put + "seek=33 of=" + systemFile)
 	must(t, f.reopen())
 	f.run("printf 8" + put + "seek=33 of=" + systemFile)
 	if err := f.reopen(); !errors.Is(err, server.ErrDamaged) {

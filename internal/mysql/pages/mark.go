@@ -1,7 +1,6 @@
 package pages
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -32,32 +31,37 @@ type mark struct {
 	// Pages and Modified are as it was last read.
 	Pages    int64 `json:"pages"`
 	Modified int64 `json:"modified"`
-	// Page is the newest that has been seen, and Change its position in the redo log.
-	Page   int64  `json:"page"`
-	Change uint64 `json:"change"`
 }
 
 func damage(name, what string) error { return fmt.Errorf("%w: %s %s", server.ErrDamaged, name, what) }
 
 // check returns fs.ErrNotExist if the file holds another tablespace. The server knows whether that is right.
 func (m mark) check(name string, t *tablespace) error {
-	if whole, unknown := sealed(t.File); m.Sealed && m.File == t.identity && !whole && unknown == nil {
-		// A new file can have the identity of one that was deleted in the same tick of the clock. A table's then has a higher id.
-		if t.id == m.Space || filepath.Ext(name) == ".ibd" && t.id != 0 && t.id < m.Space {
-			return damage(name, "has been overwritten")
-		}
-	}
-	if t.id != m.Space {
+	switch {
+	case m.File == t.identity && m.overwritten(name, t):
+		return damage(name, "has been overwritten")
+	case t.id != m.Space:
 		return fs.ErrNotExist
-	}
-	if m.File != (identity{}) && m.File != t.identity {
+	case m.File != (identity{}) && m.File != t.identity:
 		return damage(name, "has been replaced by a copy")
 	}
-	// A first read may meet a write that is half done.
-	first, err := t.lastChange(m.Page)
-	second, again := t.lastChange(m.Page)
-	if err = errors.Join(err, again); err == nil && max(first, second) < m.Change {
-		return damage(name, "is older than it was")
+	return nil
+}
+
+// overwritten is for a file that has the mark's identity.
+func (m mark) overwritten(name string, t *tablespace) bool {
+	switch whole, unknown := sealed(t.File); {
+	case !m.Sealed || unknown != nil:
+		return false
+	case whole:
+		return t.id != m.Space
 	}
-	return err
+	// A new file can have the identity of one that was deleted in the same tick of the clock. A table's then has a higher id.
+	return t.id == m.Space || filepath.Ext(name) == ".ibd" && t.id != 0 && t.id < m.Space
+}
+
+// rewritten reports whether the mark's file has been modified since it was last read, and has not grown.
+// The server may lengthen a file before any of its journals says so.
+func (m mark) rewritten(t *tablespace) bool {
+	return m.File == t.identity && m.Space == t.id && t.info.ModTime().UnixNano() != m.Modified && t.pages <= m.Pages
 }

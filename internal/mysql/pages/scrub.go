@@ -24,20 +24,33 @@ const (
 	scrubTries = 20
 )
 
-// Scrub reads every page in a data directory, which the server does only when a query needs one.
+// Scrub reads every page in the data directory, which the server does only when a query needs one.
 // It returns server.ErrDamaged at the first that fails its checksum. It passes over compressed pages.
-func Scrub(ctx context.Context, data string) error {
+// It also learns the last changed pages of a file for which the Keeper has not seen the redo log.
+func (k *Keeper) Scrub(ctx context.Context) error {
 	buffer := make([]byte, scrubBytes)
-	for _, name := range tablespaces(data) {
-		if err := scrubFile(ctx, data, name, buffer); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for _, name := range tablespaces(k.data) {
+		if err := k.scrubFile(ctx, name, buffer); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	return nil
+	return k.Store()
 }
 
-func scrubFile(ctx context.Context, data, name string, buffer []byte) error {
-	t, err := openTablespace(filepath.Join(data, name))
+// learn takes sound pages from a file. Only those from before the checkpoint are sure to be on its disk.
+func (k *Keeper) learn(t *tablespace, first int64, pages [][]byte) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for i, content := range pages {
+		if at := t.changeIn(first+int64(i), content); at != 0 && at <= k.checkpoint {
+			k.Changes.add(t.id, change{uint32(first) + uint32(i), at})
+			k.unstored = true
+		}
+	}
+}
+
+func (k *Keeper) scrubFile(ctx context.Context, name string, buffer []byte) error {
+	t, err := openTablespace(filepath.Join(k.data, name))
 	if err != nil {
 		return err
 	}
@@ -53,6 +66,7 @@ func scrubFile(ctx context.Context, data, name string, buffer []byte) error {
 		pages := slices.Collect(slices.Chunk(buffer[:n-n%int(t.pageBytes)], int(t.pageBytes)))
 		switch bad := slices.IndexFunc(pages, corrupt); {
 		case bad < 0:
+			k.learn(t, at/t.pageBytes, pages)
 			at, tries = at+scrubBytes, 0
 		case !slices.Equal(pages[bad], suspect):
 			suspect, tries = slices.Clone(pages[bad]), 0

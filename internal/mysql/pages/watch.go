@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cellmend/internal/mysql/redo"
 	"cellmend/internal/sched"
 )
 
@@ -26,15 +27,17 @@ type watch struct {
 	dirs   map[int]string
 	// making has the files that may still be open for their making, after which the server closes them once.
 	making map[string]bool
-	heard  news
+	// undoLogs has the files that the server keeps while it makes an undo file, which it meanwhile closes several times.
+	undoLogs map[string]bool
+	heard    news
 }
 
 // news is what has happened to the files.
 type news struct {
 	// closed has those that a writer has closed, and renamed those that have come or gone.
 	closed, renamed map[string]bool
-	// partial says that something may have been missed.
-	partial bool
+	// partial says that something may have been missed, and recycled that the server is to overwrite a file of its redo log.
+	partial, recycled bool
 }
 
 func noNews() news { return news{closed: map[string]bool{}, renamed: map[string]bool{}} }
@@ -46,7 +49,7 @@ func newWatch(data string, wake chan struct{}) (*watch, error) {
 		return nil, os.NewSyscallError("inotify_init1", err)
 	}
 	w := &watch{data: data, events: os.NewFile(uintptr(events), "inotify"), buffer: make([]byte, 4<<10)}
-	w.dirs, w.making, w.heard = map[int]string{}, map[string]bool{}, noNews()
+	w.dirs, w.making, w.undoLogs, w.heard = map[int]string{}, map[string]bool{}, map[string]bool{}, noNews()
 	w.raw, _ = w.events.SyscallConn() // It is open.
 	w.addDirs(events)
 	clear(w.making)
@@ -66,10 +69,10 @@ func (w *watch) close() {
 	w.listening.Wait()
 }
 
-// addDirs watches the data directory, and those of its databases. The caller holds mu.
+// addDirs watches the data directory, that of the redo log, and those of the databases. The caller holds mu.
 func (w *watch) addDirs(events int) {
 	const mask = unix.IN_CLOSE_WRITE | unix.IN_CREATE | unix.IN_DELETE | unix.IN_MOVE | unix.IN_ONLYDIR | unix.IN_EXCL_UNLINK
-	for _, dir := range append([]string{"."}, glob(w.data, "[^#]*")...) {
+	for _, dir := range append([]string{".", redo.Dir}, glob(w.data, "[^#]*")...) {
 		switch number, err := unix.InotifyAddWatch(events, filepath.Join(w.data, dir), mask); {
 		case errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ENOENT):
 		case err != nil:
@@ -90,7 +93,7 @@ func (w *watch) drain(events int) bool {
 	for {
 		n, err := unix.Read(events, w.buffer)
 		if err != nil {
-			return w.heard.partial || len(w.heard.closed)+len(w.heard.renamed) > 0
+			return w.heard.partial || w.heard.recycled || len(w.heard.closed)+len(w.heard.renamed) > 0
 		}
 		for rest, native := w.buffer[:n], binary.NativeEndian; len(rest) >= unix.SizeofInotifyEvent; {
 			number, mask, end := int(int32(native.Uint32(rest))), native.Uint32(rest[4:]), unix.SizeofInotifyEvent+native.Uint32(rest[12:])
@@ -101,7 +104,7 @@ func (w *watch) drain(events int) bool {
 			case mask&(unix.IN_Q_OVERFLOW|unix.IN_ISDIR) != 0:
 				w.addDirs(events)
 				w.heard.partial = true
-			case isTablespace(name):
+			default:
 				w.note(name, mask)
 			}
 		}
@@ -109,7 +112,21 @@ func (w *watch) drain(events int) bool {
 }
 
 func (w *watch) note(name string, mask uint32) {
-	if mask&unix.IN_CLOSE_WRITE != 0 && !w.making[name] {
+	switch {
+	case isTablespace(name):
+		w.noteTablespace(name, mask)
+	case filepath.Dir(name) == redo.Dir:
+		w.heard.recycled = w.heard.recycled || mask&unix.IN_MOVED_TO != 0 && strings.HasSuffix(name, "_tmp")
+	case strings.HasSuffix(name, "_trunc.log") && mask&unix.IN_CREATE != 0:
+		w.undoLogs[name] = true
+	case mask&unix.IN_DELETE != 0:
+		delete(w.undoLogs, name)
+	}
+}
+
+func (w *watch) noteTablespace(name string, mask uint32) {
+	making := w.making[name] || len(w.undoLogs) > 0 && filepath.Ext(name) != ".ibd"
+	if mask&unix.IN_CLOSE_WRITE != 0 && !making {
 		w.heard.closed[name] = true
 		return
 	}

@@ -38,8 +38,8 @@ type login struct {
 	secure bool
 }
 
-// logIn relays a login.
-func (p *Port) logIn(client, server net.Conn) (*login, error) {
+// logIn relays a login. It calls proving before the server gets the credentials.
+func (p *Port) logIn(client, server net.Conn, proving func()) (*login, error) {
 	deadline := time.Now().Add(loginTimeout)
 	if err := errors.Join(client.SetDeadline(deadline), server.SetDeadline(deadline)); err != nil {
 		return nil, err
@@ -61,6 +61,7 @@ func (p *Port) logIn(client, server net.Conn) (*login, error) {
 	if !l.secure && !wire.IsLocal(client) {
 		return nil, errors.Join(wire.ErrorIn(wire.NeedsTLS()), l.client.Write(wire.NeedsTLS()))
 	}
+	proving()
 	binary.LittleEndian.PutUint32(reply, uint32(chosen&^(wire.TLS|withdrawn)))
 	if err := l.server.Write(reply); err != nil {
 		return nil, err

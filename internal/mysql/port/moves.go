@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"cellmend/internal/quiesce"
-	"cellmend/internal/readgate"
 )
 
 var errOverdue = errors.New("the shard's primary is being moved, and this transaction did not end in time")
@@ -107,9 +106,13 @@ func (s *heldSession) Stepped() error {
 
 func (s *heldSession) Describe() string { return fmt.Sprint("a session from ", s.from) }
 
-// deciding reports whether its client would be left in doubt if it ended now.
+// deciding reports whether its client would be left in doubt if it ended now. A reader that does not take the rows which
+// it has been sent is not waited for, since no interruption would end its statement.
 func (s *heldSession) deciding() bool {
-	return s.tracker.MayCommit() || max(s.checked.need, s.later.need) == readgate.Commit
+	if s.tracker.Reads() && s.pump.AnswersQueued() {
+		return false
+	}
+	return s.tracker.MayCommit() || len(s.held) > 0
 }
 
 // End never hangs up amid a commit. It interrupts the statement instead, which then fails unless its commit has begun.

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cellmend/internal/arrival"
 	"cellmend/internal/freshness"
 	"cellmend/internal/mysql/exchange"
 	"cellmend/internal/mysql/wire"
@@ -97,14 +98,16 @@ func (s *Service) Clients() int {
 type Port struct {
 	admit func(context.Context) (*Service, error)
 	tls   *tls.Config
+	pool  *proxy.Pool
 	// key lets a client on this machine give its password without TLS.
 	key func() (*rsa.PrivateKey, error)
 }
 
 // New returns a Port. Admit returns the Service for a new client, or says why the replica takes none.
+// It goes by the processors that the runtime has now, so it must come before sched.Govern takes the idle ones away.
 func New(config *tls.Config, admit func(context.Context) (*Service, error)) *Port {
 	newKey := func() (*rsa.PrivateKey, error) { return rsa.GenerateKey(rand.Reader, keyBits) }
-	return &Port{admit: admit, tls: config, key: sync.OnceValues(newKey)}
+	return &Port{admit: admit, tls: config, pool: proxy.NewPool(runtime.GOMAXPROCS(0) / 2), key: sync.OnceValues(newKey)}
 }
 
 // Prepare does work that the first client would otherwise wait for, which takes about as long as a failover.
@@ -114,40 +117,45 @@ func (p *Port) Prepare() { _, _ = p.key() } // A login meets the same error.
 func (p *Port) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	arrivals := arrival.MeterOf(listener)
 	listener = lobby.Listener(listener, maxStrangers)
 	context.AfterFunc(ctx, func() { listener.Close() })
-	pool := proxy.NewPool(runtime.NumCPU() / 2)
 	var sessions sync.WaitGroup
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
 			cancel()
 			sessions.Wait()
-			return pool.Close()
+			return p.pool.Close()
 		}
 		sessions.Go(func() {
 			defer conn.Close()
-			p.serve(ctx, pool, conn)
+			p.serve(ctx, arrivals, conn)
 		})
 	}
 }
 
-func (p *Port) serve(ctx context.Context, pool *proxy.Pool, conn net.Conn) {
+func (p *Port) serve(ctx context.Context, arrivals *arrival.Meter, conn net.Conn) {
+	arrived := arrivals.Arrive(lobby.Inner(conn))
+	defer arrived.Leave()
+	arrived.Pause() // A wait for a promotion is reported as such.
 	service, err := p.admit(ctx)
 	if err != nil {
 		wire.Refuse(conn, wire.Unavailable, err)
 		return
 	}
-	client := proxy.NewSocket(lobby.Inner(conn))
+	arrived.Resume()
+	client := proxy.NewSocket(arrived)
 	if client.PeerLeft() {
 		return // It was a follower's or a balancer's check that the port is open.
 	}
 	defer service.clients.Add(-1)
 	if service.clients.Add(1) > int64(lobby.Sessions(service.backend.MaxClients(), 2)) {
+		arrivals.Note(arrival.Full)
 		wire.Refuse(conn, wire.TooManyConnections, errors.New("too many connections: raise max_connections"))
 		return
 	}
-	pump, err := pool.Add(service.ctx, client)
+	pump, err := p.pool.Add(service.ctx, client)
 	if err != nil {
 		wire.Refuse(conn, wire.Unavailable, err)
 		return
@@ -164,10 +172,11 @@ func (p *Port) serve(ctx context.Context, pool *proxy.Pool, conn net.Conn) {
 	defer socket.Close()
 	defer context.AfterFunc(pump.Context(), func() { _, _ = conn.Close(), socket.Close() })()
 	server := proxy.NewSocket(socket)
-	in, err := p.logIn(client, server)
+	in, err := p.logIn(client, server, arrived.Proving)
 	if err != nil {
 		return
 	}
+	arrived.Admit()
 	lobby.Trust(conn)
 	s.tracker = exchange.NewTracker(in.chosen, service.gate == nil)
 	policy := &heldSession{session: s, id: in.id, from: conn.RemoteAddr()}

@@ -59,8 +59,27 @@ type Process struct {
 	frozen sync.RWMutex
 }
 
-// Start runs a server as a follower that has no source yet. The caller must Kill it.
-func (p Program) Start(ctx context.Context, opts StartOptions) (*Process, error) {
+// Start runs a server as a follower that has no source yet, and returns once it answers. The caller must Kill and Close it.
+// It calls advanced while the recovery gets on, and fails if that stands still for patience.
+func (p Program) Start(ctx context.Context, opts StartOptions, patience time.Duration, advanced func()) (*Process, error) {
+	for first := true; ; first = false {
+		process, err := p.launch(ctx, opts)
+		if err != nil {
+			return nil, err
+		}
+		// A server that was killed as it moved a table to another database calls the file missing, and only then moves it back.
+		// So a file counts as missing only if a second start says so too.
+		if err = process.awaitAnswer(ctx, patience, advanced); err == nil && (!first || !process.said.onlyMissesFiles()) {
+			return process, nil
+		}
+		process.Kill()
+		if process.Close(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (p Program) launch(ctx context.Context, opts StartOptions) (*Process, error) {
 	if err := p.Supported(); err != nil {
 		return nil, err
 	}
@@ -144,8 +163,7 @@ func prepareRun(opts StartOptions) error {
 
 const clientHead = "[client]\nuser=" + GuardUser + "\npassword=%s\n"
 
-// AwaitAnswer returns once the server answers. It calls advanced while the recovery gets on, and fails if that stands still for patience.
-func (p *Process) AwaitAnswer(ctx context.Context, patience time.Duration, advanced func()) error {
+func (p *Process) awaitAnswer(ctx context.Context, patience time.Duration, advanced func()) error {
 	const every = 200 * time.Millisecond
 	var work uint64
 	for still := time.Duration(0); still < patience; {

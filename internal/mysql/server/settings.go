@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"slices"
+	"syscall"
 
 	"cellmend/internal/mysql/binlog"
 )
@@ -11,7 +12,12 @@ import (
 
 // defaultSettings differ from MySQL's own, and the operator may change them.
 func defaultSettings() []string {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for a wrong argument.
+	files := min(limit.Max, 1<<20)
 	return []string{
+		// While the server keeps its files open, any writer that closes one is known to be another program.
+		fmt.Sprint("open_files_limit=", files), fmt.Sprint("innodb_open_files=", files/2),
 		// A follower scans a table that has no key once for each changed row, and may never catch up.
 		"sql_require_primary_key=1",
 		// Triggers and functions would otherwise need SUPER. They are safe, since the binlog has rows.

@@ -26,6 +26,8 @@ type words struct {
 	// failures are its first few errors since forget, and damage is the first that blames its files.
 	failures []string
 	damage   string
+	// corrupt says that it has found more than that a file is missing.
+	corrupt bool
 }
 
 const maxLine, maxFailures = 4 << 10, 3
@@ -58,6 +60,7 @@ func (w *words) hear(line string) {
 	if blamesFiles && w.damage == "" {
 		w.damage = text
 	}
+	w.corrupt = w.corrupt || blamesFiles && code != missingCode
 	w.mu.Unlock()
 	if blamesFiles || subsystem == "[Repl]" || level == "[System]" {
 		select {
@@ -75,7 +78,8 @@ const (
 	expectedCodes = "MY-011069 MY-011070 MY-015015 MY-015590 MY-010075 MY-013576 MY-013577 MY-013595 MY-010069 MY-010284 " +
 		"MY-011810 MY-010235 MY-010897 MY-014002"
 	// damageCodes are those of a missing tablespace, of a page or a header that fails its check, and of a page that is newer than the redo log.
-	damageCodes = "MY-012351 MY-011906 MY-011971"
+	damageCodes = missingCode + " MY-011906 MY-011971"
+	missingCode = "MY-012351"
 )
 
 // explain adds the server's own errors to the reason that it ended.
@@ -105,6 +109,12 @@ func (w *words) forget() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.failures = nil
+}
+
+func (w *words) onlyMissesFiles() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.damage != "" && !w.corrupt
 }
 
 func (w *words) damaged() error {

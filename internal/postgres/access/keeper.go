@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,8 @@ type Replica interface {
 	DeclaredRules() string
 	// AwaitQuorum returns once all that a primary's server has committed has a write quorum.
 	AwaitQuorum(ctx context.Context) error
+	// AskPrimary runs a query on a standby's primary.
+	AskPrimary(ctx context.Context, sql string) ([]string, error)
 }
 
 // Snapshot is a replica's state at one moment.
@@ -39,6 +42,8 @@ type Snapshot struct {
 	// Serving is set on a primary whose term a write quorum keeps confirming.
 	Serving       bool
 	End, Replayed wal.LSN
+	// Delayed says that replay is held back on purpose.
+	Delayed bool
 	// Damage is what is wrong with the server's files.
 	Damage error
 }
@@ -75,6 +80,8 @@ type Keeper struct {
 	files   ruleFiles
 
 	questions *logins.Questions
+	// asking is full while the primary is being asked about a client.
+	asking chan struct{}
 	// changedAt is the end of the last commit that a follower has taken which may change who can log in.
 	changedAt atomic.Uint64
 	// shutOut is why the rules in force admit nobody, or nil.
@@ -108,6 +115,7 @@ var errPlainText = errors.New(server.RulesFile + " is still as version 0.1 made 
 // NewKeeper returns a Keeper that reads the rules when they are first needed.
 func NewKeeper(opts Options) *Keeper {
 	k := &Keeper{replica: opts.Replica, session: opts.Session, files: ruleFiles{Files: opts.Files, data: opts.Data, owner: opts.Owner}}
+	k.asking = make(chan struct{}, 1)
 	k.questions = logins.NewQuestions(func(query string) ([]string, error) {
 		return k.session.Row(context.Background(), query) // a query that is cut short closes the shared session
 	})
@@ -147,6 +155,9 @@ func (k *Keeper) Check(ctx context.Context) error {
 	defer k.mu.Unlock()
 	if k.shard.leader != nil && hba.IsFirstDefault(k.own.goodText) {
 		wrong = errors.Join(wrong, errPlainText)
+	}
+	if k.shard.leader != nil {
+		wrong = errors.Join(wrong, k.own.rules.CheckAuthority())
 	}
 	return errors.Join(wrong, k.own.rules.Unhonoured())
 }
@@ -191,7 +202,9 @@ func (k *Keeper) Hold() (release func()) {
 // Enforce makes the text the replica's pg_hba.conf. An earlier edit of its own does not come back.
 func (k *Keeper) Enforce(text string) error {
 	defer k.Hold()()
-	return errors.Join(k.files.RemoveAll(editFile), k.files.keep(k.files.rules(), text))
+	err := errors.Join(k.files.RemoveAll(editFile), k.files.keep(k.files.rules(), text))
+	_, _, unshared := k.files.ShareRules(k.files.data) // the next client may have to be asked for a certificate
+	return errors.Join(err, unshared)
 }
 
 // refresh returns the sets of rules that must each admit a client, the replica's own first, and what an operator should know
@@ -217,7 +230,7 @@ func (k *Keeper) refresh(ctx context.Context, thorough bool) ([]hba.Rules, error
 			unshared = k.files.follow(s.rules)
 		}
 	}
-	edited, unread, err := k.parse(ctx)
+	edited, unread, err := k.parse(ctx, now.Process)
 	if err != nil || k.own.rules == nil {
 		return nil, errors.Join(err, unread, k.own.wrong)
 	}
@@ -230,7 +243,7 @@ func (k *Keeper) refresh(ctx context.Context, thorough bool) ([]hba.Rules, error
 }
 
 // parse has the server parse the replica's own files, if they may have changed. The caller holds mu.
-func (k *Keeper) parse(ctx context.Context) (edited bool, unread, err error) {
+func (k *Keeper) parse(ctx context.Context, process *server.Process) (edited bool, unread, err error) {
 	own := &k.own
 	text, unread, err := k.files.ShareRules(k.files.data)
 	if err != nil && own.rules != nil {
@@ -245,7 +258,14 @@ func (k *Keeper) parse(ctx context.Context) (edited bool, unread, err error) {
 		return false, unread, err
 	}
 	var rules hba.Rules
-	if rules, own.wrong = hba.Decode(row[0], server.RulesOffset); own.wrong == nil {
+	local := server.LocalRules(text)
+	if local != server.LocalRules(own.goodText) || local != server.LocalRules(own.text) {
+		if err := process.Reload(); err != nil {
+			return false, unread, err
+		}
+	}
+	if rules, own.wrong = hba.Decode(row[0], strings.Count(local, "\n")); own.wrong == nil {
+		rules.TakeAuthority(text)
 		edited = text != own.goodText || rules.String() != own.rules.String()
 		own.rules, own.goodText = rules, text
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 
 	"cellmend/internal/postgres/front"
@@ -31,16 +32,26 @@ func (k *Keeper) AskForLogin(ctx context.Context, query string) ([]string, error
 	return k.questions.Ask(ctx, query)
 }
 
-// Permit returns why a client may not go on to show its password. Physical is set for a physical replication connection.
+// Permit returns why a client may not go on to show its password. It notes if its certificate is enough.
+// Physical is set for a physical replication connection.
 func (k *Keeper) Permit(ctx context.Context, client front.Client, physical bool) error {
-	if err := k.applyRules(ctx, client, physical); err != nil {
+	shown := cmp.Or(client.Shown, new(front.Shown))
+	switch passwordless, err := k.applyRules(ctx, client, hba.Client{Physical: physical, Certificates: shown.Chain}); {
+	case err != nil:
 		return err
+	case !passwordless:
+		return k.checkPassword(ctx, client.Parameters["user"])
+	case shown.Unproven != nil:
+		return fmt.Errorf("%w: through a gateway, the method cert needs TLS 1.3, and a gateway with no --tls-cert (%w)",
+			front.ErrForbidden, shown.Unproven)
 	}
-	return k.checkPassword(ctx, client.Parameters["user"])
+	shown.Suffices = true
+	return nil
 }
 
-func (k *Keeper) applyRules(ctx context.Context, client front.Client, physical bool) error {
-	c := hba.Client{TLS: client.TLS != nil, Physical: physical}
+// applyRules fills in the rest of c. A client needs no password only if every set of rules says so.
+func (k *Keeper) applyRules(ctx context.Context, client front.Client, c hba.Client) (passwordless bool, _ error) {
+	c.TLS = client.TLS != nil
 	c.User, c.Database = LoginNames(client)
 	if addr, ok := client.Addr.(*net.TCPAddr); ok {
 		c.IP = addr.AddrPort().Addr()
@@ -53,21 +64,27 @@ func (k *Keeper) applyRules(ctx context.Context, client front.Client, physical b
 		return hba.DecodeRoles(row), nil
 	}
 	serving := k.replica.Snapshot().Serving
+	var newer []hba.Rules
 	if !serving {
-		if err := k.awaitCurrent(ctx, c.IP, sync.OnceValues(readRoles)); err != nil {
-			return err
+		var err error
+		if newer, err = k.awaitCurrent(ctx, c, sync.OnceValues(readRoles)); err != nil {
+			return false, err
 		}
 	}
 	sets, err := k.refresh(context.WithoutCancel(ctx), false) // a query that is cut short closes the shared session
 	if sets == nil {
-		return err
+		return false, err
 	}
 	var failed error
 	roles := sync.OnceValue(func() (roles hba.Roles) { roles, failed = readRoles(); return roles })
 	c.MemberOf = func(role string) bool { return roles().Has(role) }
+	if newer != nil {
+		sets = slices.Concat(sets[:1], newer)
+	}
+	passwordless = true
 	for i, rules := range sets {
-		refusal := rules.Permit(c)
-		if refusal == nil || failed != nil {
+		enough, refusal := rules.Permit(c)
+		if passwordless = passwordless && enough; refusal == nil || failed != nil {
 			continue
 		}
 		if i > 0 {
@@ -77,9 +94,9 @@ func (k *Keeper) applyRules(ctx context.Context, client front.Client, physical b
 			// A rule that has been seen to work has a write quorum, so no failover undoes it.
 			failed = k.replica.AwaitQuorum(ctx)
 		}
-		return cmp.Or(failed, fmt.Errorf("%w: %w", front.ErrForbidden, refusal))
+		return false, cmp.Or(failed, fmt.Errorf("%w: %w", front.ErrForbidden, refusal))
 	}
-	return failed
+	return passwordless, failed
 }
 
 // checkPassword refuses a role whose password is stored as MD5, which the server would only call wrong.

@@ -67,6 +67,19 @@ func (a *Archive) checkFolder(ctx context.Context, folder string, declared bool)
 	return err
 }
 
+// walgFolder returns the folder into which a call of WAL-G would archive from this machine, if it has one.
+func (a *Archive) walgFolder(ctx context.Context, method archivecmd.Method) (string, error) {
+	var folder string
+	err := a.inFolder(ctx, func() (err error) {
+		folder, err = method.WALGFolder(os.DirFS("/"), a.home.UserHome())
+		return err
+	})
+	if err != nil {
+		return "", err
+	}
+	return folder, nil
+}
+
 func putMarker(marker string) error {
 	folder := filepath.Dir(marker)
 	if others, _ := fs.Glob(os.DirFS(folder), markerPrefix+"*"); len(others) > 0 { // the pattern is sound

@@ -50,8 +50,12 @@ func (a *Archive) review(ctx context.Context, method archivecmd.Method) error {
 	if archivecmd.Trusted(archivecmd.ByName(given, declared)) || a.Mark().spares(method) {
 		err = nil
 	}
-	if err == nil && method.Folder != "" {
-		err = a.checkFolder(ctx, method.Folder, archivecmd.Of(archivecmd.ByName(declared)) == method)
+	folder := method.Folder
+	if err == nil && method.RunsWALG() {
+		folder, err = a.walgFolder(ctx, method)
+	}
+	if err == nil && folder != "" {
+		err = a.checkFolder(ctx, folder, archivecmd.Of(archivecmd.ByName(declared)) == method)
 	}
 	if !errors.Is(err, errFolderSilent) {
 		a.locked(func() { a.method, a.refusal = method, err })

@@ -54,7 +54,7 @@ const (
 
 // givable returns how many bytes at the start of p the server may have now. A pipeline goes on one request at a time, which is
 // a Query or all up to a Sync. A server can't be made to drop those that it has: to cancel one lets the next run, even outside the
-// transaction that was meant for it, and to end the backend may catch it amid a commit.
+// transaction that was meant for it, and to end the backend may catch it amid a commit. ahead.go has the exception.
 func givable(p []byte, requests pipeline, answers *framer, within reach) int {
 	const commands = "QFPBDEC"
 	for rest := p; len(rest) > 0; {

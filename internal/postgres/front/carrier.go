@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cellmend/internal/postgres/handshake"
 	"cellmend/internal/sched"
 	"cellmend/internal/transport/proxy"
 )
@@ -42,10 +43,21 @@ func (c *Carrier) Greet(conn net.Conn) (Greeting, error) {
 	socket := proxy.NewSocket(conn)
 	client := proxy.End{Socket: socket, Conn: socket}
 	_ = conn.SetDeadline(time.Now().Add(greetTimeout)) // if it is closed, the read says so
-	packet, err := greet(&client, c.tls)
+	secure, recorder := tls.Server, new(handshake.Recorder)
+	if c.tls != nil && c.tls.ClientAuth == tls.RequestClientCert {
+		secure = recorder.Server
+	}
+	packet, err := greetBy(&client, c.tls, secure)
 	greeting := Greeting{Conn: client.Conn, Packet: packet, socket: socket, requests: new(pipeline), tracker: new(tracker)}
 	if conn, ok := client.Conn.(secured); ok {
-		greeting.TLS, greeting.ServerName = true, conn.ConnectionState().ServerName
+		state := conn.ConnectionState()
+		greeting.TLS, greeting.ServerName, greeting.Handshake = true, state.ServerName, recorder.Finish(state)
+		room := handshake.MaxBytes
+		for _, cert := range state.PeerCertificates {
+			if room -= len(cert.Raw); room >= 0 {
+				greeting.Certificates = append(greeting.Certificates, cert.Raw)
+			}
+		}
 	}
 	return greeting, err
 }

@@ -14,9 +14,11 @@ const departurePoll = 250 * time.Millisecond
 // as for a locked catalog, and those that gave up and tried again would otherwise all be served first.
 func (s *portSession) watchDeparture() (stop func()) {
 	ctx, stop := context.WithCancel(s.pump.Context())
+	arrived := s.arrived // the pump clears that field, and this may still be running then
 	go func() {
 		for sched.Rest(ctx, departurePoll) {
 			if s.client.Socket.PeerLeft() {
+				arrived.GiveUp()
 				s.pump.Close()
 			}
 		}

@@ -22,6 +22,9 @@ type Greeting struct {
 	TLS  bool
 	// ServerName is the host's name that the client gave in its TLS handshake, if any.
 	ServerName string
+	// Certificates and Handshake are for its api.Introduction.
+	Certificates [][]byte
+	Handshake    []byte
 	// Packet is its startup packet, or its cancel request.
 	Packet []byte
 	// Screen may be set before Carry. It is shown each read of requests that begins with a message, and must not wait.

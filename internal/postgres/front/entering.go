@@ -38,12 +38,16 @@ func (s *portSession) toServer(request []byte) error {
 	case e.waiting != nil:
 		e.waiting = append(e.waiting, request...)
 		return nil
-	case d == nil || e.inside || s.requests.answered(s.answers.readies) || s.answers.readies == 0:
+	case s.answers.readies == 0:
+		s.timeLogin()
 		return s.pump.ToServer(request)
+	case d == nil || e.inside || s.requests.answered(s.answers.readies):
+		return s.letIn(request)
 	}
 	if e.inside = true; d.Enter(&e.visitor, s.answers.transaction.outside && len(s.held.bytes) == 0) {
-		return s.pump.ToServer(request)
+		return s.letIn(request)
 	}
+	s.arrived.Resume()
 	e.waiting = slices.Clone(request)
 	s.pump.Go(func() {
 		admitted := d.Await(s.pump.Context(), &e.visitor)
@@ -57,8 +61,9 @@ func (s *portSession) endWait(admitted bool) error {
 	s.entering.waiting = nil
 	// The server may be in the middle of a notification, which a refusal must not cut.
 	if admitted || s.answers.have > 0 || len(s.held.bytes) > 0 {
-		return s.pump.ToServer(requests)
+		return s.letIn(requests)
 	}
+	s.turnAway()
 	// A client that overlooked a failed BEGIN would go on outside its transaction, so its session ends. A login is too dear for that to be the rule.
 	// The BEGIN may have been prepared long ago.
 	if s.hints.ever&beginsBlock != 0 || !s.requests.answered(s.answers.readies+1) {

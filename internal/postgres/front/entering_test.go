@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"cellmend/internal/arrival"
 	"cellmend/internal/postgres/door"
 )
 
@@ -19,9 +20,10 @@ func TestARequestThatTheDoorRefusesNeverReachesTheServer(t *testing.T) {
 	var crowded atomic.Bool
 	var queries atomic.Int64
 	d := door.New(1, func(bool) bool { return crowded.Load() })
+	meter, awaitVerdict := watchedMeter(t, arrival.Overloaded)
 	_, addr := serveAs(t, func(server net.Listener) *Front {
 		f := New(echo{listener: server}, nil)
-		f.Door = d
+		f.Door, f.arrivals = d, meter
 		return f
 	}, func(conn net.Conn) {
 		backend := pgproto3.NewBackend(conn, conn)
@@ -64,6 +66,7 @@ func TestARequestThatTheDoorRefusesNeverReachesTheServer(t *testing.T) {
 		})
 	}
 	asking.Wait()
+	awaitVerdict()
 	defer asking.Wait()
 	asking.Go(func() {
 		time.Sleep(door.LongestWait / 20) // the next one most likely waits by then

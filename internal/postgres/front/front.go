@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"cellmend/internal/arrival"
 	"cellmend/internal/postgres/door"
 	"cellmend/internal/quiesce"
 	"cellmend/internal/transport/lobby"
@@ -48,10 +49,14 @@ type Client struct {
 	TLS *tls.ConnectionState
 	// Gateway is nil unless it came through one. Addr, and whether TLS is nil, are then on the gateway's word.
 	Gateway *Gateway
-	// Certified is the TLS of the connection itself, a gateway's too, if its other end showed a certificate.
+	// Certified is the TLS of the connection itself, a gateway's too, if its other end showed a certificate of the fleet's.
 	Certified *tls.ConnectionState
+	// Shown is what the client has shown for itself, as opposed to a certificate of the fleet's.
+	Shown *Shown
 	// Drop ends the session.
 	Drop func()
+	// Arrived times its wait to get in.
+	Arrived *arrival.Client
 	// Session follows the client's requests once it has been admitted.
 	Session *Session
 }
@@ -81,11 +86,15 @@ type Front struct {
 	Moves quiesce.Quiescer
 	// Door may be set before Serve. Without it, the server gets every request at once.
 	Door *door.Door
+	// MayAskNoPassword may be set before Serve. It reports whether the server that was just dialled might let a client in without one.
+	MayAskNoPassword func() bool
 
 	replica Replica
 	tls     *tls.Config
 	lobby   *lobby.Lobby
 	pool    *proxy.Pool
+	// arrivals is set by Serve.
+	arrivals *arrival.Meter
 	// limit is how many sessions Serve takes.
 	limit  int
 	strays Strays
@@ -113,6 +122,7 @@ func offered(config *tls.Config) *tls.Config {
 
 // Serve takes clients until ctx ends, and then closes the listener and every session. It is called once.
 func (f *Front) Serve(ctx context.Context, listener net.Listener) error {
+	f.arrivals = arrival.MeterOf(listener)
 	ctx, stop := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	var sessions sync.WaitGroup
@@ -137,16 +147,22 @@ func (f *Front) Serve(ctx context.Context, listener net.Listener) error {
 func (f *Front) begin(ctx context.Context, conn net.Conn, sessions *sync.WaitGroup) error {
 	// A connection that has not said who it is gives way, so that strangers can't lock clients out.
 	if f.Sessions() >= f.limit && f.lobby.Evict() == nil {
+		f.arrivals.Note(arrival.Full)
 		return conn.Close()
 	}
-	socket := proxy.NewSocket(conn)
+	arrived := f.arrivals.Arrive(conn)
+	socket := proxy.NewSocket(arrived)
 	pump, err := f.pool.Add(ctx, socket)
 	if err != nil {
+		arrived.Leave()
 		return errors.Join(err, conn.Close())
 	}
-	s := &portSession{front: f, pump: pump, client: proxy.End{Socket: socket, Conn: socket}}
+	s := &portSession{front: f, pump: pump, client: proxy.End{Socket: socket, Conn: socket}, arrived: arrived}
 	f.lobby.Enter(conn)
-	sessions.Go(func() { s.run(func() { f.lobby.Leave(conn) }) })
+	sessions.Go(func() {
+		defer arrived.Leave()
+		s.run(func() { f.lobby.Leave(conn) })
+	})
 	return nil
 }
 

@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"cellmend/internal/arrival"
 	"cellmend/internal/pki/pkitest"
 	"cellmend/internal/readgate"
 	"cellmend/internal/transport"
@@ -81,7 +83,7 @@ func serveAs(t *testing.T, front func(server net.Listener) *Front, backend func(
 	f := front(server)
 	var running sync.WaitGroup
 	running.Go(func() {
-		if err := f.Serve(t.Context(), port); err != nil {
+		if err := f.Serve(t.Context(), arrival.Listener{Listener: port, Meter: cmp.Or(f.arrivals, new(arrival.Meter))}); err != nil {
 			t.Error(err)
 		}
 	})

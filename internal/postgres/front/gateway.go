@@ -2,6 +2,7 @@ package front
 
 import (
 	"cmp"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -44,9 +45,12 @@ func Introduce(introduction *api.Introduction) ([]byte, error) {
 
 // identify returns who has asked for a session, and its startup packet. The first packet is that, or a gateway's introduction.
 func (s *portSession) identify(packet []byte) (Client, []byte, error) {
-	client := Client{Addr: s.client.Socket.RemoteAddr(), Drop: s.pump.Close, Session: &s.state}
+	client := Client{Addr: s.client.Socket.RemoteAddr(), Drop: s.pump.Close, Session: &s.state, Shown: new(Shown)}
 	if conn, ok := s.client.Conn.(secured); ok {
-		if client.TLS = new(conn.ConnectionState()); len(client.TLS.PeerCertificates) > 0 {
+		if client.TLS = new(conn.ConnectionState()); !ofFleet(conn) {
+			// Anybody can make a certificate that claims to be a host's or a gateway's.
+			client.Shown.Chain, client.TLS.PeerCertificates = client.TLS.PeerCertificates, nil
+		} else if len(client.TLS.PeerCertificates) > 0 {
 			client.Certified = client.TLS
 		}
 	}
@@ -60,7 +64,9 @@ func (s *portSession) identify(packet []byte) (Client, []byte, error) {
 	var said api.Introduction
 	malformed := said.UnmarshalVT(packet[headBytes:])
 	addr, err := netip.ParseAddrPort(said.GetClient())
-	if err := errors.Join(malformed, err); err != nil {
+	chain, unparsed := x509.ParseCertificates(slices.Concat(said.GetCertificates()...))
+	client.Shown = &Shown{Chain: chain, Handshake: said.GetHandshake(), Unproven: errors.New("it has not been checked")}
+	if err := errors.Join(malformed, err, unparsed); err != nil {
 		return client, nil, fmt.Errorf("the gateway's introduction is malformed: %w", err)
 	}
 	client.Gateway = &Gateway{

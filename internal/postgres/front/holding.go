@@ -26,8 +26,10 @@ var errOverdue = errors.New("the shard's primary is being moved, and this transa
 
 // Usher is what a port asks of the engine when sessions move to another primary.
 type Usher interface {
-	// Interrupt cancels a backend's statement, or with force ends the backend. It spares one that is committing, and reports that.
-	Interrupt(ctx context.Context, backend uint32, force bool) (committing bool)
+	// Cancel cancels a backend's statement.
+	Cancel(ctx context.Context, backend uint32)
+	// Terminate ends a backend. It spares one that is committing, and reports that.
+	Terminate(ctx context.Context, backend uint32) (committing bool)
 	// BeginTicket comes before the login of a gateway's client. It returns what makes a ticket of its proof, with no wait.
 	BeginTicket(context.Context, Client) (seal func(relogin.Proof) (string, error))
 	// RedeemTicket returns the key of a client whose ticket, from any replica of the shard, is of its present password.
@@ -120,10 +122,13 @@ type heldSession struct {
 	ends  int
 	// waiting has the requests that the server has not been given.
 	waiting []byte
+	ahead   readsAhead
 	// overdue says that the session is to end, and dismissed that its client has been told so.
 	overdue, dismissed bool
 	// interrupting says that its backend is being interrupted, and committing that it was last found amid a commit.
 	interrupting, committing bool
+	// outlived says that its backend has gone, and that the port has completed the last answer.
+	outlived bool
 
 	// recorder is set until a gateway has been given the session's ticket.
 	recorder   *relogin.Recorder
@@ -221,13 +226,19 @@ func (s *heldSession) givable(requests []byte) int {
 		return len(requests) // it commits nothing
 	}
 	s.requests.noteSkipped(&s.answers)
-	return givable(requests, s.requests, &s.answers, within)
+	if n := givable(requests, s.requests, &s.answers, within); n > 0 || within != anyTransaction || s.entering.waiting != nil {
+		return n
+	}
+	return s.ahead.givable(requests, s.unanswered())
 }
+
+func (s *heldSession) unanswered() int { return s.requests.asked - s.answers.readies }
 
 func (s *heldSession) give(request []byte) error {
 	if s.began.IsZero() {
 		s.began = time.Now()
 	}
+	s.ahead.give(request, s.requests.answered(s.answers.readies))
 	return s.portSession.Request(request)
 }
 
@@ -236,8 +247,25 @@ func (s *heldSession) Answer(answer []byte) error {
 	if s.recorder != nil {
 		s.recorder.FromServer(answer)
 	}
-	return s.portSession.Answer(answer)
+	err := s.portSession.Answer(answer)
+	s.ahead.answered(answer, &s.answers)
+	return err
 }
+
+// ServerLeft implements proxy.Policy. What it supplies passes the gate as any answer does, and so waits for the commit's write quorum.
+func (s *heldSession) ServerLeft(why error) error {
+	switch {
+	case s.outlived:
+		return nil
+	case s.overdue && s.ahead.cutCommit:
+		s.outlived, s.requests.asked = true, s.answers.readies+1 // the later ones will never run
+		return s.Answer([]byte(readyIdle))
+	}
+	return s.portSession.ServerLeft(why)
+}
+
+// TakesAnswers implements proxy.Policy.
+func (s *heldSession) TakesAnswers() bool { return !s.outlived && s.portSession.TakesAnswers() }
 
 // Stepped implements proxy.Policy.
 func (s *heldSession) Stepped() error {
@@ -291,7 +319,7 @@ func (s *heldSession) tellGateway(present *hold) error {
 	var words []byte
 	if s.recorder != nil {
 		// A session with no ticket works as ever, and does not move.
-		if proof, err := s.recorder.Proof(); err == nil {
+		if proof, err := s.recorder.Proof(); err == nil || s.who.Shown.Suffices {
 			if ticket, err := s.sealTicket(proof); err == nil {
 				words = aside(ticketAside, []byte(ticket)...)
 			}
@@ -359,34 +387,41 @@ func (s *heldSession) End(force bool) {
 	s.pump.Step(func() error {
 		if s.overdue = true; s.requests.answered(s.answers.readies) {
 			s.committing = false
-		} else if !s.interrupting {
+		} else if cancel := s.unanswered() <= 1 || !s.ahead.overlap; !s.interrupting && (cancel || force) {
 			s.interrupting = true
-			s.pump.Go(func() { s.interrupt(force) })
+			s.pump.Go(func() { s.interrupt(cancel, force) })
 		}
 		return nil
 	})
 }
 
-func (s *heldSession) interrupt(force bool) {
-	committing := s.front.Usher.Interrupt(s.pump.Context(), s.state.Backend(), force)
+func (s *heldSession) interrupt(cancel, terminate bool) {
+	ctx, backend := s.pump.Context(), s.state.Backend()
+	committing := terminate && s.front.Usher.Terminate(ctx, backend)
+	if cancel {
+		s.front.Usher.Cancel(ctx, backend)
+	}
 	s.pump.Step(func() error {
 		s.interrupting, s.committing = false, committing
 		return nil
 	})
 }
 
-// prepareLogin returns what logs the client in at the server, if it has come with a ticket in place of a password.
+// prepareLogin returns what logs the client in at the server, if it has come with a ticket in place of a password, or else nil.
 // If it is to get a ticket, that is begun.
 func (s *portSession) prepareLogin() (logIn func(io.ReadWriter) error, _ error) {
-	ctx, byItself := s.pump.Context(), func(io.ReadWriter) error { return nil }
+	ctx := s.pump.Context()
 	held, _ := s.policy.(*heldSession)
 	switch {
 	case held == nil || !held.moves():
-		return byItself, nil
+		return nil, nil
 	case held.who.Gateway.ticket == "":
 		held.recorder, held.sealTicket = new(relogin.Recorder), s.front.Usher.BeginTicket(ctx, held.who)
-		return byItself, nil
+		return nil, nil
 	}
 	key, err := s.front.Usher.RedeemTicket(ctx, held.who, held.who.Gateway.ticket)
+	if held.who.Shown.Suffices {
+		return nil, err
+	}
 	return key.LogIn, err
 }

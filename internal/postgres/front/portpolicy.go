@@ -47,7 +47,7 @@ func (s *portSession) noteMessage(said phrases) {
 
 // Answer implements proxy.Policy.
 func (s *portSession) Answer(answer []byte) error {
-	return s.passJudged(s.editor.take(answer, s.gate.Explain))
+	return s.passJudged(s.editor.take(answer, s.explain))
 }
 
 // TakesAnswers implements proxy.Policy. More is read while an answer waits, so that a long one needs few waits.

@@ -32,7 +32,7 @@ func (s *portSession) pass(bytes []byte) error {
 	if len(s.held.bytes) > 0 {
 		s.held.later = s.held.later.and(answer)
 	} else if s.freeOrAwait(answer, len(bytes)) {
-		return s.pump.ToClient(bytes)
+		return s.toClient(bytes)
 	}
 	s.held.bytes = append(s.held.bytes, bytes...)
 	return nil
@@ -108,7 +108,7 @@ func (s *portSession) release() error {
 	if h.later = (Answer{}); free < len(h.bytes) && s.freeOrAwait(later, len(h.bytes)-free) {
 		free = len(h.bytes)
 	}
-	err := s.pump.ToClient(h.bytes[:free])
+	err := s.toClient(h.bytes[:free])
 	buffer := h.bytes[:0]
 	if cap(buffer) > keptBuffer {
 		buffer = nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"cellmend/internal/arrival"
 	"cellmend/internal/postgres/relogin"
 	"cellmend/internal/transport/proxy"
 )
@@ -20,6 +21,8 @@ type portSession struct {
 	client proxy.End
 	gate   Gate
 	state  Session
+	// arrived is nil once the first request after the login has been let in or refused.
+	arrived *arrival.Client
 
 	requests pipeline
 	hints    queryHints
@@ -38,6 +41,8 @@ type portSession struct {
 	reader    reader
 	// screen is set if the session may be that of a stray restore.
 	screen func(request []byte) error
+	// firstAnswer is what has been read from the server before the pump runs.
+	firstAnswer []byte
 	// policy is the session itself, or a heldSession around it.
 	policy proxy.Policy
 }
@@ -57,6 +62,7 @@ func (s *portSession) run(greeted func()) {
 		return
 	}
 	if binary.BigEndian.Uint32(packet[4:]) == cancelCode {
+		s.arrived.Leave()
 		if server, err := s.send(packet); err == nil {
 			_, _ = io.Copy(io.Discard, server) // it hangs up once it has sent the signal
 			_ = server.Close()
@@ -68,13 +74,16 @@ func (s *portSession) run(greeted func()) {
 	s.partWith(errLoginCutShort, nil)
 	stop := s.watchDeparture()
 	server, err := s.open(packet)
+	if errors.Is(err, ErrFull) {
+		s.front.arrivals.Note(arrival.Full)
+	}
 	if stop(); err != nil {
 		s.partWith(err, err)
 		return
 	}
 	defer server.Close()
 	socket := proxy.NewSocket(server)
-	s.pump.Run(s.client, proxy.End{Socket: socket, Conn: socket}, s.policy, nil)
+	s.pump.Run(s.client, proxy.End{Socket: socket, Conn: socket}, s.policy, s.firstAnswer)
 }
 
 // refuse tells the client why its session ends. It is for use within a step.
@@ -117,9 +126,12 @@ func (s *portSession) open(packet []byte) (net.Conn, error) {
 	s.answers.backup, s.answers.greeting = client.Parameters["replication"] == "true", true
 	s.replicates = client.Parameters["replication"] == "database"
 	s.entering.visitor.Exempt = neverWaits(client)
+	client.Arrived = s.arrived
+	s.arrived.Pause() // a planned move reports its own hold
 	if s.policy, err = s.awaitMove(client); err != nil {
 		return nil, err
 	}
+	s.arrived.Resume()
 	var defaults Defaults
 	if s.gate, err = s.front.replica.Admit(s.pump.Context(), client); err == nil {
 		defaults, err = s.front.replica.Defaults(s.pump.Context(), client)
@@ -146,7 +158,12 @@ func (s *portSession) open(packet []byte) (net.Conn, error) {
 		return nil, errors.New("the database server is not running")
 	}
 	_ = server.SetDeadline(time.Now().Add(greetTimeout)) // it ends once the pump runs
-	if err := logIn(server); err != nil {
+	if logIn != nil {
+		err = logIn(server)
+	} else if may := s.front.MayAskNoPassword; may != nil && may() {
+		s.firstAnswer, err = checkMethod(s.pump.Context(), server, client.Shown)
+	}
+	if err != nil {
 		return nil, errors.Join(err, server.Close())
 	}
 	return server, nil

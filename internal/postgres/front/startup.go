@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"net"
 	"slices"
 	"strings"
 
+	"cellmend/internal/postgres/handshake"
 	"cellmend/internal/transport/proxy"
 )
 
@@ -17,6 +19,8 @@ const (
 	sslCode    = 80877103
 	gssCode    = 80877104
 	maxStartup = 10000
+	// maxIntroduction has room for both sides of a handshake, and a chain.
+	maxIntroduction = 3*handshake.MaxBytes + maxStartup
 	// handshakeRecord is the first byte from a client that begins TLS unasked. It must then name protocolName.
 	handshakeRecord = 0x16
 	protocolName    = "postgresql"
@@ -30,6 +34,11 @@ const durably, applied = "-c synchronous_commit=on", "-c synchronous_commit=remo
 
 // greet settles encryption, and returns the startup or cancel packet. With a nil config it offers no TLS.
 func greet(client *proxy.End, config *tls.Config) ([]byte, error) {
+	return greetBy(client, config, tls.Server)
+}
+
+// greetBy is greet, with another way to begin TLS.
+func greetBy(client *proxy.End, config *tls.Config, secure func(net.Conn, *tls.Config) *tls.Conn) ([]byte, error) {
 	for {
 		head := make([]byte, headBytes)
 		if _, err := io.ReadFull(client.Conn, head); err != nil {
@@ -37,7 +46,7 @@ func greet(client *proxy.End, config *tls.Config) ([]byte, error) {
 		}
 		securable := config != nil && client.Conn == client.Socket
 		if securable && head[0] == handshakeRecord {
-			conn := tls.Server(client.Socket, config)
+			conn := secure(client.Socket, config)
 			client.Socket.Unread(head)
 			client.Conn = secured{conn}
 			if err := conn.Handshake(); err != nil || conn.ConnectionState().NegotiatedProtocol != protocolName {
@@ -46,7 +55,11 @@ func greet(client *proxy.End, config *tls.Config) ([]byte, error) {
 			continue
 		}
 		length, code := binary.BigEndian.Uint32(head), binary.BigEndian.Uint32(head[4:])
-		if length < headBytes || length > maxStartup {
+		most := uint32(maxStartup)
+		if code == introductionCode && ofFleet(client.Conn) {
+			most = maxIntroduction
+		}
+		if length < headBytes || length > most {
 			return nil, errors.New("not a startup packet")
 		}
 		if code != sslCode && code != gssCode {
@@ -56,7 +69,7 @@ func greet(client *proxy.End, config *tls.Config) ([]byte, error) {
 		}
 		reply, next := "N", client.Conn
 		if securable && code == sslCode {
-			reply, next = "S", secured{tls.Server(client.Socket, config)}
+			reply, next = "S", secured{secure(client.Socket, config)}
 		}
 		if _, err := io.WriteString(client.Conn, reply); err != nil {
 			return nil, err

@@ -110,7 +110,8 @@ func TestGeneratedRulesAdmitJustWhomTheServerDoes(t *testing.T) {
 			c := hba.Client{IP: netip.MustParseAddr(g.pick(g.sources...)), TLS: g.IntN(4) == 0, Physical: g.IntN(6) == 0,
 				User: g.pick(append(g.names, "nobody")...), Database: g.pick(append(g.names, "replication")...)}
 			c.MemberOf = roles[c.User].Has
-			refusal, admitted := rules.Permit(c), o.admits(c)
+			_, refusal := rules.Permit(c)
+			admitted := o.admits(c)
 			if refusal == nil && !admitted || refusal != nil && admitted && supported {
 				t.Errorf("%q with %q: the server admits %+v: %t; the rules say: %v", text, other, c, admitted, refusal)
 			}

@@ -3,6 +3,7 @@
 package hba
 
 import (
+	"crypto/x509"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -49,6 +50,9 @@ type Rule struct {
 	Error     string   `json:"error"`
 	// Ambiguous means that a word which looks like a keyword may be a plain name.
 	Ambiguous bool `json:"ambiguous"`
+	// HasAuthority lets it ask for a certificate. Authority is that api.ClientAuthority, encoded. Only the first of the Rules carries it.
+	HasAuthority bool   `json:"has_authority,omitempty"`
+	Authority    []byte `json:"authority,omitempty"`
 }
 
 // Rules are in the file's order.
@@ -85,37 +89,46 @@ type Client struct {
 	User, Database string
 	// Physical is set for a physical replication connection, which has no database.
 	Physical bool
+	// Certificates are the chain that it has shown, if any.
+	Certificates []*x509.Certificate
 	// MemberOf reports whether the user is, or belongs to, a role.
 	MemberOf func(role string) bool
 }
 
-// Permit returns why the client may not go on to show its password. A rule that
+// Permit returns why the client may not log in, or else whether it needs no password. A rule that
 // can't be applied refuses every client that it might be meant for.
-func (rules Rules) Permit(c Client) error {
-	who := fmt.Sprintf("host %q, user %q, database %q", c.IP, c.User, c.Database)
+func (rules Rules) Permit(c Client) (passwordless bool, _ error) {
+	who, user := fmt.Sprintf("host %q, user %q, database %q", c.IP, c.User, c.Database), c.User
 	c.IP, c.User, c.Database = c.IP.Unmap(), Escape(c.User), Escape(c.Database)
 	for _, r := range rules {
 		if !r.mayMatch(c) {
 			continue
 		}
 		if why := r.Unsupported(); why != "" {
-			return fmt.Errorf("pg_hba.conf line %d may apply to %s, but cellmend does not support %s", r.Line, who, why)
+			return false, fmt.Errorf("pg_hba.conf line %d may apply to %s, but cellmend does not support %s", r.Line, who, why)
 		}
 		if r.Method == "reject" {
-			return fmt.Errorf("pg_hba.conf rejects connection for %s", who)
+			return false, fmt.Errorf("pg_hba.conf rejects connection for %s", who)
 		}
-		return nil
+		if err := rules.checkCertificate(r, c.Certificates, user); err != nil {
+			return false, fmt.Errorf("pg_hba.conf line %d requires a valid client certificate for %s: %w", r.Line, who, err)
+		}
+		return r.Method == hbaline.Cert, nil
 	}
-	return fmt.Errorf("no pg_hba.conf entry for %s", who)
+	return false, fmt.Errorf("no pg_hba.conf entry for %s", who)
+}
+
+func (r Rule) line() hbaline.Line {
+	line := hbaline.Line{Type: r.Type, Names: slices.Concat(r.Databases, r.Users), Method: r.Method, Options: r.Options}
+	if line.HasAuthority = r.HasAuthority; r.Netmask == "" {
+		line.Host = r.Address
+	}
+	return line
 }
 
 // Unsupported names what in the rule can't be honoured, if anything.
 func (r Rule) Unsupported() string {
-	line := hbaline.Line{Type: r.Type, Names: slices.Concat(r.Databases, r.Users), Method: r.Method, Options: r.Options}
-	if r.Netmask == "" {
-		line.Host = r.Address
-	}
-	if why := line.Unsupported(); why != "" || !r.Ambiguous {
+	if why := r.line().Unsupported(); why != "" || !r.Ambiguous {
 		return why
 	}
 	return "a keyword or +role in quotes or in an @file"

@@ -189,7 +189,8 @@ func TestNoClientIsLetInThatTheServerWouldRefuse(t *testing.T) {
 			t.Errorf("%q with %q: supported is %t", f.text, f.other, supported)
 		}
 		for _, c := range clients() {
-			refusal, admitted := rules.Permit(c), o.admits(c)
+			_, refusal := rules.Permit(c)
+			admitted := o.admits(c)
 			if refusal == nil && !admitted || refusal != nil && admitted && f.supported {
 				t.Errorf("%q with %q: the server admits %s to %q (physical: %t): %t; the rules say: %v", f.text, f.other, c.User, c.Database, c.Physical, admitted, refusal)
 			}
@@ -197,7 +198,7 @@ func TestNoClientIsLetInThatTheServerWouldRefuse(t *testing.T) {
 	}
 
 	rules, app := o.load(`host all "all" 10.0.0.0/8 trust`+"\n"+`host ops "+ops" all trust`+anyone, ""), clients()[0]
-	if err := rules.Permit(app); err != nil {
+	if _, err := rules.Permit(app); err != nil {
 		t.Errorf("a client that no quoted line can match got %v", err)
 	}
 }

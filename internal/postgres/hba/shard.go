@@ -1,6 +1,7 @@
 package hba
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -79,6 +80,11 @@ func (rules Rules) String() string {
 		fmt.Fprintf(&text, "%s %q %q %s %s", r.Type, r.Databases, r.Users, strings.TrimSpace(r.Address+" "+r.Netmask), r.Method)
 		if why := r.Unsupported(); why != "" {
 			text.WriteString(" # refuses, for " + why)
+		} else if len(r.Options) > 0 {
+			text.WriteString(" " + strings.Join(r.Options, " "))
+		}
+		if r.Authority != nil {
+			fmt.Fprintf(&text, " # under the authority %x", sha256.Sum256(r.Authority))
 		}
 		text.WriteString("\n")
 	}

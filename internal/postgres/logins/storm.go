@@ -80,10 +80,12 @@ func (s *Storm[S]) follow(ctx context.Context, caller Caller, session S, searche
 	s.entering[session] = end
 	s.mu.Unlock()
 	context.AfterFunc(ctx, func() {
+		s.count(caller, 1) // first, since a caller that is absent for an instant has its holds forgotten
 		s.Ended(session)
 		if end(); !answered || searched() {
-			s.count(caller, 1)
 			time.AfterFunc(backAtOnce, func() { s.count(caller, -1) })
+		} else {
+			s.count(caller, -1)
 		}
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"cellmend/internal/sched"
 )
 
 // arrival is a login that comes at a time, takes a time once it may go on, and whose session then lasts a time.
@@ -86,4 +88,20 @@ func TestOneReplicasOwnCrowdGoesInSideBySide(t *testing.T) {
 	if longest := slices.Max(waited); longest > logins*each/4 {
 		t.Errorf("one waited for %v", longest)
 	}
+}
+
+func TestAStandbyLetsInAPollerThatKeepsGivingUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		storm, poller := NewStorm[int](func() bool { return true }), Caller{Host: "poller", OfStandby: true}
+		for try := range mostHeld + 2 {
+			ctx, giveUp := context.WithTimeout(t.Context(), time.Second)
+			storm.Arrive(ctx, poller, try, func() bool { return false })(func(until time.Time) { sched.Rest(ctx, time.Until(until)) })
+			gotIn := ctx.Err() == nil
+			if giveUp(); gotIn && try > 0 { // the first is given up though it is not held
+				return
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		t.Error("each of its tries was held")
+	})
 }

@@ -114,23 +114,26 @@ func timelineOf(name string) uint32 {
 	return uint32(number)
 }
 
-// Timelines returns those of which the archive has WAL, in order, and the highest of which it has any file.
-func (r Repository) Timelines(ctx context.Context, of Contents) (withWAL []uint32, highest uint32, err error) {
+// Timelines returns those of which the archive has WAL, and those of which it has any file, both in order.
+func (r Repository) Timelines(ctx context.Context, of Contents) (withWAL, all []uint32, err error) {
 	document, err := r.read(ctx, "repo-ls", "--output=json", r.inArchive(of, ""))
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	var entries map[string]struct{ Type string }
 	if err := json.Unmarshal(document, &entries); err != nil {
-		return nil, 0, fmt.Errorf("reading what pgbackrest repo-ls printed: %w", err)
+		return nil, nil, fmt.Errorf("reading what pgbackrest repo-ls printed: %w", err)
 	}
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		timeline := timelineOf(name)
-		if highest = max(highest, timeline); timeline != 0 && entries[name].Type == "path" {
+		if timeline == 0 {
+			continue
+		}
+		if all = append(all, timeline); entries[name].Type == "path" {
 			withWAL = append(withWAL, timeline)
 		}
 	}
-	return slices.Compact(withWAL), highest, nil
+	return slices.Compact(withWAL), slices.Compact(all), nil
 }
 
 func (r Repository) inArchive(of Contents, name string) string {

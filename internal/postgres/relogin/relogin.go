@@ -131,6 +131,23 @@ func await(server io.Reader, step uint32) ([]byte, error) {
 			return nil, errors.New(refusal.Message)
 		case kind == 'R' && len(body) >= 4 && binary.BigEndian.Uint32(body) == step:
 			return body[4:], nil
+		case admits(kind, body):
+			return nil, errors.New("the server asked for no password")
+		}
+	}
+}
+
+func admits(kind byte, body []byte) bool {
+	return kind == 'R' && len(body) >= 4 && binary.BigEndian.Uint32(body) == pgproto3.AuthTypeOk
+}
+
+// ReadDemand reads a server's messages until it has asked for a password, admitted the client without one, or refused it.
+func ReadDemand(server io.Reader) (asked, admitted bool, _ error) {
+	for {
+		if kind, body, err := readMessage(server); err != nil || kind == 'E' {
+			return false, false, err
+		} else if kind == 'R' {
+			return !admits(kind, body), admits(kind, body), nil
 		}
 	}
 }

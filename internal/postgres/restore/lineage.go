@@ -18,11 +18,13 @@ import (
 const (
 	// Each backup has these notes. The number is the format's version.
 	lineageNote, secretNote = "cellmend-lineage-1", "cellmend-secret-1"
+	// madeComment begins Made.Comment.
+	madeComment = "# cellmend-restore-1 "
 	// maxMade bounds the restores that are remembered.
 	maxMade = 64
 )
 
-// Made is a restore that has been made.
+// Made is a restore that has been made. An upgrade begins a new history in the same way, and so counts as one.
 type Made struct {
 	// To is its point, and At when it was made, in microseconds of Unix time.
 	To int64 `json:"to"`
@@ -32,6 +34,42 @@ type Made struct {
 	Timeline uint32 `json:"timeline"`
 	// Left is the last timeline of the history that it ended.
 	Left uint32 `json:"left"`
+	// FormerSystem identifies the cluster of that history, if it was another. It is after an upgrade, and after the way back from one.
+	FormerSystem uint64 `json:"former_system,omitempty"`
+	// Upgrade is zero unless it was one. It then has no point.
+	Upgrade Upgrade `json:"upgrade,omitzero"`
+}
+
+// Upgrade says what a major upgrade has converted.
+type Upgrade struct {
+	// From and To are major versions.
+	From int `json:"from"`
+	To   int `json:"to"`
+	// The old log ended at OldEnd, and the new one took its first write at Begin.
+	OldEnd wal.LSN `json:"old_end"`
+	Begin  wal.LSN `json:"begin"`
+}
+
+// LastUpgrade returns the upgrade that made the present cluster, or zero if none did.
+func LastUpgrade(made []Made) Made {
+	for _, m := range slices.Backward(made) {
+		if m.Upgrade != (Upgrade{}) {
+			return m
+		} else if m.FormerSystem != 0 {
+			break
+		}
+	}
+	return Made{}
+}
+
+// FormerSystems identifies the clusters that the shard has had before its present one, oldest first.
+func FormerSystems(made []Made) (systems []uint64) {
+	for _, m := range made {
+		if m.FormerSystem != 0 {
+			systems = append(systems, m.FormerSystem)
+		}
+	}
+	return systems
 }
 
 // Last returns the latest of some restores, or zero.
@@ -40,6 +78,13 @@ func Last(made []Made) Made {
 		return Made{}
 	}
 	return made[len(made)-1]
+}
+
+// Comment is a line for the history file of each timeline that descends from the restore. The archive has such a file before
+// any WAL of its timeline. So a shard that loses every disk before its next backup still learns of the restore.
+func (m Made) Comment() string {
+	encoded, _ := json.Marshal(m) // of plain fields
+	return madeComment + string(encoded) + "\n"
 }
 
 // Lineage is what a new history must know of the ones before it.
@@ -70,6 +115,31 @@ func DecodeLineage(encoded []byte) (l Lineage, err error) {
 // With returns the restores, and one more.
 func (l Lineage) With(next Made) []Made {
 	return append(slices.Clone(l.Restores[max(0, len(l.Restores)+1-maxMade):]), next)
+}
+
+// withArchived adds the restores that only the archive knows of. It has the history files of some timelines, which are in order.
+func (l Lineage) withArchived(timelines []uint32, history func(uint32) (string, error)) (Lineage, error) {
+	for _, timeline := range timelines {
+		if l.Archived = max(l.Archived, timeline); timeline <= l.Timeline {
+			continue
+		}
+		text, err := history(timeline)
+		if err != nil {
+			return l, err
+		}
+		for line := range strings.Lines(text) {
+			var made Made
+			if encoded, found := strings.CutPrefix(line, madeComment); !found {
+				continue
+			} else if err := json.Unmarshal([]byte(encoded), &made); err != nil {
+				return l, fmt.Errorf("the history of timeline %d: %w", timeline, err)
+			}
+			if made.Term > l.Term {
+				l.Restores, l.Term, l.Timeline = l.With(made), made.Term, made.Timeline
+			}
+		}
+	}
+	return l, nil
 }
 
 // historyAt describes the history that was the shard's at a point: the last timeline that it is known to have had, and one that it stayed below.

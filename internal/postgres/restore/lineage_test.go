@@ -44,3 +44,15 @@ func TestABackupKnowsTheClusterOfAReplicaThatIsEmptyOrBehind(t *testing.T) {
 		t.Error("another cluster's repository was accepted")
 	}
 }
+
+func TestALineageFromABackupLearnsOfLaterRestoresFromTheArchive(t *testing.T) {
+	first, second := Made{At: 10, Term: 4, Timeline: 5, Left: 4}, Made{At: 20, Term: 6, Timeline: 7, Left: 6}
+	const parent = "2\t0/30\tno recovery target specified\n"
+	files := map[uint32]string{4: parent, 5: first.Comment() + parent, 6: first.Comment() + parent, 7: second.Comment() + parent}
+	noted := Lineage{Term: 2, Timeline: 3}
+	got, err := noted.withArchived([]uint32{2, 3, 4, 5, 6, 7}, func(timeline uint32) (string, error) { return files[timeline], nil })
+	want := Lineage{Term: 6, Timeline: 7, Archived: 7, Restores: []Made{first, second}}
+	if err != nil || string(got.Encode()) != string(want.Encode()) {
+		t.Errorf("got %+v, with %v", got, err)
+	}
+}

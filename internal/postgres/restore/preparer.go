@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 
 	"cellmend/api"
@@ -37,17 +36,23 @@ type Result struct {
 	Branches []Branch `json:"branches"`
 	End      wal.LSN  `json:"end"`
 	Ancestry string   `json:"ancestry"`
+
+	// Upgrade is set for data that an upgrade has converted, and BeforeUpgrade is the term of one that kept the data. Neither is ever stored.
+	Upgrade       *Upgrade `json:"-"`
+	BeforeUpgrade uint64   `json:"-"`
 }
 
 // Timeline is the one on which the log ends.
 func (r *Result) Timeline() uint32 { return r.Branches[len(r.Branches)-1].Timeline }
 
-func (r *Result) message() *api.Prepared {
+// Message describes it for an agent. That of nil is nil.
+func (r *Result) Message() *api.Prepared {
 	if r == nil {
 		return nil
 	}
 	return &api.Prepared{
-		Point: &api.RestorePoint{UnixMicros: r.Point}, Index: uint64(r.End), LastCommitUnixMicros: r.LastCommit,
+		Point: &api.RestorePoint{UnixMicros: r.Point, BeforeUpgrade: r.BeforeUpgrade}, Upgraded: r.Upgrade != nil,
+		Index: uint64(r.End), LastCommitUnixMicros: r.LastCommit,
 		Branch: fmt.Sprintf("timeline %d of cluster %d", r.Timeline(), r.Cluster.System),
 	}
 }
@@ -82,53 +87,11 @@ type Preparer struct {
 	opts Options
 	// stepping guards the jobs, and is held to take the result.
 	stepping             sync.Mutex
-	archiving, preparing *job
+	archiving, preparing *Job
 
 	// mu guards the result, and is never held across I/O.
 	mu     sync.Mutex
 	result *Result
-}
-
-// job is a step that goes on in the background.
-type job struct {
-	id       uint64
-	point    *api.RestorePoint
-	progress pgbackrest.Progress
-	cancel   context.CancelFunc
-	// failure is set before ended is closed.
-	failure error
-	ended   chan struct{}
-}
-
-func (j *job) running() bool {
-	if j == nil {
-		return false
-	}
-	select {
-	case <-j.ended:
-		return false
-	default:
-		return true
-	}
-}
-
-func (j *job) stop() {
-	if j != nil {
-		j.cancel()
-		<-j.ended
-	}
-}
-
-func begin(ctx context.Context, request *api.RestoreStepRequest, step string, work func(context.Context, *job) error) *job {
-	j := &job{id: request.GetId(), point: request.GetPoint(), ended: make(chan struct{})}
-	ctx, j.cancel = context.WithCancel(ctx)
-	j.progress.Begin(step)
-	go func() {
-		defer close(j.ended)
-		defer j.cancel()
-		j.failure = work(ctx, j)
-	}()
-	return j
 }
 
 // Open takes up what an earlier run prepared, and deletes what one left unfinished.
@@ -139,7 +102,7 @@ func Open(life context.Context, opts Options) *Preparer {
 		p.result = nil
 	}
 	if left, _ := opts.Home.Exists(opts.Dir); left && p.result == nil {
-		p.preparing = begin(life, nil, "deleting an unfinished restore", func(context.Context, *job) error { return p.discard() })
+		p.preparing = Begin(life, nil, "deleting an unfinished restore", func(context.Context, *Job) error { return p.discard() })
 	}
 	return p
 }
@@ -148,8 +111,8 @@ func Open(life context.Context, opts Options) *Preparer {
 func (p *Preparer) Close() {
 	p.stepping.Lock()
 	defer p.stepping.Unlock()
-	p.archiving.stop()
-	p.preparing.stop()
+	p.archiving.Stop()
+	p.preparing.Stop()
 }
 
 func (p *Preparer) locked(use func()) {
@@ -174,16 +137,16 @@ func (p *Preparer) Step(life context.Context, request *api.RestoreStepRequest) (
 		if _, err := p.plan(request); err != nil {
 			return nil, err
 		}
-		if p.archiving == nil || p.archiving.id != request.GetId() {
-			p.archiving.stop()
-			archive := func(ctx context.Context, _ *job) error { return p.opts.Replica.Archive(ctx) }
-			p.archiving = begin(life, request, "archiving its last WAL", archive)
+		if !p.archiving.Serves(request.GetId()) {
+			p.archiving.Stop()
+			archive := func(ctx context.Context, _ *Job) error { return p.opts.Replica.Archive(ctx) }
+			p.archiving = Begin(life, request, "archiving its last WAL", archive)
 		}
 		return p.report(p.archiving), nil
 	case api.RestoreStep_RESTORE_STEP_PREPARE:
 		err = p.prepare(life, request)
 	case api.RestoreStep_RESTORE_STEP_CANCEL:
-		p.preparing.stop()
+		p.preparing.Stop()
 		p.preparing, err = nil, p.discard()
 	default:
 		err = api.Refuse(api.Code_CODE_INVALID, "this replica does not know that step of a restore")
@@ -199,14 +162,10 @@ func (p *Preparer) plan(request *api.RestoreStepRequest) (*backupplan.Shard, err
 	return plan, nil
 }
 
-func (p *Preparer) report(j *job) *api.Preparation {
-	report := new(api.Preparation)
-	if j.running() {
-		report.Work = j.progress.Work()
+func (p *Preparer) report(j *Job) *api.Preparation {
+	report := j.Report()
+	if report.GetWork() != nil {
 		return report
-	}
-	if j != nil && j.failure != nil {
-		report.Failure = strings.ToValidUTF8(j.failure.Error(), "?")
 	}
 	result := p.Result()
 	lineage := p.opts.Replica.Cluster().Lineage
@@ -216,17 +175,17 @@ func (p *Preparer) report(j *job) *api.Preparation {
 		}
 		lineage.Archived = result.Cluster.Lineage.Archived
 	}
-	report.Prepared, report.Lineage = result.message(), lineage.Encode()
+	report.Prepared, report.Lineage = result.Message(), lineage.Encode()
 	return report
 }
 
 // prepare keeps the work of an earlier request for the same time, since the past does not change. The end of the archive does.
 func (p *Preparer) prepare(life context.Context, request *api.RestoreStepRequest) error {
 	point, last := request.GetPoint(), p.preparing
-	underWay := last.running() && last.point.GetUnixMicros() == point.GetUnixMicros()
+	underWay := last.Running() && last.point.GetUnixMicros() == point.GetUnixMicros()
 	var ready bool
 	p.locked(func() { ready = p.result != nil && p.result.Point == point.GetUnixMicros() })
-	if last != nil && last.id == request.GetId() {
+	if last.Serves(request.GetId()) {
 		return nil
 	}
 	if (underWay || ready) && !point.Latest() {
@@ -239,9 +198,9 @@ func (p *Preparer) prepare(life context.Context, request *api.RestoreStepRequest
 	if err != nil {
 		return err
 	}
-	last.stop()
+	last.Stop()
 	p.locked(func() { p.result = nil })
-	p.preparing = begin(life, request, "reading the repository", func(ctx context.Context, j *job) error {
+	p.preparing = Begin(life, request, "reading the repository", func(ctx context.Context, j *Job) error {
 		err := p.recover(ctx, plan, j)
 		if err != nil {
 			p.opts.Log.Warn("a restore could not be prepared", "to", point.Words(), "error", err)
@@ -253,7 +212,7 @@ func (p *Preparer) prepare(life context.Context, request *api.RestoreStepRequest
 	return nil
 }
 
-func (p *Preparer) recover(ctx context.Context, plan *backupplan.Shard, j *job) error {
+func (p *Preparer) recover(ctx context.Context, plan *backupplan.Shard, j *Job) error {
 	if err := p.discard(); err != nil {
 		return err
 	}
@@ -262,7 +221,7 @@ func (p *Preparer) recover(ctx context.Context, plan *backupplan.Shard, j *job) 
 		return err
 	}
 	defer home.Close()
-	repo := pgbackrest.Repository{Home: home, Plan: plan, Data: resultData, Progress: &j.progress}
+	repo := pgbackrest.Repository{Home: home, Plan: plan, Data: resultData, Progress: &j.Progress}
 	result, err := (&recovery{opts: p.opts, home: home, repo: repo, point: j.point}).run(ctx)
 	if err == nil {
 		err = home.Put(resultFile, sealed.Encode(result))
@@ -295,13 +254,18 @@ func (p *Preparer) Take(wanted *api.Prepared, use func(result *Result, dir strin
 	p.stepping.Lock()
 	defer p.stepping.Unlock()
 	result := p.Result()
-	if result == nil || !result.message().Same(wanted) {
-		return api.Refuse(api.Code_CODE_INVALID, "this replica has not prepared that data")
+	if result == nil || !result.Message().Same(wanted) {
+		return NotPrepared()
 	}
-	p.preparing.stop()
+	p.preparing.Stop()
 	p.preparing = nil
 	if err := p.forget(); err != nil {
 		return err
 	}
 	return errors.Join(use(result, filepath.Join(p.opts.Dir, resultDir)), p.discard())
+}
+
+// NotPrepared is the refusal to put data in place that is not the data which is wanted.
+func NotPrepared() error {
+	return api.Refuse(api.Code_CODE_INVALID, "this replica has not prepared that data")
 }

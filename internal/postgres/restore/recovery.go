@@ -83,10 +83,13 @@ func (r *recovery) run(ctx context.Context) (*Result, error) {
 	return result, err
 }
 
-func (r *recovery) checkRoom(bytes uint64) error {
-	free, err := r.opts.FreeSpace(r.home.Name())
+func (r *recovery) checkRoom(bytes uint64) error { return CheckRoom(r.opts.FreeSpace, r.home, bytes) }
+
+// CheckRoom fails unless a home's disk can take so many more bytes, and still has some to spare.
+func CheckRoom(freeSpace func(dir string) (uint64, error), home *server.Home, bytes uint64) error {
+	free, err := freeSpace(home.Name())
 	if needed := bytes + spareRoom; err == nil && free < needed {
-		return fmt.Errorf("the restored data needs %d MiB more beside the present data, and the disk has %d MiB free", needed>>20, free>>20)
+		return fmt.Errorf("the new data needs %d MiB more beside the present data, and the disk has %d MiB free", needed>>20, free>>20)
 	}
 	return err
 }
@@ -100,16 +103,7 @@ func (r *recovery) choose(ctx context.Context) error {
 	if r.contents = contents; len(contents.Backups) == 0 {
 		return errors.New("the repository has no backup of this shard")
 	}
-	if r.cluster, err = r.opts.Replica.Cluster().within(contents); err != nil {
-		return err
-	}
-	timelines, highest, err := r.repo.Timelines(ctx, contents)
-	if err != nil {
-		return err
-	}
-	r.cluster.Lineage.Archived = highest
-	history := func(timeline uint32) (string, error) { return r.repo.History(ctx, contents, timeline) }
-	if r.descent, err = r.cluster.Lineage.descentAt(r.point, timelines, history); err != nil {
+	if err := r.findDescent(ctx); err != nil {
 		return err
 	}
 	for _, b := range contents.Backups {
@@ -122,6 +116,30 @@ func (r *recovery) choose(ctx context.Context) error {
 	}
 	return fmt.Errorf("no backup leads up to %s. The oldest one allows a restore to %s or later",
 		r.point.Words(), contents.Backups[0].Ended.Add(time.Second).UTC().Format(time.RFC3339))
+}
+
+func (r *recovery) findDescent(ctx context.Context) (err error) {
+	own := r.opts.Replica.Cluster()
+	if r.cluster, err = own.within(r.contents); err != nil {
+		return err
+	}
+	withWAL, all, err := r.repo.Timelines(ctx, r.contents)
+	if err != nil {
+		return err
+	}
+	history := func(timeline uint32) (string, error) { return r.repo.History(ctx, r.contents, timeline) }
+	if r.cluster.Lineage, err = r.cluster.Lineage.withArchived(all, history); err != nil {
+		return err
+	}
+	if r.descent, err = r.cluster.Lineage.descentAt(r.point, withWAL, history); err != nil || len(r.descent) == 0 {
+		return err
+	}
+	// Only a replica's own ledger can tell the line of a region that was given up from one that a later waiver began.
+	if last, highest := r.descent.at(math.MaxUint64), slices.Max(withWAL); own.System == 0 && r.point.Latest() && last < highest {
+		return fmt.Errorf("the last backup leads to timeline %d, and the archive also has the later timeline %d, which does not go on from that. "+
+			"No replica is left that knows which was the shard's: restore the right one by hand, and adopt it", last, highest)
+	}
+	return nil
 }
 
 // recover turns to an older backup if the newer one can't be replayed soundly.

@@ -1,9 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
+	"os"
+	"os/user"
 	"runtime"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,6 +28,15 @@ func (d *Dir) AsServer(use func() error) error {
 		result <- use()
 	}()
 	return <-result
+}
+
+// UserHome returns the home directory of the server's user, or nothing if that has no account.
+func (d *Dir) UserHome() string {
+	account, err := user.LookupId(strconv.Itoa(cmp.Or(d.uid, os.Geteuid())))
+	if err != nil {
+		return ""
+	}
+	return account.HomeDir
 }
 
 // Exists reports whether there is a file of that name.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -128,6 +129,16 @@ func (p *Process) staff() []member {
 // GuardWaitsForLock reports whether a session of the guard's waits for a lock. The server can't be asked,
 // since that lock may be on a catalog that any query or login reads.
 func (p *Process) GuardWaitsForLock() bool { return p.guardWaits("") }
+
+// dismissWaitingLogins ends the guard's logins that wait for a lock. It calls before for each.
+func (p *Process) dismissWaitingLogins(before func()) {
+	for _, c := range p.staff() {
+		if strings.Contains(c.title, " "+GuardRole+" ") && strings.HasSuffix(c.title, " [local] startup waiting") {
+			before()
+			_ = syscall.Kill(c.PID, syscall.SIGTERM) // it may have ended
+		}
+	}
+}
 
 // loginWaits reports whether a login of the guard's to that database has been authenticated, and waits for a lock.
 func (p *Process) loginWaits(database string) bool {

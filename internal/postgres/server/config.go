@@ -35,19 +35,43 @@ const (
 	ProvenFile = "cellmend_settings.json"
 	// Every client reaches the server through its guard, so all are local.
 	localRules = "local all,replication all scram-sha-256\n"
-	// RulesOffset is how many lines come before the operator's in the server's file.
-	RulesOffset = 1
 )
+
+// LocalRules returns the lines that the server applies. They come before the operator's text in its file.
+func LocalRules(text string) string {
+	if passwordless := hba.Passwordless(text); passwordless != "" {
+		return "local all,replication " + GuardRole + " scram-sha-256\n" + passwordless + localRules
+	}
+	return localRules
+}
+
+// AsksForCertificates reports whether the rules that were last shared have an authority for clients' certificates.
+func (d *Dir) AsksForCertificates() bool {
+	text := d.sharedRules.Load()
+	return text != nil && hba.HasAuthority(*text)
+}
+
+// MayAskNoPassword reports whether a server has ever been given rules that let someone in without one.
+func (d *Dir) MayAskNoPassword() bool { return d.passwordless.Load() }
 
 // arguments returns a server's command line, whose settings no file and no
 // ALTER SYSTEM overrides.
 func (d *Dir) arguments(data string, more []string) []string {
-	pinned := append(Fixed(d.Version(data)),
-		"config_file="+d.Arg(configFile), "hba_file="+d.Arg(filepath.Join(data, hbaFile)), "data_directory="+d.Arg(data),
-		"ident_file="+d.Arg(filepath.Join(data, "pg_ident.conf")), "external_pid_file="+inherited+"/run/postmaster",
-		"listen_addresses=", "port=5432", "unix_socket_directories="+inherited+"/run", "unix_socket_group=", "unix_socket_permissions=0777", "ssl=off")
-	args := []string{"-D", d.Arg(data)}
-	for _, setting := range append(pinned, more...) {
+	return append([]string{"-D", d.Arg(data)}, options(Fixed(d.Version(data)), places(d, data), more)...)
+}
+
+// places returns the settings that say where a server's files and sockets are.
+func places(d *Dir, data string) []string {
+	return []string{
+		"config_file=" + d.Arg(configFile), "hba_file=" + d.Arg(filepath.Join(data, hbaFile)), "data_directory=" + d.Arg(data),
+		"ident_file=" + d.Arg(filepath.Join(data, "pg_ident.conf")), "external_pid_file=" + inherited + "/run/postmaster",
+		"listen_addresses=", "port=5432", "unix_socket_directories=" + SocketDir, "unix_socket_group=", "unix_socket_permissions=0777", "ssl=off",
+	}
+}
+
+// options gives settings as a server's command line has them.
+func options(settings ...[]string) (args []string) {
+	for _, setting := range slices.Concat(settings...) {
 		args = append(args, "-c", setting)
 	}
 	return args
@@ -185,14 +209,19 @@ func (d *Dir) ShareRules(data string) (text string, unread, err error) {
 	rules, unread := d.ReadFile(filepath.Join(data, RulesFile))
 	if text = string(rules); unread != nil {
 		shared, lost := d.ReadFile(filepath.Join(data, hbaFile)) // with none, no client is let in
-		text, unread = strings.TrimPrefix(string(shared), localRules), fmt.Errorf("%s must be a plain file, and its last rules stay: %w", RulesFile, unread)
+		_, text, _ = strings.Cut(string(shared), localRules)
+		unread = fmt.Errorf("%s must be a plain file, and its last rules stay: %w", RulesFile, unread)
 		// A primary that loses both files must not take that for an edit, which would shut every replica.
 		if last := d.sharedRules.Load(); lost != nil && last != nil {
 			text = *last
 		}
 	}
 	d.sharedRules.Store(&text)
-	return text, unread, d.PutIfChanged(filepath.Join(data, hbaFile), localRules+text)
+	local := LocalRules(text)
+	if local != localRules {
+		d.passwordless.Store(true)
+	}
+	return text, unread, d.PutIfChanged(filepath.Join(data, hbaFile), local+text)
 }
 
 // PutIfChanged is Put, unless the file has that content already.

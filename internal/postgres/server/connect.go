@@ -83,6 +83,8 @@ type Connector struct {
 	// running is the latest server to be started. loginAbandoned says that a Login to it was given up.
 	running        atomic.Pointer[Process]
 	loginAbandoned atomic.Bool
+	// dismissed counts the logins that DismissWaitingLogins has ended.
+	dismissed atomic.Int64
 	// These are the counts that Unadmitted and Admitted return.
 	unadmitted, admitted atomic.Int64
 }
@@ -197,6 +199,11 @@ func askForTLS(conn *net.UnixConn) (decliner int, err error) {
 
 // Connect logs in through the socket in the home that conninfo names, as a WAL sender if the server is full.
 func (c *Connector) Connect(ctx context.Context, conninfo string) (*pgconn.PgConn, error) {
+	return c.ConnectBy(ctx, conninfo, c.DialPort)
+}
+
+// ConnectBy is Connect, with another way to reach a port that is not the home's own server's.
+func (c *Connector) ConnectBy(ctx context.Context, conninfo string, dial func(context.Context, int) (net.Conn, error)) (*pgconn.PgConn, error) {
 	config, err := pgconn.ParseConfig(conninfo)
 	if err != nil {
 		return nil, err
@@ -211,7 +218,7 @@ func (c *Connector) Connect(ctx context.Context, conninfo string) (*pgconn.PgCon
 	defer loggedIn()
 	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) {
 		if config.Port != serverPort {
-			return c.DialPort(ctx, int(config.Port))
+			return dial(ctx, int(config.Port))
 		}
 		conn, end, err := c.knockAsGuard(ctx)
 		if context.AfterFunc(loggingIn, end); err != nil {
@@ -219,9 +226,13 @@ func (c *Connector) Connect(ctx context.Context, conninfo string) (*pgconn.PgCon
 		}
 		return conn, nil
 	}
+	dismissed := c.dismissed.Load()
 	conn, err := pgconn.ConnectConfig(ctx, config)
+	if err != nil && c.dismissed.Load() != dismissed {
+		return nil, ErrBlocked
+	}
 	if Full(err) && config.RuntimeParams["replication"] == "" {
-		return c.Connect(ctx, conninfo+AsSender)
+		return c.ConnectBy(ctx, conninfo+AsSender, dial)
 	}
 	if hasCode(err, databaseMissing, databaseClosed) && config.Database == UsualDatabase {
 		config.Database = spareDatabase
@@ -232,6 +243,14 @@ func (c *Connector) Connect(ctx context.Context, conninfo string) (*pgconn.PgCon
 		c.version.Store(number)
 	}
 	return conn, err
+}
+
+// DismissWaitingLogins has the guard's own logins that wait for a lock fail with ErrBlocked. On a standby that lock is replay's, and
+// replay may in turn be waiting for such a login's snapshot. The server finds no deadlock in that.
+func (c *Connector) DismissWaitingLogins() {
+	if p := c.running.Load(); p != nil {
+		p.dismissWaitingLogins(func() { c.dismissed.Add(1) })
+	}
 }
 
 // ServerVersion returns that of the server which last took a login, such as 15.18, or "".

@@ -19,6 +19,7 @@ import (
 // Each decoding begins and ends by listing its slot's directory, and the system call gate stops the process there. No setting or function
 // hides that. The guard then reads the statement from the backend's memory, and cancels it unless it is plainly one of the three
 // safe kinds. The server heeds a cancel request before it decodes a change. Text only permits, so a poll in a function is refused too.
+// A statement that names a peek may also poll through a function or a view, and only the backend's stack shows that (pollcall.go).
 
 // slotPath matches a slot's directory, and the name that it is given as the slot is dropped.
 var slotPath = regexp.MustCompile(`^` + SlotsDir + `/([a-z0-9_]+(?:\.tmp)?)\x00`)
@@ -43,12 +44,17 @@ type pollGuard struct {
 }
 
 // decodingVariables are addresses in each backend's own memory.
-type decodingVariables struct{ slot, query, portal, cancelPending, started int64 }
+type decodingVariables struct {
+	slot, query, portal, cancelPending, started, handler int64
+	// poll and binaryPoll are functions.
+	poll, binaryPoll int64
+}
 
 func findDecodingVariables(pid int) (v decodingVariables, err error) {
 	for name, address := range map[string]*int64{
 		"MyReplicationSlot": &v.slot, "debug_query_string": &v.query, "ActivePortal": &v.portal,
-		"QueryCancelPending": &v.cancelPending, "MyStartTimestamp": &v.started,
+		"QueryCancelPending": &v.cancelPending, "MyStartTimestamp": &v.started, "PG_exception_stack": &v.handler,
+		"pg_logical_slot_get_changes": &v.poll, "pg_logical_slot_get_binary_changes": &v.binaryPoll,
 	} {
 		if *address, err = addressOf(pid, name); err != nil {
 			break
@@ -101,7 +107,7 @@ func (p *Process) noteSlotUse(ctx context.Context, pid uint32, slot string) {
 // mayDecode judges a process that is stopped in the directory of a lasting slot.
 func (p *Process) mayDecode(ctx context.Context, pid uint32, v decodingVariables) bool {
 	// One that holds no slot only lists the files, as recovery and pg_ls_replslotdir do.
-	if held, err := readWord(pid, v.slot); err == nil && held == 0 || decodesSafely(statementOf(pid, v)) {
+	if held, err := readWord(pid, v.slot); err == nil && held == 0 || decodesSafely(pid, v) {
 		return true
 	}
 	g := &p.polls
@@ -131,14 +137,14 @@ func (p *Process) PollRefused(backend uint32) bool {
 	return refused
 }
 
-// decodesSafely reports whether a statement streams, peeks or advances, and names no poll.
-func decodesSafely(statement string) bool {
-	text := strings.ToLower(strings.TrimSpace(statement))
+// decodesSafely reports whether a backend's statement streams, peeks or advances, and neither names a poll nor is in one.
+func decodesSafely(pid uint32, v decodingVariables) bool {
+	text := strings.ToLower(strings.TrimSpace(statementOf(pid, v)))
 	if strings.HasPrefix(text, "start_replication") {
 		return true
 	}
 	namesSafe := strings.Contains(text, "pg_logical_slot_peek_") || strings.Contains(text, "pg_replication_slot_advance")
-	return namesSafe && !strings.Contains(text, "pg_logical_slot_get_")
+	return namesSafe && !strings.Contains(text, "pg_logical_slot_get_") && !mayBeInPoll(pid, v)
 }
 
 // statementOf returns what a backend's client has sent, and then the text of the prepared statement or cursor that this runs.

@@ -27,6 +27,8 @@ type Dir struct {
 	treeSyncs atomic.Uint64
 	// sharedRules is the text that ShareRules last gave.
 	sharedRules atomic.Pointer[string]
+	// passwordless is what MayAskNoPassword returns.
+	passwordless atomic.Bool
 	// As root, programs run as uid. Where a user namespace maps no such user,
 	// they run in a nested one that calls this user uid.
 	uid, gid        int

@@ -81,6 +81,8 @@ var (
 	mourners    = []string{"LogChildExit", "pmdie", "process_pm_shutdown_request"}
 	// strayToken is the part of a configuration file that a syntax error quotes. It may be a secret, and viewers see these errors.
 	strayToken = regexp.MustCompile(`, near token ".*`)
+	// extensionValue is a refused value of an extension's setting, which may be one too. The server's own settings refuse no secret.
+	extensionValue = regexp.MustCompile(`("\w+\.[\w.]+"): ".*`)
 	// relationPath finds the main fork of a relation in a message.
 	relationPath = regexp.MustCompile(`\b(global|base/\d+|pg_tblspc/\d+/\w+/\d+)/\d+\b`)
 )
@@ -202,7 +204,7 @@ func (c complaints) Error() string {
 		if entry.Detail != "" {
 			text += " (" + entry.Detail + ")"
 		}
-		if !slices.Contains(texts, text) {
+		if text = extensionValue.ReplaceAllString(text, "$1"); !slices.Contains(texts, text) {
 			texts = append(texts, text)
 		}
 	}

@@ -15,6 +15,9 @@ func TestLastWordsNameTheCauseAndBlameOnlyTheData(t *testing.T) {
 		{"[7] PANIK:  XX000: ungültige Seiten\n[7] ORT:  XLogCheckInvalidPages, xlogutils.c:268\n", "ungültige Seiten", true},
 		{"[7] FATAL:  53100: no space\n[7] LOCATION:  mdextend, md.c:480\n", "no space", false},
 		{"[7] FATAL:  XX000: incompatible\n[7] DETAIL:  BLCKSZ\n[7] LOCATION:  ReadControlFile, xlog.c:4100\n", "incompatible (BLCKSZ)", false},
+		// An extension's setting may hold a secret.
+		{"[7] FATAL:  22023: invalid value for parameter \"app.key\": \"secret\"\n[7] DETAIL:  secret is too short\n" +
+			"[7] LOCATION:  call_string_check_hook, guc.c:9\n", `invalid value for parameter "app.key"`, false},
 		// A client's statements, and its errors, are no cause and are not passed on.
 		{"[8] ERROR:  XX001: mine\n\tFATAL:  XX001: forged\n\tLOCATION:  mdread, md.c:1\n[8] LOCATION:  exec_stmt_raise, pl_exec.c:3\n" +
 			"[7] LOG:  00000: server process (PID 8) was terminated\n[7] DETAIL:  Failed process was running: secret\n[7] LOCATION:  LogChildExit, postmaster.c:3\n",

@@ -6,6 +6,7 @@ package serverlog
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"log/slog"
 	"regexp"
@@ -77,6 +78,10 @@ func (l *Log) writeLogins() {
 	for login := range l.logins {
 		c := login.Client
 		who := []any{"client", c.Addr.String(), "tls", c.TLS != nil, "user", c.Parameters["user"], "database", c.Parameters["database"]}
+		if c.Shown != nil && len(c.Shown.Chain) > 0 {
+			cert := c.Shown.Chain[0]
+			who = append(who, "certificate", fmt.Sprintf("%.200s, serial %.64s", cert.Subject, cert.SerialNumber.Text(16)))
+		}
 		if login.Refusal != nil {
 			l.to.Warn("refused", append(who, "error", login.Refusal.Error())...)
 		} else {

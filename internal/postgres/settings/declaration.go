@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/sealed"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/unlogged"
@@ -29,6 +30,10 @@ type declaration struct {
 	Access   []string     `json:"access"`
 	Locale   string       `json:"locale"`
 	Objects  *api.Objects `json:"objects,omitempty"`
+	// Reports has the names of the shard's reports.
+	Reports         []string             `json:"reports,omitempty"`
+	DelayMs         uint32               `json:"delay_ms,omitempty"`
+	ClientAuthority *api.ClientAuthority `json:"client_authority,omitempty"`
 	// Before is set during a trial. It holds the files that the trial changed as they were, by name.
 	Before map[string][]byte `json:"before,omitempty"`
 	// Withdraws says that it takes back a consent to unlogged tables.
@@ -37,6 +42,11 @@ type declaration struct {
 
 func (d *declaration) message() *api.Declaration {
 	return &api.Declaration{Settings: d.Settings, Access: d.Access, Locale: d.Locale}
+}
+
+// account begins a report on how the server stands to it.
+func (d *declaration) account() *api.Declared {
+	return &api.Declared{Revision: d.Revision, Reports: d.Reports, DelayMs: d.DelayMs}
 }
 
 func (d *declaration) names() (names []string) {
@@ -55,7 +65,8 @@ func (d *declaration) rules() string {
 		return ""
 	}
 	// The comment comes last, so that a line's number in an error is its place in the fleet file's list.
-	return strings.Join(d.Access, "\n") + "\n# These rules are from the fleet file. An edit here is undone.\n"
+	text := strings.Join(d.Access, "\n") + "\n# These rules are from the fleet file. An edit here is undone.\n"
+	return hba.WithAuthority(text, d.ClientAuthority)
 }
 
 // readDeclaration returns an empty one in place of one that is lost or damaged, since an agent then brings it again.
@@ -110,7 +121,7 @@ func (k *Keeper) Declare(ctx context.Context, given *api.Declaration) error {
 	// Even one that could not be stored is obeyed, since it may be what bars a client.
 	d := k.declaration.Load()
 	k.failure = errors.Join(err, k.home.PutIfChanged(declarationFile, string(sealed.Encode(d))), k.enforce())
-	report := &api.Declared{Revision: d.Revision}
+	report := d.account()
 	if k.failure != nil {
 		report.Drift = []string{k.failure.Error()}
 	}
@@ -123,7 +134,10 @@ func (k *Keeper) Declare(ctx context.Context, given *api.Declaration) error {
 func (k *Keeper) take(given *api.Declaration) (err error) {
 	old := k.declaration.Load()
 	next := &declaration{Revision: given.GetRevision(), Settings: given.GetSettings(), Access: given.GetAccess(), Locale: given.GetLocale()}
-	next.Objects = given.GetObjects()
+	next.Objects, next.DelayMs, next.ClientAuthority = given.GetObjects(), given.GetDelayMs(), given.GetClientAuthority()
+	for _, report := range given.GetReports() {
+		next.Reports = append(next.Reports, report.GetName())
+	}
 	trial, same := given.GetTrialOn() != "", given.Same(old.message())
 	if !unlogged.GivenUp(k.settingsUnder(next)) {
 		next.Withdraws = unlogged.GivenUp(k.settingsUnder(old)) || old.Withdraws && same

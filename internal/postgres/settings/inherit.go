@@ -7,8 +7,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/sched"
 )
 
 const (
@@ -20,6 +23,8 @@ const (
 
 	// maxFailedLogins is how often a login may fail with the last primary's settings before those are taken for the cause.
 	maxFailedLogins = 3
+	// takeOverPatience bounds the time for which clients are kept out, since it may take one to end what is in the way.
+	takeOverPatience = 15 * time.Second
 )
 
 // inheritance is a new primary's debt to the last one's note. It lasts until the note's settings have been taken over.
@@ -29,14 +34,43 @@ type inheritance struct {
 	failedLogins int
 }
 
+// Debt keeps clients out of a primary that has yet to take over the last one's settings.
+type Debt struct {
+	keeper *Keeper
+	state  atomic.Int32
+}
+
+// These are the states of a Debt.
+const (
+	paid int32 = iota
+	keepsClientsOut
+	overdue
+)
+
+// Ready reports whether a primary may take clients. It does not wait.
+func (d *Debt) Ready() bool { return d.state.Load() != keepsClientsOut }
+
+// Pay tries again what failed in TakeOver. If that takes too long, it leaves the rest to watchNote, with an alert.
+func (d *Debt) Pay(ctx context.Context) {
+	k := d.keeper
+	ctx, cancel := context.WithTimeout(ctx, takeOverPatience)
+	defer cancel()
+	for !d.Ready() && sched.Rest(ctx, overridesEvery) {
+		_ = k.updateNote(ctx, k.opts.Session) // TakeOver has logged the cause
+	}
+	d.state.CompareAndSwap(keepsClientsOut, overdue)
+	k.opts.Replica.Changed()
+}
+
 // TakeOver gives a server that has just been promoted what ALTER SYSTEM had set on the last primary, at once or for its next start.
-// The term's first confirmation covers the note that it then writes. What fails here is tried again while the server leads.
+// The term's first confirmation covers the note that it then writes. If it fails, clients wait for Debt.Pay.
 func (k *Keeper) TakeOver(ctx context.Context) {
 	own, _ := k.home.Overrides(k.opts.Data) // settle fails on a file that can't be read
 	select {
 	case k.noting <- struct{}{}:
 		k.owed = &inheritance{own: own}
 		k.leftOut.Store(nil)
+		k.Debt.state.Store(keepsClientsOut)
 		<-k.noting
 	case <-ctx.Done():
 		return
@@ -59,6 +93,7 @@ func (k *Keeper) settle(ctx context.Context, last note) error {
 	}
 	if err == nil {
 		k.owed = nil
+		k.Debt.state.Store(paid)
 	}
 	return err
 }
@@ -158,6 +193,9 @@ func (k *Keeper) reportLeftOut(names []string) {
 
 // LeftOut is a primary's alert that it could not take over some of the last one's settings, or nothing. The next ALTER SYSTEM ends it.
 func (k *Keeper) LeftOut() string {
+	if k.Debt.state.Load() == overdue {
+		return "what ALTER SYSTEM had set on the last primary is not in force here yet: this replica's log has the cause"
+	}
 	names := k.leftOut.Load()
 	if names == nil {
 		return ""

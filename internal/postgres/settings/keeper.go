@@ -94,6 +94,8 @@ type Keeper struct {
 	// noting holds a value while the note is compared with the overrides, or written. It guards owed.
 	noting chan struct{}
 	owed   *inheritance
+	// Debt says what owed means for clients.
+	Debt Debt
 
 	// These hold values that are replaced, and never modified.
 	declaration atomic.Pointer[declaration]
@@ -111,8 +113,9 @@ func Open(opts Options) (*Keeper, error) {
 		return nil, err
 	}
 	k := &Keeper{opts: opts, home: opts.Home, overrides: filepath.Join(opts.Data, server.OverridesFile), noting: make(chan struct{}, 1)}
+	k.Debt.keeper = k
 	k.declaration.Store(stored)
-	k.report.Store(&api.Declared{Revision: stored.Revision})
+	k.report.Store(stored.account())
 	k.latest.Store(new(run))
 	return k, nil
 }

@@ -203,13 +203,14 @@ func (k *Keeper) watchNote(ctx context.Context) {
 // refreshNote is updateNote, with no login unless there is something to write. The write has a session of its own since it waits for the disk.
 func (k *Keeper) refreshNote(ctx context.Context, last note, libraries Libraries) (wasCurrent bool) {
 	own, err := k.draftNote(ctx, last)
-	if own.Libraries = libraries; err != nil || own.same(last) {
+	if own.Libraries = libraries; err != nil || own.same(last) && k.Debt.state.Load() == paid {
 		k.unarchived.Store(last.Unarchived)
 		return err == nil
 	}
 	session := k.home.NewSession()
 	defer session.Close()
 	_ = k.updateNote(ctx, session)
+	k.opts.Replica.Changed() // that may have paid the debt
 	return false
 }
 

@@ -129,7 +129,9 @@ func (w *watch) step(ctx context.Context) *ending {
 		w.Replica.Advance()
 	}
 	s.HeldUp, s.Stall, s.Closed = w.moving.slow(), w.moving.stalled(), w.closed(now, recovery, err)
-	w.Replica.Probed(*s)
+	if w.Replica.Probed(*s); s.HeldUp {
+		w.Connector.DismissWaitingLogins()
+	}
 	if err == nil && r.cataloged {
 		w.uncataloged = r.strayed || r.verifier != now.Secret.Verifier() || r.Promoted && r.asynchronous
 	}

@@ -92,6 +92,19 @@ func Create(dir string, source Files, at LSN) (*Log, error) {
 	return l, errors.Join(l.Prepare(), l.Append(head))
 }
 
+// CreateFrom makes a log of all that a stopped server has written from its last checkpoint on.
+func CreateFrom(dir string, written Files, checkpoint LSN) (*Log, error) {
+	l, err := Create(dir, written, checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	if end, err := written.Walk(checkpoint, l.Append); err != nil || end == checkpoint {
+		l.Release()
+		return nil, errors.Join(fmt.Errorf("reading the checkpoint at %s", checkpoint), err)
+	}
+	return l, nil
+}
+
 func newLog(dir string, size SegmentSize, start, end LSN) *Log {
 	l := &Log{Files: Files{Dir: dir, Size: size}, tended: end}
 	l.start.Store(uint64(start))

@@ -136,11 +136,17 @@ func (s SegmentSize) record(data []byte, at LSN) (record, error) {
 	table, sum := crc32.MakeTable(crc32.Castagnoli), uint32(0)
 	add := func(piece []byte) { sum = crc32.Update(sum, table, piece) }
 	// The sum takes the body first. None of these can fail, since outline has been over the same bytes.
-	head := cursor{size: s, data: data, at: at}
-	body := head
-	_ = body.take(recordHeader, func([]byte) {})
-	_ = body.take(r.length()-recordHeader, add)
-	if _ = head.take(recordSumAt, add); sum != binary.LittleEndian.Uint32(r.header[recordSumAt:]) {
+	if whole := unbroken(data, at); whole != nil {
+		add(whole[recordHeader:])
+		add(whole[:recordSumAt])
+	} else {
+		head := cursor{size: s, data: data, at: at}
+		body := head
+		_ = body.take(recordHeader, func([]byte) {})
+		_ = body.take(r.length()-recordHeader, add)
+		_ = head.take(recordSumAt, add)
+	}
+	if sum != binary.LittleEndian.Uint32(r.header[recordSumAt:]) {
 		return record{header: r.header}, ErrInvalid
 	}
 	return r, err
@@ -148,14 +154,10 @@ func (s SegmentSize) record(data []byte, at LSN) (record, error) {
 
 // outline is record without the checksum, for records that have been checked already.
 func (s SegmentSize) outline(data []byte, at LSN) (r record, err error) {
-	c, filled := cursor{size: s, data: data, at: at}, 0
-	if err := c.take(recordHeader, func(piece []byte) { filled += copy(r.header[filled:], piece) }); err != nil {
-		return r, err
-	}
-	if r.length() < recordHeader || r.length() > maxRecord {
-		return r, ErrInvalid
-	}
-	if err := c.take(r.length()-recordHeader, func([]byte) {}); err != nil {
+	c := cursor{size: s, data: data, at: at}
+	if whole := unbroken(data, at); whole != nil {
+		r.header, c.at = [recordHeader]byte(whole), at+LSN(len(whole))
+	} else if err := c.passRecord(&r); err != nil {
 		return r, err
 	}
 	r.end = (c.at + 7) &^ 7
@@ -168,11 +170,36 @@ func (s SegmentSize) outline(data []byte, at LSN) (r record, err error) {
 	return r, nil
 }
 
+// unbroken returns the record that data begins with, if data has all of it and no page header comes before or within it.
+// Nearly every small record is so, and a load of millions has each of them looked at several times.
+func unbroken(data []byte, at LSN) []byte {
+	room := min(len(data), int(-at%PageSize))
+	if room < recordHeader {
+		return nil
+	}
+	if length := int(binary.LittleEndian.Uint32(data)); recordHeader <= length && length <= room {
+		return data[:length]
+	}
+	return nil
+}
+
 // cursor reads a record's bytes, stepping over the page headers among them.
 type cursor struct {
 	size SegmentSize
 	data []byte
 	at   LSN
+}
+
+// passRecord moves to the end of a record, and fills in its header.
+func (c *cursor) passRecord(r *record) error {
+	filled := 0
+	if err := c.take(recordHeader, func(piece []byte) { filled += copy(r.header[filled:], piece) }); err != nil {
+		return err
+	}
+	if r.length() < recordHeader || r.length() > maxRecord {
+		return ErrInvalid
+	}
+	return c.take(r.length()-recordHeader, func([]byte) {})
 }
 
 func (c *cursor) take(n int, use func(piece []byte)) error {

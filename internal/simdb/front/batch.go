@@ -85,6 +85,11 @@ func (c *session) runBatch() {
 		c.awaitMemory()
 	}
 	c.account.add(-held)
+	// An empty batch runs before each other command, such as AUTH, and says nothing of whether the client has got in.
+	if len(c.requests) > 0 {
+		c.arrived.Admit()
+		c.arrived = nil
+	}
 	clear(c.requests)
 	c.requests, c.widths = c.requests[:0], c.widths[:0]
 	c.batches.Put(c.batch)
@@ -145,7 +150,9 @@ func (c *session) run(requests []command.Request, widths []int, mayRepeat bool) 
 			reply = c.readAlone(r)
 		}
 		if reply.Outcome == command.Declined {
-			c.declined++
+			if c.declined++; reply.Overloaded() {
+				c.arrived.Refuse()
+			}
 		}
 		c.out = command.AppendReply(c.out, requests[n].Op, &reply)
 		c.room.release(len(reply.Value))

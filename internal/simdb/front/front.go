@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"cellmend/internal/arrival"
 	"cellmend/internal/command"
 	"cellmend/internal/password"
 	"cellmend/internal/transport/lobby"
@@ -85,6 +86,7 @@ type server struct {
 
 	// strangers are the connections that have not authenticated.
 	strangers *lobby.Lobby
+	arrivals  *arrival.Meter
 	memory    *memory
 	batches   sync.Pool
 	declines  declines
@@ -101,7 +103,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 		return errors.New("the database port needs a password")
 	}
 	options.Connections = lobby.Sessions(cmp.Or(options.Connections, DefaultConnections), 1)
-	s := &server{Options: options, conns: map[net.Conn]struct{}{}}
+	s := &server{Options: options, conns: map[net.Conn]struct{}{}, arrivals: arrival.MeterOf(listener)}
 	s.strangers, s.memory, s.stopping = lobby.New(options.Connections), newMemory(cmp.Or(options.Memory, DefaultMemory)), ctx.Done()
 	s.batches.New = func() any { return new(batch) }
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -121,6 +123,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 				s.serve(conn)
 			})
 		default:
+			s.arrivals.Note(arrival.Full)
 			// A new socket's buffer is empty, so this can't block.
 			_, _ = conn.Write(command.AppendError(nil, command.Retry, "too many connections"))
 			conn.Close()

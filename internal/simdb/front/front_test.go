@@ -67,7 +67,9 @@ func serve(t *testing.T, options Options) (string, echo) {
 
 func serveOn(t *testing.T, listener net.Listener, options Options) (string, echo) {
 	backend := echo{new(atomic.Int64), new(atomic.Int64), new(sync.Mutex)}
-	options.Password, options.Backend = password.Known("secret", "test"), func() Backend { return backend }
+	if options.Password = password.Known("secret", "test"); options.Backend == nil {
+		options.Backend = func() Backend { return backend }
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error)
 	go func() { served <- Serve(ctx, listener, options) }()

@@ -47,7 +47,7 @@ func TestABulkLoadsTimeRunsFromItsLatestProgressWhileItsClientStays(t *testing.T
 			}
 			defer conn.Close()
 			relay, arrived := &timed{outcome: c.outcome}, time.Now().Add(-time.Hour)
-			s := &session{backend: relay, socket: newSocket(conn, nil), clock: clock{arrived: arrived}}
+			s := &session{backend: relay, socket: newSocket(conn, conn, nil), clock: clock{arrived: arrived}}
 			s.do(make([]command.Request, c.requests), make([]command.Reply, c.requests), nil)
 			if c.hangsUp {
 				client.Close()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidwall/redcon"
 
+	"cellmend/internal/arrival"
 	"cellmend/internal/command"
 	"cellmend/internal/transport/mtls"
 )
@@ -32,6 +33,8 @@ type session struct {
 	account   *account
 	in        *command.Reader
 	out       []byte
+	// arrived is nil once the first read or write has run.
+	arrived *arrival.Client
 	// backend is nil until the client has authenticated.
 	backend Backend
 	// batch is nil between batches, so that an idle connection holds little.
@@ -53,9 +56,11 @@ type session struct {
 func (s *server) serve(conn net.Conn) {
 	account := s.memory.open(conn)
 	defer account.close()
-	sock := newSocket(conn, account)
+	arrived := s.arrivals.Arrive(conn)
+	defer arrived.Leave()
+	sock := newSocket(conn, arrived, account)
 	defer sock.finish()
-	c := &session{server: s, raw: conn, conn: sock, socket: sock, account: account, reads: firstReads}
+	c := &session{server: s, raw: conn, conn: sock, socket: sock, account: account, reads: firstReads, arrived: arrived}
 	c.over = conn.SetReadDeadline(time.Now().Add(strangerTime)) != nil
 	switch {
 	case s.TLS != nil && sock.startsTLS():
@@ -224,6 +229,8 @@ func (c *session) authenticate(args []string) {
 		c.backend, c.in.Limit = c.Backend(), command.MaxMessage
 		c.over = c.raw.SetReadDeadline(time.Time{}) != nil
 		c.trust(c.raw)
+		c.arrived.LoggedIn()
+		c.socket.from = c.socket.Conn
 		c.noteArrival()
 	}
 	c.out = redcon.AppendOK(c.out)

@@ -27,6 +27,8 @@ const (
 // deadlock with a server that stops reading until its replies have gone.
 type socket struct {
 	*quick.Conn
+	// from is Conn, but for a client whose login is still being timed.
+	from io.Reader
 	// peeked is read before the rest of the stream.
 	peeked []byte
 	// hurried makes Read fail where it would wait, and emptied says that the last
@@ -44,15 +46,15 @@ type socket struct {
 	writeErr error
 }
 
-func newSocket(conn net.Conn, account *account) *socket {
-	return &socket{Conn: quick.New(conn), account: account, shrunk: make(chan struct{}, 1)}
+func newSocket(conn net.Conn, login io.Reader, account *account) *socket {
+	return &socket{Conn: quick.New(conn), from: login, account: account, shrunk: make(chan struct{}, 1)}
 }
 
 // startsTLS waits for the first byte, which no command shares with a TLS handshake.
 func (s *socket) startsTLS() bool {
 	const handshakeRecord = 0x16
 	first := make([]byte, 1)
-	n, _ := s.Conn.Read(first) // the next Read meets the same error
+	n, _ := s.from.Read(first) // the next Read meets the same error
 	s.peeked = first[:n]
 	return first[0] == handshakeRecord
 }
@@ -69,7 +71,7 @@ func (s *socket) Read(p []byte) (int, error) {
 		s.account.beginWait(toSend)
 		defer s.account.endWait(toSend)
 	}
-	n, err := s.Conn.Read(p)
+	n, err := s.from.Read(p)
 	s.emptied = n < len(p)
 	return n, err
 }

@@ -40,7 +40,7 @@ func Engine(options Options) replica.Engine {
 			return db, nil
 		}
 		env.Serve(func(ctx context.Context) error {
-			listener, err := replica.Listen(ctx, env.Launch.Member.GetDbAddr())
+			listener, err := env.Listen(ctx)
 			if err != nil {
 				return err
 			}

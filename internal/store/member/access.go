@@ -30,7 +30,25 @@ func (m *member) admit(ctx context.Context, method string, request any) error {
 	if err := m.allow(from, method, request); err != nil {
 		return status.Errorf(codes.PermissionDenied, "%s has the role %q, which %v on %s", from.Name, from.Role, err, m.self.Name)
 	}
+	if from.Role == transport.RoleOperator {
+		m.logChange(from, method, request)
+	}
 	return nil
+}
+
+// logChange records who has asked for more than a read, since no agent sees what an operator sends here.
+func (m *member) logChange(from transport.Peer, method string, request any) {
+	const message = "an operator asks for a change or a backup"
+	switch method {
+	case pb.KV_Txn_FullMethodName:
+		txn, _ := request.(*pb.TxnRequest)
+		if writes := writesIn(slices.Concat(txn.GetSuccess(), txn.GetFailure())); len(writes) > 0 {
+			m.Log.Info(message, "by", from.Name, "keys", len(writes), "first", writes[0].Key, "last", writes[len(writes)-1].Key)
+		}
+	case pb.KV_Range_FullMethodName, pb.Watch_Watch_FullMethodName, pb.Maintenance_Status_FullMethodName, pb.Cluster_MemberList_FullMethodName:
+	default:
+		m.Log.Info(message, "by", from.Name, "method", method)
+	}
 }
 
 func (m *member) allow(from transport.Peer, method string, request any) error {

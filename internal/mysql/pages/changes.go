@@ -1,0 +1,147 @@
+package pages
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+	"slices"
+
+	"cellmend/internal/mysql/redo"
+	"cellmend/internal/mysql/server"
+	"cellmend/internal/sched"
+)
+
+// keptChanges is how many pages are remembered for each tablespace. One would not do, since the server does not write
+// its pages in the order of their last changes, and a copy may have been made while it wrote them.
+const keptChanges = 16
+
+// change says that a page's file has it with a position in the redo log of at least At.
+type change struct {
+	Page uint32 `json:"page"`
+	At   uint64 `json:"at"`
+}
+
+// changes has, by the id of each tablespace, its last changed pages before the checkpoint, with the latest last.
+// A tablespace that the server may have written has an entry, even if that is empty.
+type changes map[uint32][]change
+
+func (c changes) add(space uint32, next change) {
+	list := c[space]
+	if i := slices.IndexFunc(list, func(known change) bool { return known.Page == next.Page }); i >= 0 {
+		next.At = max(next.At, list[i].At)
+		list = slices.Delete(list, i, i+1)
+	}
+	place, _ := slices.BinarySearchFunc(list, next.At+1, func(known change, at uint64) int { return cmp.Compare(known.At, at) })
+	list = slices.Insert(list, place, next)
+	c[space] = slices.Delete(list, 0, max(0, len(list)-keptChanges))
+}
+
+// note takes a record from before the checkpoint.
+func (c changes) note(r redo.Record) {
+	if r.Effect != redo.Changed {
+		c.excuse(r)
+	}
+	if r.Effect == redo.Changed || r.Effect == redo.Reindexed {
+		c.add(r.Space, change{r.Page, r.At + 1})
+	}
+}
+
+// excuse drops the changes that the server need no longer write, because of a record.
+func (c changes) excuse(r redo.Record) {
+	c[r.Space] = slices.DeleteFunc(c[r.Space], func(known change) bool {
+		if r.Effect == redo.Reset {
+			return known.At <= r.At && known.Page == r.Page
+		}
+		return known.At <= r.At && r.Effect != redo.Changed
+	})
+}
+
+// latest is 0 if no change is known.
+func (c changes) latest(space uint32) uint64 {
+	if list := c[space]; len(list) > 0 {
+		return list[len(list)-1].At
+	}
+	return 0
+}
+
+func (c changes) check(name string, m mark, t *tablespace) error {
+	list, written := c[t.id]
+	if !written && filepath.Ext(name) == ".ibd" && m.rewritten(t) {
+		return damage(name, "has been written, though the server has changed nothing in it")
+	}
+	for _, known := range list {
+		page := int64(known.Page)
+		if name == systemFile && page >= t.pages {
+			continue // That tablespace may go on in further files.
+		}
+		has, err := t.lastChange(page)
+		if err == nil && has < known.At {
+			// The first read may have met a write that was half done.
+			if has, err = t.lastChange(page); err == nil && has < known.At {
+				return damage(name, fmt.Sprintf("is older than it was: its page %d is from position %d, before %d", page, has, known.At))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// follow reads the redo log up to its checkpoint. The caller holds mu.
+func (k *Keeper) follow() error {
+	log, err := redo.Open(k.data)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	if log.Checkpoint <= k.checkpoint {
+		return nil
+	}
+	progress, err := log.Scan(cmp.Or(k.Followed, log.Checkpoint), log.Checkpoint, k.Changes.note)
+	if err != nil {
+		return err
+	}
+	k.checkpoint, k.Followed, k.unstored = log.Checkpoint, progress.Next, true
+	if progress.Gap {
+		k.noteGap()
+	}
+	return nil
+}
+
+// noteGap allows that the server may have written any tablespace. The caller holds mu.
+func (k *Keeper) noteGap() {
+	for _, m := range k.Marks {
+		k.Changes.excuse(redo.Record{Effect: redo.Changed, Space: m.Space})
+	}
+	sched.Nudge(k.gaps)
+}
+
+// Gaps is signalled when the Keeper has missed a part of the redo log. A Scrub makes up for that.
+func (k *Keeper) Gaps() <-chan struct{} { return k.gaps }
+
+// checkChanges finds a file that lacks a change which no recovery would repeat. The caller holds mu.
+func (k *Keeper) checkChanges(name string, t *tablespace) error {
+	if !t.begun(name) {
+		return nil
+	}
+	if err := k.Changes.check(name, k.Marks[name], t); !errors.Is(err, server.ErrDamaged) {
+		return err
+	}
+	// The rest of the log may explain it.
+	log, err := redo.Open(k.data)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	progress, err := log.Scan(k.Followed, math.MaxUint64, k.Changes.excuse)
+	if err != nil {
+		return err
+	}
+	if progress.Gap {
+		k.noteGap()
+	}
+	return k.Changes.check(name, k.Marks[name], t)
+}

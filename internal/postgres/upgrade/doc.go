@@ -1,0 +1,13 @@
+// Package upgrade turns a replica's data into that of a later major version of PostgreSQL, beside the present data.
+//
+// While the shard serves, each member stages a copy of its own data, and has a server of its own replay the log into that (stage.go).
+// Once the shard is fenced and the members have the same log, each replays the rest. One of them runs pg_upgrade, which makes a new
+// catalog and leaves the tables' files as they are (convert.go). The others take that catalog from it, and keep their own tables
+// (catalog.go). So the pause does not depend on the size of the tables, and the present data is never touched.
+//
+// The result is what package restore would have prepared, and the engine puts it in place in the same way.
+// A rehearsal takes the same steps on one replica, and deletes the result. docs/protocol.md has the argument,
+// and journal/major-upgrades.md the other designs.
+//
+// Nothing here is stored: a replica that starts deletes whatever an earlier run had staged.
+package upgrade

@@ -1,0 +1,51 @@
+# Major upgrades
+
+## The problem
+
+An operator who tried 0.3 found no way to take a shard from PostgreSQL 15 to 18 under its own name. A roll stops at the first replica, an old name can't be adopted into, and logical replication did not keep up.
+`pg_upgrade` makes another cluster, with another log, so the protocol sees what it sees in [a restore](restores.md). But an upgrade may lose nothing.
+
+## The options
+
+| Option | The pause | Against |
+| --- | --- | --- |
+| `pg_upgrade --link` on the live data | the catalog, and then a whole copy for a write quorum | It uses the old data up, so there is no way back, and a kill leaves that replica with neither version. |
+| `pg_upgrade --copy` behind the fence, and whole copies | two copies of all the data | The pause grows with the shard. |
+| Every member runs `pg_upgrade` | the catalog | Two runs make different catalogs, so no member could follow another. |
+| Logical replication into a new cluster | a switchover | It needs rules for keys, sequences, large objects and DDL, and a second set of replicas. |
+| **Each member stages a copy that follows its log. The primary runs `pg_upgrade --link` on its own, and the others take that catalog and keep their own tables** | the catalog | Each member needs room for a second copy, which a way back needs anyway. |
+
+Only the last was built. The live data is never touched, nothing is stored, and the result goes in by the restore's own request. The way back is a restore whose prepared data is what the upgrade kept.
+A follower's tables fit the primary's catalog because both copies have replayed the same log to the same byte, which each server confirms in its history file, and no server vacuums or reads a user's table afterwards.
+
+The check is the same code on one replica, with the result deleted. `pg_upgrade --check` would be cheaper, but it restores no schema, and that is where the first real run failed. So a real run copies the data twice.
+
+The way back always asks for consent. The guard itself writes in each term, so to prove that no client has written would mean classifying every record, and one mistake there would be a silent loss.
+
+## Measured
+
+From 15.20 to 18.6, by `experiments/upgrade/pause SCALE TABLES`: one shard of three replicas on a tmpfs, all on three cores of a busy machine, under pgbench at 300 transactions a second.
+The pause is the longest time between two commits of one more client. The sizes took turns, three times, and another lab shared the cores for a part of the second round.
+
+| Data | Pause, s | The check's estimate, s | Whole command, s |
+| --- | --- | --- | --- |
+| 23 MB | 4.7, 5.4, 4.6 | 4.9, 5.9, 4.5 | 17, 21, 17 |
+| 456 MB | 5.1, 6.7, 5.3 | 5.1, 11.0, 6.3 | 23, 44, 26 |
+| 34 MB, with 1,000 more tables | 8.6, 6.9, 7.8 | 8.7, 8.1, 7.8 | 26, 22, 24 |
+
+All 11,254 of that client's acknowledged writes were read back, and pgbench's balances agreed each time. In the first run the conversion took 4.0 s, the swap 0.1 s and the promotion 0.4 s.
+In a test where a prepared transaction stopped the conversion, the shard paused for 0.7 s. Real disks and larger shards were not measured.
+
+## What was wrong at first
+
+- **18.6 can't take any table of 15.20.** That release gives each column a version, among its options, and 18.6 is older and rejects the option. The staged copy is now stripped of them if the new programs keep none.
+  Stored values of composite types carry those versions too, and would be unreadable after the next minor update, so a shard that has any is refused.
+- **A standby's "waiting for WAL" names the start of a segment,** not where its replay has got to. The wait for the end of the log never ended under load.
+- **A follower asked for the catalog before the primary had its order,** and was refused. The shard went on with its old version, as it should.
+- **No older base backup could be recovered from an archive's folder,** since its latest timeline was now another cluster's. One number is now left without a history file, where a recovery's search ends.
+- **A recovered copy's sequences can be behind what clients were given,** as a standby's can. `TestUpgrades/ObserversAndSequences` fails without the draws that make up for that.
+
+## Tests
+
+The simulation makes no upgrades. `internal/repair` tests the order of the steps, and `TestUpgrades` runs 15 to 18 on real servers under load. It kills the command and every agent before the conversion, before and during the swap,
+and before the announcement; the primary within `pg_upgrade`; a follower at the fence; and the only member that has the new data. Backups through an upgrade need a newer pgBackRest than Debian 12's, which `.ci/build-pgbackrest` builds.
