@@ -901,7 +901,9 @@ type Prepared struct {
 	// When its last transaction ended, or 0 if that is not known.
 	LastCommitUnixMicros int64 `protobuf:"varint,4,opt,name=last_commit_unix_micros,json=lastCommitUnixMicros,proto3" json:"last_commit_unix_micros,omitempty"`
 	// It is the present data in a later major version, and has no point.
-	Upgraded      bool `protobuf:"varint,5,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
+	Upgraded bool `protobuf:"varint,5,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
+	// The term of the last restore that its maker knows of, or 0. Indexes compare only among logs that go on from the same one.
+	LastRestore   uint64 `protobuf:"varint,6,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,6 +971,13 @@ func (x *Prepared) GetUpgraded() bool {
 		return x.Upgraded
 	}
 	return false
+}
+
+func (x *Prepared) GetLastRestore() uint64 {
+	if x != nil {
+		return x.LastRestore
+	}
+	return 0
 }
 
 // ConvertRequest has a fenced replica turn its staged copy into upgraded data, which is then prepared. It is answered with a Preparation,
@@ -1406,13 +1415,14 @@ const file_backup_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
 	"convert_ms\x18\x06 \x01(\x04R\tconvertMs\x12\x14\n" +
-	"\x05notes\x18\a \x03(\tR\x05notes\"\xbc\x01\n" +
+	"\x05notes\x18\a \x03(\tR\x05notes\"\xdf\x01\n" +
 	"\bPrepared\x12/\n" +
 	"\x05point\x18\x01 \x01(\v2\x19.cellmend.v1.RestorePointR\x05point\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\tR\x06branch\x125\n" +
 	"\x17last_commit_unix_micros\x18\x04 \x01(\x03R\x14lastCommitUnixMicros\x12\x1a\n" +
-	"\bupgraded\x18\x05 \x01(\bR\bupgraded\"\xc0\x01\n" +
+	"\bupgraded\x18\x05 \x01(\bR\bupgraded\x12!\n" +
+	"\flast_restore\x18\x06 \x01(\x04R\vlastRestore\"\xc0\x01\n" +
 	"\x0eConvertRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12+\n" +

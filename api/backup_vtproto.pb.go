@@ -253,6 +253,7 @@ func (m *Prepared) CloneVT() *Prepared {
 	r.Branch = m.Branch
 	r.LastCommitUnixMicros = m.LastCommitUnixMicros
 	r.Upgraded = m.Upgraded
+	r.LastRestore = m.LastRestore
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -735,6 +736,9 @@ func (this *Prepared) EqualVT(that *Prepared) bool {
 		return false
 	}
 	if this.Upgraded != that.Upgraded {
+		return false
+	}
+	if this.LastRestore != that.LastRestore {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1605,6 +1609,11 @@ func (m *Prepared) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastRestore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRestore))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Upgraded {
 		i--
 		if m.Upgraded {
@@ -2266,6 +2275,9 @@ func (m *Prepared) SizeVT() (n int) {
 	}
 	if m.Upgraded {
 		n += 2
+	}
+	if m.LastRestore != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRestore))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4245,6 +4257,25 @@ func (m *Prepared) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Upgraded = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRestore", wireType)
+			}
+			m.LastRestore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRestore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -169,7 +169,9 @@ type RestoreRequest struct {
 	// The term of the shard's last restore as the operator was shown it, or 0. Consent holds only for that history.
 	LastRestore uint64 `protobuf:"varint,4,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`
 	// The operator says that the members which do not answer are gone for good. Replicas that have prepared the data take their places.
-	Lost          bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	// With lost: the term and the silent members that the operator was shown. No other is given up.
+	Shown         *Waiver `protobuf:"bytes,6,opt,name=shown,proto3" json:"shown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +239,13 @@ func (x *RestoreRequest) GetLost() bool {
 		return x.Lost
 	}
 	return false
+}
+
+func (x *RestoreRequest) GetShown() *Waiver {
+	if x != nil {
+		return x.Shown
+	}
+	return nil
 }
 
 // UpgradeRequest has a shard's members convert the copies that they have staged, and serve those. It is answered with a Repair.
@@ -341,13 +350,14 @@ const file_restore_proto_rawDesc = "" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12-\n" +
 	"\areplica\x18\x03 \x01(\v2\x13.cellmend.v1.MemberR\areplica\x129\n" +
-	"\arequest\x18\x04 \x01(\v2\x1f.cellmend.v1.RestoreStepRequestR\arequest\"\xb8\x01\n" +
+	"\arequest\x18\x04 \x01(\v2\x1f.cellmend.v1.RestoreStepRequestR\arequest\"\xe3\x01\n" +
 	"\x0eRestoreRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12/\n" +
 	"\x05point\x18\x03 \x01(\v2\x19.cellmend.v1.RestorePointR\x05point\x12!\n" +
 	"\flast_restore\x18\x04 \x01(\x04R\vlastRestore\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xb0\x01\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\x12)\n" +
+	"\x05shown\x18\x06 \x01(\v2\x13.cellmend.v1.WaiverR\x05shown\"\xb0\x01\n" +
 	"\x0eUpgradeRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x0e\n" +
@@ -379,22 +389,24 @@ var file_restore_proto_goTypes = []any{
 	(*BackupRequest)(nil),           // 6: cellmend.v1.BackupRequest
 	(*RestoreStepRequest)(nil),      // 7: cellmend.v1.RestoreStepRequest
 	(*RestorePoint)(nil),            // 8: cellmend.v1.RestorePoint
+	(*Waiver)(nil),                  // 9: cellmend.v1.Waiver
 }
 var file_restore_proto_depIdxs = []int32{
-	4, // 0: cellmend.v1.RelayBackupRequest.asker:type_name -> cellmend.v1.Asker
-	5, // 1: cellmend.v1.RelayBackupRequest.replica:type_name -> cellmend.v1.Member
-	6, // 2: cellmend.v1.RelayBackupRequest.request:type_name -> cellmend.v1.BackupRequest
-	4, // 3: cellmend.v1.RelayRestoreStepRequest.asker:type_name -> cellmend.v1.Asker
-	5, // 4: cellmend.v1.RelayRestoreStepRequest.replica:type_name -> cellmend.v1.Member
-	7, // 5: cellmend.v1.RelayRestoreStepRequest.request:type_name -> cellmend.v1.RestoreStepRequest
-	4, // 6: cellmend.v1.RestoreRequest.asker:type_name -> cellmend.v1.Asker
-	8, // 7: cellmend.v1.RestoreRequest.point:type_name -> cellmend.v1.RestorePoint
-	4, // 8: cellmend.v1.UpgradeRequest.asker:type_name -> cellmend.v1.Asker
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	4,  // 0: cellmend.v1.RelayBackupRequest.asker:type_name -> cellmend.v1.Asker
+	5,  // 1: cellmend.v1.RelayBackupRequest.replica:type_name -> cellmend.v1.Member
+	6,  // 2: cellmend.v1.RelayBackupRequest.request:type_name -> cellmend.v1.BackupRequest
+	4,  // 3: cellmend.v1.RelayRestoreStepRequest.asker:type_name -> cellmend.v1.Asker
+	5,  // 4: cellmend.v1.RelayRestoreStepRequest.replica:type_name -> cellmend.v1.Member
+	7,  // 5: cellmend.v1.RelayRestoreStepRequest.request:type_name -> cellmend.v1.RestoreStepRequest
+	4,  // 6: cellmend.v1.RestoreRequest.asker:type_name -> cellmend.v1.Asker
+	8,  // 7: cellmend.v1.RestoreRequest.point:type_name -> cellmend.v1.RestorePoint
+	9,  // 8: cellmend.v1.RestoreRequest.shown:type_name -> cellmend.v1.Waiver
+	4,  // 9: cellmend.v1.UpgradeRequest.asker:type_name -> cellmend.v1.Asker
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_restore_proto_init() }

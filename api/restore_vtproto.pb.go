@@ -70,6 +70,7 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 	r.Point = m.Point.CloneVT()
 	r.LastRestore = m.LastRestore
 	r.Lost = m.Lost
+	r.Shown = m.Shown.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -178,6 +179,9 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 		return false
 	}
 	if this.Lost != that.Lost {
+		return false
+	}
+	if !this.Shown.EqualVT(that.Shown) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -394,6 +398,16 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Shown != nil {
+		size, err := m.Shown.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.Lost {
 		i--
 		if m.Lost {
@@ -585,6 +599,10 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	}
 	if m.Lost {
 		n += 2
+	}
+	if m.Shown != nil {
+		l = m.Shown.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1174,6 +1192,42 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lost = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shown", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Shown == nil {
+				m.Shown = &Waiver{}
+			}
+			if err := m.Shown.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

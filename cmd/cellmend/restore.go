@@ -87,6 +87,9 @@ func (f *restoreFlags) restore(ctx context.Context, op *operation, job *upkeep.R
 		if !s.LastCommit.IsZero() {
 			fmt.Fprintf(op.notes, "%s is prepared, up to a transaction of %s\n", s.Shard, s.LastCommit.Format(time.RFC3339Nano))
 		}
+		if len(s.Lost) > 0 {
+			fmt.Fprintf(op.notes, "%s goes on without the members that do not answer: %s\n", s.Shard, strings.Join(s.Lost, ", "))
+		}
 	}
 	if f.prepareOnly {
 		return op.conclude(report, "The restore is prepared. Run it without --prepare-only to make it, or with --cancel to free its room.", nil)

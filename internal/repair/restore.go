@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -23,14 +24,15 @@ type restore struct {
 	ready map[string]bool
 }
 
-// restore plans one. With lost it is a waiver too: the members that do not answer leave, and their replacements join.
-func (p Planner) restore(lost bool) *Plan {
+// restore plans one. If members are lost it is a waiver too: those that answer neither now nor when the operator looked leave, and their replacements join.
+func (p Planner) restore(order *api.RestoreRequest) *Plan {
 	team, answers := p.presentTeam(), Answers(p.Answers)
 	var waiver *Waiver
-	if lost {
+	if order.GetLost() {
 		waiver = &Waiver{Term: p.Record.GetTerm()}
 		for _, m := range team.Cohort {
-			if !answers.has(m.GetId()) {
+			named := order.GetShown() == nil || slices.Contains(order.GetShown().GetReplicas(), m.GetId())
+			if named && !answers.has(m.GetId()) {
 				waiver.Replicas = append(waiver.Replicas, m.GetId())
 			}
 		}
@@ -46,7 +48,7 @@ func (p Planner) restore(lost bool) *Plan {
 
 // Restore puts the data that a shard's members have prepared in the place of the shard's.
 func (t *Tools) Restore(entry *api.Repair, p Planner, try Attempt, order *api.RestoreRequest) error {
-	r := &restore{termChange: &termChange{Tools: t, Attempt: try, plan: *p.restore(order.GetLost()), watch: t.stopwatch(entry), seen: p.Answers}}
+	r := &restore{termChange: &termChange{Tools: t, Attempt: try, plan: *p.restore(order), watch: t.stopwatch(entry), seen: p.Answers}}
 	entry.OldPrimary = p.Record.GetPrimary()
 	// A waived member keeps its place unless a replacement takes that. It is then retired if it returns, with its data.
 	for _, reg := range p.Registered {
@@ -55,7 +57,12 @@ func (t *Tools) Restore(entry *api.Repair, p Planner, try Attempt, order *api.Re
 		}
 	}
 	if err := r.checkPrepared(order.GetPoint(), order.GetLastRestore()); err != nil {
-		return api.Refuse(api.Code_CODE_UNAVAILABLE, "refused: %v. Nothing was changed", err)
+		return refuseRestore(err)
+	}
+	answers := maps.Clone(p.Answers)
+	maps.Copy(answers, r.seen)
+	if err := r.checkConsent(order, answers); err != nil {
+		return refuseRestore(err)
 	}
 	if err := r.reserve(); err != nil {
 		return err
@@ -72,7 +79,35 @@ func (t *Tools) Restore(entry *api.Repair, p Planner, try Attempt, order *api.Re
 	if err != nil {
 		return err
 	}
+	// The shard may have taken writes since step 0. It then keeps them, and the next term change lifts the fence.
+	maps.Copy(answers, fenced)
+	if err := r.checkConsent(order, answers); err != nil {
+		return refuseRestore(err)
+	}
 	return r.putInPlace(entry, fenced)
+}
+
+func refuseRestore(why error) error {
+	return api.Refuse(api.Code_CODE_UNAVAILABLE, "refused: %v. Nothing was changed", why)
+}
+
+// checkConsent fails if the restore would give up more than the operator agreed to. The answers are every replica's, member or not.
+func (r *restore) checkConsent(order *api.RestoreRequest, answers Answers) error {
+	record := r.plan.Record
+	var waived []string
+	if order.GetLost() {
+		waived = r.plan.Waiver.Replicas
+	}
+	tookPart := slices.ContainsFunc(record.GetSynced(), func(b *api.Boot) bool { return slices.Contains(waived, b.GetReplica()) })
+	switch shown := order.GetShown(); {
+	case shown != nil && shown.GetTerm() != record.GetTerm() && tookPart:
+		return errors.New("a member that was taken for lost has since taken part in a new term")
+	case order.GetPoint().Latest():
+		return cmp.Or(shard.CheckNoneHasMore(answers, r.order.GetPrepared()), shard.CheckAllSeen(record, answers, waived))
+	case slices.Contains(waived, record.GetPrimary()):
+		return shard.CheckPrimaryGone(record, answers)
+	}
+	return nil
 }
 
 // checkPrepared is step 0. Of the members that are ready, the one with the highest log knows most of the old history, so its lineage is used.

@@ -22,7 +22,9 @@ type restoringFleet struct {
 	grantedLock
 	scene    scene
 	prepared map[string]uint64
-	lost     bool
+	order    *api.RestoreRequest
+	// atFence changes a replica as it is fenced, if it is set.
+	atFence func(*api.Status)
 	// epoch is the global store's, which lists the scene's members and an observer, d1.
 	epoch uint64
 	// fails has the requests that are refused, each as "replica method".
@@ -52,11 +54,14 @@ func (f *restoringFleet) Call(to transport.Endpoint, request, answer transport.M
 	switch request := request.(type) {
 	case *api.RestoreStepRequest:
 		if index := f.prepared[to.Name]; index != 0 {
-			answer.(*api.Preparation).Prepared = &api.Prepared{Index: index}
+			answer.(*api.Preparation).Prepared = &api.Prepared{Point: f.order.GetPoint(), Index: index, LastRestore: f.order.GetLastRestore()}
 		}
 		return nil
 	case *api.FenceRequest:
 		replica.Token, f.fenced = request.GetChange().GetToken(), append(f.fenced, to.Name)
+		if f.atFence != nil {
+			f.atFence(replica)
+		}
 	case *api.InstallRequest:
 		replica.Position, f.installed = &api.Position{Term: 2, Index: request.GetPrepared().GetIndex()}, append(f.installed, to.Name)
 	}
@@ -71,6 +76,19 @@ func replaceMembers(f *restoringFleet) {
 		f.scene.Answers[id], f.prepared[id] = &api.Status{LostData: true, Backups: &api.Backups{Prepared: true}}, 3
 		f.scene.Registered = append(f.scene.Registered, &api.Registration{Member: member(id), Replaces: id[:1] + "1"})
 	}
+}
+
+// toLatest asks for the end of the archive, for a shard whose members have lost their data.
+func toLatest(f *restoringFleet) {
+	f.order.Point = nil
+	for id := range f.scene.Answers {
+		f.scene.Answers[id] = &api.Status{LostData: true, Backups: new(api.Backups)}
+	}
+}
+
+// withLog is a replica whose log ends at an index.
+func withLog(index uint64) *api.Status {
+	return &api.Status{Position: &api.Position{Term: 1, Index: index}, Backups: new(api.Backups)}
 }
 
 func TestARestoreReplacesNoLogUntilEveryWriteQuorumIsFenced(t *testing.T) {
@@ -97,7 +115,7 @@ func TestARestoreReplacesNoLogUntilEveryWriteQuorumIsFenced(t *testing.T) {
 			delete(f.scene.Answers, "a1")
 		}, "[] []", "reopened"},
 		"the members are silent":   {replaceMembers, "[] []", "too few"},
-		"the members are given up": {func(f *restoringFleet) { replaceMembers(f); f.lost = true }, "[a2 b2] [a2 b2] leads", "<nil>"},
+		"the members are given up": {func(f *restoringFleet) { replaceMembers(f); f.order.Lost = true }, "[a2 b2] [a2 b2] leads", "<nil>"},
 		"another restore came first": {func(f *restoringFleet) {
 			for _, a := range f.scene.Answers {
 				a.Backups.Restored = &api.Restored{Term: 1}
@@ -108,17 +126,70 @@ func TestARestoreReplacesNoLogUntilEveryWriteQuorumIsFenced(t *testing.T) {
 				a.Proven, a.LostData, a.Leading, a.Serving, a.Position = false, true, false, false, nil
 			}
 		}, "[a1 b1 c1] [a1 b1 c1] leads", "<nil>"},
+		"a follower has more than the archive": {func(f *restoringFleet) {
+			toLatest(f)
+			f.scene.Answers["b1"] = withLog(4)
+		}, "[] []", "b1 has more than the archive"},
+		"an observer has more than the archive": {func(f *restoringFleet) {
+			toLatest(f)
+			f.scene.Answers["d1"] = withLog(4)
+		}, "[] []", "d1 has more than the archive"},
+		"the archive has all that a follower has": {func(f *restoringFleet) {
+			toLatest(f)
+			f.scene.Answers["b1"] = withLog(3)
+		}, "[a1 b1 c1] [a1 b1 c1] leads", "<nil>"},
+		"a longer log has no sound files": {func(f *restoringFleet) {
+			toLatest(f)
+			f.scene.Answers["b1"] = withLog(4)
+			f.scene.Answers["b1"].Damage = "a file is gone"
+		}, "[a1 b1 c1] [a1 b1 c1] leads", "<nil>"},
+		"a longer log was given up by an earlier restore": {func(f *restoringFleet) {
+			toLatest(f)
+			f.scene.Answers["d1"], f.scene.Answers["b1"], f.order.LastRestore = withLog(9), withLog(3), 1
+			f.scene.Answers["b1"].Backups.Restored = &api.Restored{Term: 1}
+		}, "[a1 b1 c1] [a1 b1 c1] leads", "<nil>"},
+		"the logs pass the archive before the fence": {func(f *restoringFleet) {
+			toLatest(f)
+			f.atFence = func(a *api.Status) { a.Position = withLog(4).GetPosition() }
+		}, "[a1 b1 c1] []", "has more than the archive"},
+		"a silent member may have more than the archive": {func(f *restoringFleet) {
+			toLatest(f)
+			delete(f.scene.Answers, "c1")
+		}, "[] []", "add --lost"},
+		"a silent member is given up for the archive": {func(f *restoringFleet) {
+			toLatest(f)
+			delete(f.scene.Answers, "c1")
+			f.order.Lost = true
+		}, "[a1 b1] [a1 b1] leads", "<nil>"},
+		"only its followers reach a primary that may pass the archive": {func(f *restoringFleet) {
+			f.order.Point = nil
+			delete(f.scene.Answers, "a1")
+		}, "[] []", "in touch with the primary"},
+		"a primary that is given up is heard": {func(f *restoringFleet) {
+			f.order.Lost = true
+			delete(f.scene.Answers, "a1")
+		}, "[] []", "in touch with the primary"},
+		"members fall silent after the operator has looked": {func(f *restoringFleet) {
+			replaceMembers(f)
+			f.order.Lost, f.order.Shown = true, &api.Waiver{Term: 1, Replicas: []string{"c1"}}
+		}, "[] []", "too few"},
+		"a lost member has been back since the operator looked": {func(f *restoringFleet) {
+			replaceMembers(f)
+			f.order.Lost, f.order.Shown = true, &api.Waiver{Replicas: []string{"a1", "b1", "c1"}}
+			f.scene.Record.Synced = []*api.Boot{{Replica: "a1"}}
+		}, "[] []", "a new term"},
 	} {
 		f := &restoringFleet{scene: serving("a1 b1 c1", "a1 b1 c1"), prepared: map[string]uint64{"a1": 3, "b1": 3, "c1": 3}}
 		for _, a := range f.scene.Answers {
 			a.Backups = new(api.Backups)
 		}
+		f.order = &api.RestoreRequest{Point: &api.RestorePoint{UnixMicros: 1}}
 		c.arrange(f)
 		turns := sched.NewReal()
 		tools := &repair.Tools{Sched: turns, Net: f, Directory: noSpecs{}, Global: f, Timing: f.scene.Timing}
 		var err error
 		if stopped := turns.Enter(func() {
-			err = tools.Restore(new(api.Repair), *f.scene.Planner, repair.Attempt{}, &api.RestoreRequest{Lost: f.lost})
+			err = tools.Restore(new(api.Repair), *f.scene.Planner, repair.Attempt{}, f.order)
 		}); stopped != nil {
 			t.Fatal(stopped)
 		}

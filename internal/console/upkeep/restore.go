@@ -42,9 +42,14 @@ type ShardRestore struct {
 	// Restored says that the shard serves the restored data, and Already that an earlier run did that.
 	Restored bool `json:"restored"`
 	Already  bool `json:"already"`
+	// Lost names the members that are taken to be gone for good.
+	Lost []string `json:"lost,omitempty"`
 
 	// lastRestore is the term of the restore that began the history which is to be replaced, or 0.
 	lastRestore uint64
+	// data is what the members have prepared, and shown is how the shard stood when Lost was filled in.
+	data  *api.Prepared
+	shown *api.Waiver
 }
 
 // serving returns the shard's primary if it takes writes.
@@ -86,9 +91,50 @@ func (r *Restoring) prepareShard(ctx context.Context, name string) (*ShardRestor
 	case err != nil || s.Already:
 		return s, err
 	case r.Point.Latest() && serving(report) != nil:
-		return s, errors.New("it takes writes, so it has more than its archive does: give a time")
+		return s, shard.ErrTakesWrites
 	}
-	return s, r.prepare(ctx, s, report)
+	if r.Lost {
+		s.noteLost(report.GetInspection())
+	}
+	if err := r.prepare(ctx, s, report); err != nil || !r.Point.Latest() {
+		return s, err
+	}
+	return s, r.checkLatest(ctx, s)
+}
+
+func answersOf(seen *api.Inspection) map[string]*api.Status {
+	answers := map[string]*api.Status{}
+	for _, s := range shard.Answering(seen.GetReplicas()) {
+		answers[s.GetMember().GetId()] = s.GetStatus()
+	}
+	return answers
+}
+
+// noteLost fixes the members that the operator is asked to give up, so that one which falls silent later keeps its place.
+func (s *ShardRestore) noteLost(seen *api.Inspection) {
+	answers := answersOf(seen)
+	for _, m := range seen.GetRecord().GetCohort() {
+		if answers[m.GetId()] == nil {
+			s.Lost = append(s.Lost, m.GetId())
+		}
+	}
+	s.shown = &api.Waiver{Term: seen.GetRecord().GetTerm(), Replicas: s.Lost}
+}
+
+// checkLatest spares the operator a question whose answer the agent would refuse. It gives a member that is restarting some time.
+func (r *Restoring) checkLatest(ctx context.Context, s *ShardRestore) error {
+	began := time.Now()
+	return r.awaitShard(ctx, s.Shard, func(report *api.ShardReport) error {
+		answers := answersOf(report.GetInspection())
+		if err := shard.CheckNoneHasMore(answers, s.data); err != nil {
+			return err
+		}
+		err := shard.CheckAllSeen(report.GetInspection().GetRecord(), answers, s.Lost)
+		if err != nil && time.Since(began) < failoverTime {
+			return waitFor("every member of %s: %v", s.Shard, err)
+		}
+		return err
+	})
 }
 
 // archive has the primary put all that it has committed in the archive, and outlasts a failover. If it fails, the archive may still have enough.
@@ -177,7 +223,7 @@ func (s *ShardRestore) agree(record *api.Record, said map[string]*api.Preparatio
 		if !shard.HasQuorum(&api.Record{Primary: leader.GetId(), Cohort: record.GetCohort(), Policy: record.GetPolicy()}, has) {
 			continue
 		}
-		s.Prepared = nil
+		s.Prepared, s.data = nil, data
 		for _, m := range record.GetCohort() {
 			if has(m.GetId()) {
 				s.Prepared = append(s.Prepared, m.GetId())
@@ -231,17 +277,18 @@ func (r *Restoring) commit(ctx context.Context, s *ShardRestore) error {
 		// Consent may have taken long. This archives the writes made meanwhile, so that a later restore can bring them back.
 		var report *api.ShardReport
 		err := r.awaitShard(ctx, s.Shard, func(now *api.ShardReport) error { report = now; return nil })
-		if err == nil && r.Point.Latest() && serving(report) != nil {
-			err = errors.New("it has begun to take writes again, so it was left as it is")
-		}
-		if err == nil && !r.Point.Latest() {
+		if err == nil && r.Point.Latest() {
+			err = r.checkLatest(ctx, s)
+		} else if err == nil {
 			err = r.prepare(ctx, s, report)
 		}
 		if err != nil {
 			return err
 		}
 		r.say("%s is being fenced and restored", s.Shard)
-		_, failure = r.Client.Restore(ctx, &api.RestoreRequest{Shard: s.Shard, Point: r.Point, LastRestore: s.lastRestore, Lost: r.Lost})
+		_, failure = r.Client.Restore(ctx, &api.RestoreRequest{
+			Shard: s.Shard, Point: r.Point, LastRestore: s.lastRestore, Lost: r.Lost, Shown: s.shown,
+		})
 		if err := r.awaitOutcome(ctx, s); err != nil || s.Restored {
 			return err
 		}

@@ -52,7 +52,7 @@ func (r *Result) Message() *api.Prepared {
 	}
 	return &api.Prepared{
 		Point: &api.RestorePoint{UnixMicros: r.Point, BeforeUpgrade: r.BeforeUpgrade}, Upgraded: r.Upgrade != nil,
-		Index: uint64(r.End), LastCommitUnixMicros: r.LastCommit,
+		Index: uint64(r.End), LastCommitUnixMicros: r.LastCommit, LastRestore: Last(r.Cluster.Lineage.Restores).Term,
 		Branch: fmt.Sprintf("timeline %d of cluster %d", r.Timeline(), r.Cluster.System),
 	}
 }
