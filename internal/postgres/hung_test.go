@@ -81,11 +81,10 @@ func TestALoginOfTheGuardsDoesNotHoldUpAStandbysReplay(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t, "max_standby_streaming_delay=-1", "autovacuum=off")
 	a.run("create database shop")
-	deleter, locker := a.enter("shop"), a.enter("shop")
-	query(t, deleter, "create table doomed as select 1")
+	writer, locker := a.enter("shop"), a.enter("shop")
+	query(t, writer, "create table churned as select 1 n")
+	cache := b.engine.home.Path(currentData + "/base/" + a.run("select oid from pg_database where datname = 'shop'") + "/pg_internal.init")
 	b.connect()
-	query(t, deleter, "begin; delete from doomed")
-	// The first login to a database opens every catalog that has a cache.
 	query(t, locker, "begin; lock pg_ts_parser; select pg_switch_wal()")
 	awaitLock := func(granted string) {
 		b.onceOpen("a lock is "+granted, func() bool {
@@ -95,16 +94,27 @@ func TestALoginOfTheGuardsDoesNotHoldUpAStandbysReplay(t *testing.T) {
 	awaitLock("granted and mode = 'AccessExclusiveLock'")
 	refused := make(chan error, 1)
 	go func() {
-		_, err := b.engine.home.Connect(t.Context(), server.Local+" dbname=shop")
-		refused <- err
+		// A login opens that catalog only if the database has no cache file, and any login of the guard's may have written one.
+		for {
+			_ = os.Remove(cache) // there may be none
+			conn, err := b.engine.home.Connect(t.Context(), server.Local+" dbname=shop")
+			if err != nil {
+				refused <- err
+				return
+			}
+			_ = conn.Close(t.Context())
+		}
 	}()
 	awaitLock("not granted")
-	query(t, deleter, "commit")
-	query(t, deleter, "vacuum (truncate off) doomed")
-	a.run(insert("later"))
-	b.shows("later")
-	eventually(t, "the login has ended", func() bool { return len(refused) > 0 })
+	// Replay waits for the login's snapshot once a vacuum removes a row that it could see. Any snapshot on the primary can put that off.
+	eventually(t, "the login has ended", func() bool {
+		query(t, writer, "update churned set n = n + 1")
+		query(t, writer, "vacuum (truncate off) churned")
+		return len(refused) > 0
+	})
 	if err := <-refused; !server.Blocked(err) {
 		t.Errorf("the login was told %v", err)
 	}
+	a.run(insert("later"))
+	b.shows("later")
 }

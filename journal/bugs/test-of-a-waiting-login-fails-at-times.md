@@ -1,0 +1,16 @@
+# The test of a login that holds up replay failed at times
+
+**Found by** CI, once. With twelve copies on three cores, `TestALoginOfTheGuardsDoesNotHoldUpAStandbysReplay` then failed 18 times in 220.
+
+**Cause:** the test did not always set up the deadlock that it is about. The guards log in to a new database by themselves, which made two races:
+
+- The standby's guard got there before the lock, and wrote the database's cache file. The test's login then needed no lock, and succeeded. This gave the 18 failures.
+- The vacuum on the primary removed no row, so replay had nothing to wait for, and the login rightly went on waiting. This is how CI failed. It came twice in about 200 further runs,
+  each time with `relallvisible` at 0, replay up to date, and a second login waiting beside the test's. The snapshot that kept the row was not caught.
+
+The first guess was that the guard had missed a login that it should have ended. In every failure, replay was up to date.
+
+**Fix:** the test removes the cache file until its login has to wait, and changes and vacuums a row until that login is ended. It asserts what it did before.
+With `DismissWaitingLogins` taken out, it failed 3 times of 3.
+
+**Cost:** none. The product did not change.
