@@ -4,20 +4,25 @@ import (
 	"slices"
 
 	"cellmend/api"
+	"cellmend/internal/engine/kind"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 )
 
 // planner gives the planner an inspection, and what this agent remembers of the shard.
 func (a *Agent) planner(seen *inspection) repair.Planner {
-	p := repair.Planner{Shard: &seen.Shard, Holds: a.holds()}
-	if a.kindOf != nil {
-		p.Kind = a.kindOf(seen.Spec.GetEngine())
-	}
+	p := repair.Planner{Shard: &seen.Shard, Holds: a.holds(), Kind: a.kind(seen.Spec.GetEngine())}
 	if s := a.shards[seen.name]; s != nil && a.Sched.Now().Sub(s.triedAt) < a.Timing.Repair {
 		p.Tried = s.tried
 	}
 	return p
+}
+
+func (a *Agent) kind(engine string) kind.Kind {
+	if a.kindOf == nil {
+		return kind.Kind{}
+	}
+	return a.kindOf(engine)
 }
 
 func (a *Agent) attempt(seen *inspection) repair.Attempt {

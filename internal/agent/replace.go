@@ -115,6 +115,9 @@ func (r *repairer) beforeReplacing(observed *fault.Replica, finding *fault.Findi
 		due = since.Add(max(r.giveUpAfter(), a.Timing.HostGone()+delay))
 	case finding.Remedy != fault.Replace:
 		return &pause{}
+	case observed.Record == nil && a.kind(r.registration.GetEngine()).Adopts:
+		return &pause{api.Wait_WAIT_OPERATOR, "it to come back, since it may have adopted data for the shard to start from: " +
+			"if it has none, run `cellmend replace " + r.member().GetId() + "`", a.Timing.Pause}
 	case observed.HostGone:
 		due = gone.Add(cmp.Or(delay, a.Timing.ReplaceAfter(r.dataBytes)))
 	}

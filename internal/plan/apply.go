@@ -101,7 +101,7 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 	}
 	if !a.DryRun {
 		// This comes first, since it brings the specs back to a store that was emptied.
-		if err := a.persist("initialising the global store", admin.Prepare); err != nil {
+		if err := a.prepareStore(file); err != nil {
 			return nil, err
 		}
 	}
@@ -135,7 +135,11 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 		return plan, a.undoTrials(err)
 	}
 	endorse := func(plan *Plan) error { return a.endorse(plan, state) }
-	for _, step := range []func(*Plan) error{a.withdraw, a.place, endorse, a.writeSpecs} {
+	steps := []func(*Plan) error{a.withdraw, a.place, endorse, a.writeSpecs}
+	if !state.couldHideShard(file) {
+		steps = append(steps, func(*Plan) error { return a.persist("writing to the global store", a.edit.Settle) })
+	}
+	for _, step := range steps {
 		if err := step(plan); err != nil {
 			return plan, a.undoTrials(fmt.Errorf("%w; run it again to finish", err))
 		}
@@ -171,7 +175,7 @@ func (a *applier) persist(what string, step func() error) error {
 		if err == nil {
 			return nil
 		}
-		unreached := errors.Is(err, transport.ErrDown) || errors.Is(err, transport.ErrSilent) || errors.Is(err, store.ErrUnavailable)
+		unreached := errors.Is(err, transport.ErrDown) || errors.Is(err, transport.ErrSilent) || errors.Is(err, store.ErrUnavailable) || errors.As(err, new(*unheard))
 		passing := unreached || errors.Is(err, store.ErrReopening) || api.Refused(err, api.Code_CODE_BUSY)
 		if !passing || a.sched.Now().Sub(start) > cmp.Or(a.Patience, defaultPatience) {
 			return fmt.Errorf("%s: %w", what, err)
@@ -283,7 +287,7 @@ func (a *applier) writeSpecs(plan *Plan) error {
 		done += len(batch)
 		a.Progress("writing specs", done, len(specs))
 	}
-	return a.persist("writing to the global store", a.edit.Settle)
+	return nil
 }
 
 // carriedOut reports whether a record has what a spec asks for. The generation alone could be that of another apply's spec.

@@ -17,7 +17,7 @@ type State struct {
 	Replicas []*api.Registration
 	// Cells are the fleet's, as last listed.
 	Cells []string
-	// Epoch is the global store's. It is Unsettled from a reopening until an apply has accounted for every shard.
+	// Epoch is the global store's. It is Unsettled from its founding or a reopening until an apply has accounted for every shard.
 	Epoch     uint64
 	Unsettled bool
 	// Gone are the hosts whose lease has run out.
@@ -81,7 +81,9 @@ type planner struct {
 	replicas map[string][]*api.Registration // by shard
 	load     *load
 	lost     map[string]bool
-	epoch    uint64
+	// foreign has those of the lost that belong to another fleet.
+	foreign map[string]bool
+	epoch   uint64
 	// checksHosts is set if a new shard is to serve only the hosts that it is placed on.
 	checksHosts bool
 	outdated    []string
@@ -95,14 +97,15 @@ type planner struct {
 func Make(cfg *config.Config, file File, state State) (*Plan, error) {
 	p := &planner{
 		cfg: cfg, specs: map[string]*api.Spec{}, records: map[string]*api.Record{},
-		replicas: map[string][]*api.Registration{}, load: newLoad(cfg, file, state), lost: map[string]bool{}, epoch: state.Epoch,
+		replicas: map[string][]*api.Registration{}, load: newLoad(cfg, file, state), lost: map[string]bool{}, foreign: map[string]bool{}, epoch: state.Epoch,
 	}
 	p.checksHosts, p.outdated = state.checksHosts(), state.Outdated
 	for _, id := range state.Lost {
 		p.lost[id] = true
 	}
 	for _, replica := range state.Foreign {
-		p.lost[replica.GetMember().GetId()] = true
+		id := replica.GetMember().GetId()
+		p.lost[id], p.foreign[id] = true, true
 	}
 	for _, record := range state.Records {
 		p.records[record.GetShard()] = record

@@ -49,7 +49,7 @@ func ParseGroups(words []string) (map[string]string, error) {
 // recoverSpecs gives each shard that has a record and no spec the lasting part of its spec again. It never guesses.
 func (p *planner) recoverSpecs(file File, state State) error {
 	for _, name := range state.Told.Removed {
-		if err := p.recoverRemoval(name, state); err != nil {
+		if err := p.recoverRemoval(name, file, state); err != nil {
 			return err
 		}
 	}
@@ -77,7 +77,7 @@ func (p *planner) recoverSpecs(file File, state State) error {
 	return p.recoverSlots(unknown, state.Told.KeyShards)
 }
 
-func (p *planner) recoverRemoval(name string, state State) error {
+func (p *planner) recoverRemoval(name string, file File, state State) error {
 	switch {
 	case shard.Removed(p.records[name]):
 		return nil
@@ -89,7 +89,7 @@ func (p *planner) recoverRemoval(name string, state State) error {
 		return errors.New("--removed: the global store has never been emptied or restored, so it has lost no shard")
 	}
 	p.records[name], p.removals = shard.Removal(name, 0), append(p.removals, name)
-	return checkHeard(name, state)
+	return checkHeard(name, file, state)
 }
 
 // recoverGroups takes the operator's word, or else the only group that a shard can be of.
@@ -163,20 +163,11 @@ func (p *planner) recoverSlots(unknown []*api.Spec, told int) error {
 }
 
 // checkNew refuses to create a shard that the fleet may have had, and the stores have forgotten.
-func (p *planner) checkNew(name string, g Group, have int, state State) error {
+func (p *planner) checkNew(name string, g Group, have int, file File, state State) error {
 	if p.recovering {
 		return fmt.Errorf("the stores have lost specs, and only %d of the %d shards of group %s are found. Nothing was changed. "+
 			"If `cellmend remove` took the others, name them, as in --removed %s. If their hosts are down, start those. "+
 			"If they are new, apply the file without them first", have, g.Shards, g.Name, name)
 	}
-	return checkHeard(name, state)
-}
-
-// checkHeard refuses to take a shard for absent while enough hosts are unheard of to hold all of its replicas.
-func checkHeard(name string, state State) error {
-	if state.Unsettled && len(state.Unheard) >= MinCohort {
-		return fmt.Errorf("the global store may have forgotten %s, and %d hosts that could have it are down, such as %s. Nothing was changed: "+
-			"start them, or take them out of the configuration if they are gone for good", name, len(state.Unheard), state.Unheard[0])
-	}
-	return nil
+	return checkHeard(name, file, state)
 }

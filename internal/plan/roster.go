@@ -41,7 +41,7 @@ func (p *planner) roster(file File, state State) (map[config.Word][]int, error) 
 		for ; len(numbers[g.Name]) < g.Shards; next++ {
 			// The lowest free numbers are taken, so a first apply that was cut short comes to the same names again.
 			if name := ShardName(next); p.specs[name] == nil {
-				if err := p.checkNew(name, g, have, state); err != nil {
+				if err := p.checkNew(name, g, have, file, state); err != nil {
 					return nil, err
 				}
 				p.specs[name] = &api.Spec{Shard: name, Group: string(g.Name), Engine: g.engine(), OriginId: cmp.Or(id, state.NewID)}

@@ -329,4 +329,10 @@ func (d *draft) register() {
 			d.Retire = append(d.Retire, r.GetMember().GetId())
 		}
 	}
+	// A member that was lost before the first record may have had adopted data, and the shard would start empty without it.
+	for _, m := range d.current.GetCohort() {
+		if id := m.GetId(); d.lost[id] && !d.foreign[id] && d.cfg.Kind(d.group.engine()).Adopts {
+			d.Retire = append(d.Retire, id)
+		}
+	}
 }

@@ -25,7 +25,7 @@ func (a *applier) read() (state State, err error) {
 			state.Epoch, state.Unsettled = a.edit.Epoch(), !a.edit.Settled()
 			state.Cells, err = a.admin.Cells()
 		} else if a.DryRun && errors.Is(err, store.ErrUninitialised) {
-			state.Epoch, err = 1, nil // the cells may remember a fleet, and a real run would then reopen it
+			state.Epoch, state.Unsettled, err = 1, true, nil // the cells may remember a fleet, and a real run would then reopen it
 		}
 		if err == nil {
 			state.Specs, err = a.admin.Specs()
@@ -38,6 +38,8 @@ func (a *applier) read() (state State, err error) {
 	if err != nil {
 		return state, err
 	}
+	// A store with no spec may have been emptied and marked again.
+	state.Unsettled = state.Unsettled || len(state.Specs) == 0
 	if err := a.readCells(&state); err != nil {
 		return state, err
 	}

@@ -134,17 +134,29 @@ func (a *Admin) remembered() (seen bool, latest memory, unanswered error) {
 	return seen, latest, unanswered
 }
 
-// Initialise is Prepare, and then ListCells.
+// Initialise is Found, and then ListCells.
 func (a *Admin) Initialise() error {
-	if err := a.Prepare(); err != nil {
+	if err := a.Found(); err != nil {
 		return err
 	}
 	return a.ListCells()
 }
 
-// Prepare marks the global store for this fleet. It may be repeated. A store that was restored,
-// or emptied since the fleet used it, is reopened. An empty one is taken for new only if every cell agrees.
+// Prepare reopens a global store that was restored, or emptied since the fleet used it. It may be repeated.
+// It fails with ErrUninitialised if the store is empty, and no cell knows of the fleet.
 func (a *Admin) Prepare() error {
+	return a.prepare(func(owner) error { return ErrUninitialised })
+}
+
+// Found is Prepare, except that it marks such a store as a new fleet's.
+func (a *Admin) Found() error {
+	return a.prepare(func(o owner) error {
+		_, err := o.replaceMark(a.s, a.global, nil, 0)
+		return err
+	})
+}
+
+func (a *Admin) prepare(unknown func(owner) error) error {
 	m, _, err := readMark(a.global)
 	if err != nil {
 		return inStore("", err)
@@ -162,7 +174,7 @@ func (a *Admin) Prepare() error {
 		case unanswered != nil:
 			err = fmt.Errorf("it is empty, and only the cells can tell whether it is new: %w", unanswered)
 		default:
-			_, err = o.replaceMark(a.s, a.global, nil, 0)
+			err = unknown(o)
 		}
 		err = inStore("", err)
 	case m.id == restoredID:

@@ -27,6 +27,8 @@ type Kind struct {
 	// OwnsKeys says that clients find a shard by the hash of a key. The first apply divides the hashes
 	// among the shards of such kinds, and those shards can never be removed.
 	OwnsKeys bool
+	// Adopts says that a replica can be given existing data before its shard's first record. Only its own machine knows of that data.
+	Adopts bool
 	// StoresSHA2 says that its databases keep the fleet's password as a password.SHA2, which a host's bundle must then have.
 	StoresSHA2 bool
 	// ManySessions says that each of its server's processes leads a session of its own, which the kernel may weigh by itself.

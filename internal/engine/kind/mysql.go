@@ -12,7 +12,7 @@ import (
 
 // mysql is the kind of cmd/cellmend-mysql. Its clients choose a shard, so it owns no keys.
 func mysql() Kind {
-	return Kind{Name: "mysql", Title: "MySQL", Program: "cellmend-mysql", StoresSHA2: true}
+	return Kind{Name: "mysql", Title: "MySQL", Program: "cellmend-mysql", Adopts: true, StoresSHA2: true}
 }
 
 // MySQL is what a group's MySQL servers are to be like.

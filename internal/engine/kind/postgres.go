@@ -17,7 +17,7 @@ import (
 // postgres is the kind of cmd/cellmend-postgres. Its clients name a shard, so it owns no keys.
 func postgres() Kind {
 	return Kind{
-		Name: "postgres", Title: "PostgreSQL", Program: "cellmend-postgres", GatewayProtocol: "postgresql", ManySessions: true,
+		Name: "postgres", Title: "PostgreSQL", Program: "cellmend-postgres", GatewayProtocol: "postgresql", Adopts: true, ManySessions: true,
 		Slot: "logical slot", SlotRemedy: "let their consumers catch up, or drop them",
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/agent"
 	"cellmend/internal/disk"
+	"cellmend/internal/engine/kind"
 	"cellmend/internal/fault"
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
@@ -190,6 +191,7 @@ func (a *agentNode) start() {
 			Sched: p, Fleet: fleetName, Self: self, Hosts: f.hosts(), Net: f.net.Dial(p, peer), Notary: transport.PlainNotary(peer),
 			Directory: session.Directory(), Cell: session.Cell(), Global: session.Global(),
 			Observe: f.observe,
+			KindOf:  func(string) kind.Kind { return kind.Kind{Adopts: f.shape.Adopts} },
 			Acted:   func(entry *api.Repair) { f.shard(entry.GetShard()).judge.permitted(a, entry) },
 		})
 		mux := new(transport.Mux)

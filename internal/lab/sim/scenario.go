@@ -46,6 +46,8 @@ type Shape struct {
 	OtherShards int
 	// Spares gives each cell an empty host, and FullHosts another whose disk is full.
 	Spares, FullHosts bool
+	// Adopts has the agents take the engine for one whose replicas may hold adopted data.
+	Adopts bool `json:",omitempty"`
 	// Up to Latency is added to each packet, and about SyncTime to each sync.
 	// RequestEvery, unless it is zero, is the clients' pace.
 	Latency, SyncTime, RequestEvery time.Duration

@@ -1,0 +1,24 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/agent"
+)
+
+func TestAMemberThatMayHaveAdoptedDataIsReplacedOnlyByAnOperator(t *testing.T) {
+	t.Parallel()
+	shape := spread("abc")
+	shape.Spares, shape.Adopts = true, true
+	passes(t, play(1, shape, true, func(sh *simShard) {
+		s := story{sh, t}
+		s.until(time.Second, "a1 runs", func() bool { return s.replica("a1").running() })
+		s.replica("a1").machine.powerOff()
+		s.run(time.Minute)
+		s.expect(s.term() == 0, "the shard was founded without a1")
+		s.cells[0].agents[0].command(func(a *agent.Agent) (*api.Repair, error) { return a.Replace("a1", operatorName) })
+		s.until(10*time.Second, "the shard serves", s.servesAfter(0))
+	}))
+}
