@@ -758,7 +758,9 @@ type Status struct {
 	// Present while it takes a whole copy. It does not raise the version.
 	Copy *CopyProgress `protobuf:"bytes,310,opt,name=copy,proto3" json:"copy,omitempty"`
 	// With an alert: what its server last logged about that. It may quote a secret, so only operators are shown it. It does not raise the version.
-	Complaint     string `protobuf:"bytes,442,opt,name=complaint,proto3" json:"complaint,omitempty"`
+	Complaint string `protobuf:"bytes,442,opt,name=complaint,proto3" json:"complaint,omitempty"`
+	// It has, or is to take, an adopted primary's data, and has yet to lead with it.
+	Founder       bool `protobuf:"varint,720,opt,name=founder,proto3" json:"founder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1316,6 +1318,13 @@ func (x *Status) GetComplaint() string {
 		return x.Complaint
 	}
 	return ""
+}
+
+func (x *Status) GetFounder() bool {
+	if x != nil {
+		return x.Founder
+	}
+	return false
 }
 
 // Unshared is what a database keeps that its log does not carry, and that a move of the primary would leave behind.
@@ -2452,7 +2461,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x17quiet_round_trip_micros\x185 \x01(\rR\x14quietRoundTripMicros\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa3\x15\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xbe\x15\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12,\n" +
 	"\x06member\x18\xe6\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x17\n" +
@@ -2538,7 +2547,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x10primary_shut_out\x18\xb8\x03 \x01(\bR\x0eprimaryShutOut\x12*\n" +
 	"\x10database_version\x18\xb9\x03 \x01(\tR\x0fdatabaseVersion\x12.\n" +
 	"\x04copy\x18\xb6\x02 \x01(\v2\x19.cellmend.v1.CopyProgressR\x04copy\x12\x1d\n" +
-	"\tcomplaint\x18\xba\x03 \x01(\tR\tcomplaintJ\x04\bn\x10o\"@\n" +
+	"\tcomplaint\x18\xba\x03 \x01(\tR\tcomplaint\x12\x19\n" +
+	"\afounder\x18\xd0\x05 \x01(\bR\afounderJ\x04\bn\x10o\"@\n" +
 	"\bUnshared\x12\x12\n" +
 	"\x04loss\x18\x01 \x01(\tR\x04loss\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettingsJ\x04\b\x03\x10\x04\"\x86\x01\n" +

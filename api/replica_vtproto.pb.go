@@ -191,6 +191,7 @@ func (m *Status) CloneVT() *Status {
 	r.DatabaseVersion = m.DatabaseVersion
 	r.Copy = m.Copy.CloneVT()
 	r.Complaint = m.Complaint
+	r.Founder = m.Founder
 	if rhs := m.Followers; rhs != nil {
 		tmpContainer := make([]*Follower, len(rhs))
 		for k, v := range rhs {
@@ -972,6 +973,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.ClientsWait != that.ClientsWait {
+		return false
+	}
+	if this.Founder != that.Founder {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1810,6 +1814,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Founder {
+		i--
+		if m.Founder {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.ClientsWait) > 0 {
 		i -= len(m.ClientsWait)
@@ -3954,6 +3970,9 @@ func (m *Status) SizeVT() (n int) {
 	l = len(m.ClientsWait)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Founder {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7044,6 +7063,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClientsWait = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 720:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founder", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Founder = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -77,6 +77,8 @@ type State struct {
 	BusySince     time.Time
 	HasClientData bool
 	DataBytes     uint64
+	// Founder says that it has, or is to take, adopted state that the log lacks. It passes that on by leading, and has yet to.
+	Founder bool
 	// SpareRest, for a log whose indexes are no count of entries, is how long they
 	// gather for a follower that the write quorum does without. It never changes.
 	SpareRest time.Duration

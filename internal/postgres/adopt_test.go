@@ -152,10 +152,15 @@ func TestRunningClusterIsAdoptedWithNoCopyAndCanBeHandedBack(t *testing.T) {
 	if first.state().End != second.state().End || second.state().Why(engine.Unready) != "" {
 		t.Fatalf("the replicas are at %+v and %+v", first.state(), second.state())
 	}
+	if !first.state().Founder || second.state().Founder {
+		t.Errorf("only the adopted primary should ask to lead first: %+v and %+v", first.state(), second.state())
+	}
 	second.lead(1)
 	stop := replicate(second, first)
 	query(t, second.connect(), "insert into t values ('since')")
-	first.shows("before last since")
+	if first.shows("before last since"); first.state().Founder {
+		t.Error("it still asks to lead first")
+	}
 	if now, err := second.engine.home.Stat(currentData + "/base/1/1259"); err != nil || !os.SameFile(kept, now) {
 		t.Errorf("the standby's data was copied: %v", err)
 	}

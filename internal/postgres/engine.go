@@ -150,6 +150,8 @@ type Engine struct {
 	log    *wal.Log
 	// adoption is set while an empty replica is to start from a server's data. It changes only under changing.
 	adoption *adopt.Plan
+	// adoptedPrimary says that the present data was a plain primary's until it was adopted.
+	adoptedPrimary bool
 	// end is the last record in the log. Only a primary's can be past what is durable.
 	end, commit wal.LSN
 	// replayLimit bounds what the server's data may reflect. It is fed no further.
@@ -261,8 +263,10 @@ func (e *Engine) takeUp() error {
 		log.Release()
 		return err
 	}
+	plan, _ := adopt.ReadPlan(e.home, current) // a damaged plan must not keep sound data from starting
 	e.releaseLog()
 	e.set(func() {
+		e.adoptedPrimary = book != nil && plan != nil && !plan.Standby
 		e.ledger, e.log, e.disk, e.end, e.commit = book, log, disk, 0, 0
 		e.relaying = relaying{}
 		e.slots.Reset(nil)

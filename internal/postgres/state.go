@@ -15,7 +15,7 @@ func (e *Engine) State() engine.State {
 	state.Alerts = e.alerts
 	state.Slots = e.slots.Usable()
 	if e.adoption != nil {
-		state.DataBytes = e.adoption.Bytes
+		state.DataBytes, state.Founder = e.adoption.Bytes, !e.adoption.Standby
 	}
 	if e.ledger != nil {
 		reporter{e}.reportLog(&state)
@@ -35,6 +35,7 @@ func (r reporter) reportLog(state *engine.State) {
 	state.End = e.ledger.position(e.end)
 	state.Durable, state.Terms = e.ledger.position(e.durable()), e.ledger.termsUpTo(e.end)
 	state.HasClientData = len(e.ledger.erasUpTo(e.end)) > 1 || len(e.ledger.Restores) > 0
+	state.Founder = e.adoptedPrimary && !state.HasClientData
 	switch {
 	case e.server.fault != "" || e.ledger.Data != sound:
 	case !e.server.Up:

@@ -155,8 +155,12 @@ func (p *Plan) pick(answers Answers) *Option {
 	if !p.covered(answers) {
 		return nil
 	}
+	founder := p.founder(answers)
 	for i := range p.Options {
 		o := &p.Options[i]
+		if founder != "" && founder != o.Primary {
+			continue
+		}
 		if (o.Fallback && !p.fenced) || !p.mayLead(answers, o) || o.Team.unawareOfRegions(answers) != nil {
 			continue
 		}
@@ -219,7 +223,7 @@ func (p *Plan) Next(answers Answers) (*api.Record, *Blocked) {
 	next.Shard, next.Primary, next.Cause, next.Streak = p.Shard, o.Primary, p.Cause, p.Streak
 	next.Cohort, next.Policy, next.Generation, next.Waived = o.Team.Cohort, o.Team.Policy, o.Team.Generation, slices.Clone(o.Team.Waived)
 	next.Term, next.CommittedUnixMs, next.Synced, next.Heirs = 0, 0, nil, p.heirsIn(next)
-	next.Site = o.Team.Site
+	next.Site, next.Founder = o.Team.Site, p.founder(answers)
 	return next, nil
 }
 
@@ -253,6 +257,9 @@ func (p *Plan) blocked(answers Answers) *Blocked {
 		return awaiting("a replica that is to join does not answer", sound)
 	case len(p.Options) > 0 && p.Options[0].Team.unawareOfRegions(answers) != nil:
 		return &Blocked{Why: p.Options[0].Team.unawareOfRegions(answers).GetId() + " runs a release that knows no regions: run `cellmend roll`"}
+	}
+	if blocked := p.awaitsFounder(answers); blocked != nil {
+		return blocked
 	}
 	lenient := *p
 	lenient.anyOrder = true
