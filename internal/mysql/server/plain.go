@@ -47,9 +47,10 @@ func (s *Session) UnfitAccounts(ctx context.Context) ([]string, error) {
 	return slices.Compact(slices.Sorted(slices.Values(append(unsafe, limited...)))), err
 }
 
-// BeginShard locks some accounts, makes the administrator's if there is none, and forgets the GTIDs, which no log has.
+// BeginShard gives the data a time zone, locks some accounts, makes the administrator's if there is none, and forgets the GTIDs,
+// which no log has.
 func (s *Session) BeginShard(ctx context.Context, locked []string, hash password.SHA2) error {
-	statements := []string{"set global read_only = 0"}
+	statements := []string{"set global read_only = 0", giveZone}
 	for _, account := range locked {
 		statements = append(statements, "alter user "+account+" account lock")
 	}

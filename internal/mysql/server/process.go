@@ -157,7 +157,7 @@ func prepareRun(opts StartOptions) error {
 	secret := rand.Text()
 	client := fmt.Sprintf(clientHead+"socket=%q\n", secret, filepath.Join(opts.Run, socketFile))
 	return errors.Join(os.Mkdir(opts.Run, 0o700),
-		os.WriteFile(filepath.Join(opts.Run, scriptFile), []byte(guardStatements(secret)), 0o600),
+		os.WriteFile(filepath.Join(opts.Run, scriptFile), []byte(guardStatements(secret)+takeZone+";\n"), 0o600),
 		os.WriteFile(filepath.Join(opts.Run, clientFile), []byte(client), 0o600))
 }
 

@@ -86,7 +86,8 @@ func (p Program) Initialize(ctx context.Context, data string, hash password.SHA2
 		return err
 	}
 	script := data + ".sql"
-	if err := os.WriteFile(script, []byte(adminStatements(hash)+"drop user root@localhost;\n"), 0o600); err != nil {
+	statements := adminStatements(hash) + "drop user root@localhost;\ncreate user " + guardAccount + " account lock;\n" + giveZone + ";\n"
+	if err := os.WriteFile(script, []byte(statements), 0o600); err != nil {
 		return err
 	}
 	own := []string{"initialize-insecure", "skip-log-bin", "init_file=" + script}

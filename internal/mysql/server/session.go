@@ -210,6 +210,8 @@ func (s *Session) Set(ctx context.Context, setting string) error {
 	expression, args := "?", []any{value}
 	if number := regexp.MustCompile(`^(-?[\d.]+)([KMGT]?)$`).FindStringSubmatch(strings.ToUpper(value)); number != nil {
 		expression, args = number[1]+" * "+strconv.Itoa(1<<(10*strings.Index(" KMGT", number[2]))), nil
+	} else if name == zoneVariable && (!given || strings.EqualFold(value, "SYSTEM")) {
+		expression, args = shardZone, nil
 	} else if !given {
 		expression, args = "default", nil
 	}

@@ -46,6 +46,8 @@ func guardedSettings() []string {
 		"binlog_expire_logs_auto_purge=0", "max_relay_log_size=16M", fmt.Sprint("max_binlog_cache_size=", binlog.MaxTransaction-1<<20),
 		// No other engine undoes a statement that never got its write quorum.
 		"disabled_storage_engines=MyISAM,MRG_MYISAM,MEMORY,CSV,ARCHIVE,BLACKHOLE,FEDERATED,NDBCLUSTER",
+		// From 9.6 a primary would run cascades in its SQL layer, which leaves out some that its followers run.
+		"loose-innodb_native_foreign_keys=1",
 		// It shows the variables of a session whose ALTER TABLE waits for its commit.
 		"performance_schema=1",
 		// The notes say at once when replication is stopped.
