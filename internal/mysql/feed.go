@@ -28,9 +28,10 @@ func (r *run) feed(ctx context.Context, to *stream.Feed) {
 		}
 		return upTo > after
 	}
+	feeder := replay.Feeder{Server: r.process, Log: r.log, Feed: to, Moved: r.carry}
 	for e.await(ctx, due) == nil {
-		err := replay.Send(to, r.log, replay.Stretch{After: after, UpTo: upTo}, r.carry)
-		if err != nil && !errors.Is(err, replay.ErrHungUp) {
+		err := feeder.Send(ctx, replay.Stretch{After: after, UpTo: upTo})
+		if err != nil && !errors.Is(err, replay.ErrHungUp) && !errors.Is(err, context.Canceled) {
 			r.end(err)
 		}
 		if after = upTo; err != nil || !sched.Rest(ctx, feedEvery) {
@@ -63,7 +64,7 @@ func (b backend) SendLog(ctx context.Context, command []byte, to *wire.Conn) (er
 		case upTo < after:
 			return errors.New("an operator has given up transactions that this reader may have had")
 		case upTo > after:
-			err = replay.Send(feed, b.log, replay.Stretch{After: after, UpTo: upTo, Except: request.Has}, func(int) {})
+			err = replay.Send(feed, b.log, replay.Stretch{After: after, UpTo: upTo, Except: request.Has})
 		case request.Waits:
 			err = errors.Join(ctx.Err(), feed.Beat())
 		default:

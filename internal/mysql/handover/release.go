@@ -70,7 +70,8 @@ func applyAll(ctx context.Context, process *server.Process, log *txlog.Log) erro
 	defer fail(nil)
 	feeding.Go(func() {
 		source.Serve(ctx, func(ctx context.Context, feed *stream.Feed) {
-			if err := replay.Send(feed, log, replay.Stretch{After: reached, UpTo: history.End.Index}, func(int) {}); err != nil {
+			feeder := replay.Feeder{Server: process, Log: log, Feed: feed, Moved: func(int) {}}
+			if err := feeder.Send(ctx, replay.Stretch{After: reached, UpTo: history.End.Index}); err != nil {
 				fail(err)
 			}
 			<-ctx.Done()

@@ -74,18 +74,29 @@ type Stretch struct {
 	Except      binlog.Set
 }
 
-// Send gives a stretch of the log to a server. It calls moved as the transactions go.
-func Send(feed *stream.Feed, log *txlog.Log, stretch Stretch, moved func(bytes int)) error {
+func hungUp(err error) error {
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrHungUp, err)
+	}
+	return nil
+}
+
+// each calls send for the stretch's transactions, and flushes the feed after each batch.
+func (s Stretch) each(feed *stream.Feed, log *txlog.Log, send func(gtid binlog.GTID, transaction []byte) error) error {
 	history := log.State().History
-	return log.Each(stretch.After, stretch.UpTo, func(frames []byte) (err error) {
+	return log.Each(s.After, s.UpTo, func(frames []byte) error {
 		for entry := range txlog.Entries(frames) {
-			if err == nil && len(entry.Transaction) > 0 && !stretch.Except.Has(history.GTIDAt(entry.Index)) {
-				err = feed.Send(entry.Transaction, moved)
+			if gtid := history.GTIDAt(entry.Index); len(entry.Transaction) > 0 && !s.Except.Has(gtid) {
+				if err := send(gtid, entry.Transaction); err != nil {
+					return err
+				}
 			}
 		}
-		if err = errors.Join(err, feed.Flush()); err != nil {
-			return fmt.Errorf("%w: %w", ErrHungUp, err)
-		}
-		return nil
+		return hungUp(feed.Flush())
 	})
+}
+
+// Send gives a stretch of the log to a reader.
+func Send(feed *stream.Feed, log *txlog.Log, stretch Stretch) error {
+	return stretch.each(feed, log, func(_ binlog.GTID, transaction []byte) error { return hungUp(feed.Send(transaction, func(int) {})) })
 }

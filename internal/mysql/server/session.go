@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/go-sql-driver/mysql"
 
@@ -29,6 +30,9 @@ type Session struct {
 	config *mysql.Config
 	// run is the run directory. The socket is reached through it, since the whole path may be too long.
 	run *os.File
+	// lenient is held during ApplyLeniently, and leniences counts its beginnings and ends.
+	lenient   sync.Mutex
+	leniences atomic.Uint64
 }
 
 // Connect returns a Session with the server that has a run directory. It connects when it is first used.
@@ -157,12 +161,14 @@ func (s *Session) Compare(ctx context.Context, settings []string) (c Comparison,
 	for _, setting := range settings {
 		names = append(names, NameOf(setting))
 	}
+	leniences := s.leniences.Load()
 	row, err := s.row(ctx, "select @@global."+strings.Join(names, ", @@global."))
 	if err != nil {
 		return c, err
 	}
+	lenient := leniences%2 == 1 || leniences != s.leniences.Load()
 	for i, value := range row[2:] {
-		if settings[i] != NameOf(settings[i])+"="+value {
+		if settings[i] != NameOf(settings[i])+"="+value && (!lenient || settings[i] != strictApplying) {
 			c.Lacking = append(c.Lacking, settings[i])
 		}
 	}

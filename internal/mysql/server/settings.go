@@ -73,5 +73,5 @@ func RoleSettings(primary bool) []string {
 	if primary {
 		return append(common, "rpl_semi_sync_source_enabled=1", ReadOnly+"=0")
 	}
-	return append([]string{SuperReadOnly + "=1", "rpl_semi_sync_source_enabled=0", "replica_exec_mode=STRICT"}, common...)
+	return append([]string{SuperReadOnly + "=1", "rpl_semi_sync_source_enabled=0", strictApplying}, common...)
 }

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"cellmend/internal/mysql/binlog"
 )
 
 // ErrDamaged means that a server's own files are wrong.
@@ -28,6 +30,8 @@ type words struct {
 	damage   string
 	// corrupt says that it has found more than that a file is missing.
 	corrupt bool
+	// excused has the tables in which a deletion may find no row, as the server names them.
+	excused map[string]bool
 }
 
 const maxLine, maxFailures = 4 << 10, 3
@@ -52,8 +56,14 @@ func (w *words) hear(line string) {
 	if text == "" || slices.Contains(strings.Fields(expectedCodes), code) {
 		return
 	}
-	blamesFiles := slices.Contains(strings.Fields(damageCodes), code)
 	w.mu.Lock()
+	passedOver := level == "[Warning]" && strings.Contains(text, "Could not execute ") && strings.Contains(text, "Error_code: 1032;")
+	_, table, _ := strings.Cut(text, "Delete_rows event on table ")
+	if table, _, _ = strings.Cut(table, "; "); passedOver && w.excused[table] {
+		w.mu.Unlock()
+		return
+	}
+	blamesFiles := passedOver || slices.Contains(strings.Fields(damageCodes), code)
 	if level == "[ERROR]" && len(w.failures) < maxFailures {
 		w.failures = append(w.failures, text)
 	}
@@ -103,6 +113,17 @@ func blameFiles(failure error) error {
 		return fmt.Errorf("%w: %w", ErrDamaged, failure)
 	}
 	return failure
+}
+
+func (w *words) excuse(tables []binlog.Table) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.excused == nil {
+		w.excused = map[string]bool{}
+	}
+	for _, table := range tables {
+		w.excused[table.String()] = true
+	}
 }
 
 func (w *words) forget() {

@@ -1,0 +1,95 @@
+package binlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"iter"
+
+	"github.com/klauspost/compress/zstd"
+
+	"cellmend/internal/mysql/wire"
+)
+
+// The types of the events that have rows.
+const (
+	Insert        Type = 30
+	Update        Type = 31
+	Delete        Type = 32
+	partialUpdate Type = 39
+)
+
+// Table names one.
+type Table struct{ Schema, Name string }
+
+func (t Table) String() string { return t.Schema + "." + t.Name }
+
+// Change is one kind of change to a table's rows: Insert, Update or Delete.
+type Change struct {
+	Table Table
+	Kind  Type
+}
+
+// Contents yields the type and the body of each event of a transaction.
+type Contents iter.Seq2[Type, []byte]
+
+// Open returns a transaction's contents, whether it is compressed or not.
+func Open(transaction []byte) (Contents, error) {
+	events, trailer := transaction, checksumBytes
+	for e := range Events(transaction) {
+		if e.Type() == compressed {
+			var err error
+			if events, err = zstd.DecodeTo(nil, payloadOf(e.body())); err != nil {
+				return nil, fmt.Errorf("a compressed transaction can't be read: %w", err)
+			}
+			trailer = 0 // The events within have no checksums of their own.
+		}
+		if e.Type() != Begin {
+			break
+		}
+	}
+	return func(yield func(Type, []byte) bool) {
+		for rest := events; len(rest) >= headerBytes; {
+			length := int(binary.LittleEndian.Uint32(rest[lengthAt:]))
+			if length < headerBytes+trailer || length > len(rest) || !yield(Type(rest[typeAt]), rest[headerBytes:length-trailer]) {
+				return
+			}
+			rest = rest[length:]
+		}
+	}, nil
+}
+
+// payloadOf passes over the fields of a compressed event. Each is a type, a length and a packed number, and a zero ends them.
+func payloadOf(body []byte) []byte {
+	for len(body) > 2 && body[0] != 0 {
+		body = body[min(len(body), 2+wire.NumberBytes(body[2])):]
+	}
+	return body[min(len(body), 1):]
+}
+
+// Changes yields that of each event with rows, and whether the event is the last of its statement.
+func (c Contents) Changes() iter.Seq2[Change, bool] {
+	const idBytes, schemaAt, endsStatement = 6, 9, 0x01
+	return func(yield func(Change, bool) bool) {
+		tables := map[[idBytes]byte]Table{}
+		for kind, body := range c {
+			if len(body) < schemaAt {
+				continue
+			}
+			if kind == partialUpdate {
+				kind = Update
+			}
+			switch id := [idBytes]byte(body); kind {
+			case tableMap:
+				// Each name has its length before it, and a zero after it.
+				schema, rest, _ := bytes.Cut(body[schemaAt:], []byte{0})
+				name, _, _ := bytes.Cut(rest[min(len(rest), 1):], []byte{0})
+				tables[id] = Table{string(schema), string(name)}
+			case Insert, Update, Delete:
+				if !yield(Change{tables[id], kind}, body[idBytes]&endsStatement != 0) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package mysql
+
+import (
+	"testing"
+)
+
+const (
+	family = `create table d.c (id int primary key, t int, foreign key (t) references d.t (id) on delete cascade);
+		create table d.g (id int primary key, c int, foreign key (c) references d.c (id) on delete cascade);
+		insert into d.t values (2, 2), (3, 3), (4, 4); insert into d.c select id, id from d.t; insert into d.g select id, id from d.t`
+	deleteWithChild      = "use d; delete t, c from t left join c on c.t = t.id where t.id = 1"
+	deleteWithGrandchild = "use d; delete t, g from t left join g on g.c = t.id where t.id = 2"
+)
+
+func TestADeletionOfRowsThatItsCascadeRemovedIsApplied(t *testing.T) {
+	t.Parallel()
+	for name, settings := range map[string][]string{
+		"plain":      nil,
+		"compressed": {"binlog_transaction_compression=1", "binlog_row_image=MINIMAL", "replica_parallel_workers=4"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t, func(o *Options) { o.Settings = append(o.Settings, settings...) })
+			process := p.follower.server()
+			p.primary.write(family)
+			p.primary.write(deleteWithChild)
+			p.expectAlike()
+			await(t, "it is strict again", func() bool { return p.follower.ask("select @@replica_exec_mode") == "STRICT" })
+			if p.follower.server() != process {
+				t.Fatal("the follower's server was started again")
+			}
+
+			// The primary is killed before its commit, so no server has this one but by applying it.
+			p.hold(deleteWithGrandchild)
+			p.failOver()
+			p.expectAlike()
+			p.primary.expect(rows, "3 4")
+		})
+	}
+}
+
+func TestARowThatIsMissingBesideACascadeIsStillDamage(t *testing.T) {
+	p := newPair(t)
+	p.primary.write(family)
+	p.settle()
+	p.follower.meddle("set global read_only = 0", "delete from d.t where id = 4")
+	p.primary.write("begin; " + deleteWithChild + "; update d.t set v = 0 where id = 4; commit")
+	p.reseed("Update_rows event on table d.t")
+}

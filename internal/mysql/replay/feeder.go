@@ -1,0 +1,116 @@
+package replay
+
+import (
+	"context"
+	"slices"
+
+	"cellmend/internal/mysql/binlog"
+	"cellmend/internal/mysql/server"
+	"cellmend/internal/mysql/stream"
+	"cellmend/internal/mysql/txlog"
+)
+
+// Feeder gives the log to the guard's own server, over one dump.
+//
+// A primary logs no cascades, since each applier runs them again. But it does log the deletion of a row that a cascade of the same
+// statement has just removed, as in a DELETE from a parent joined to its child. No strict applier finds that row, however sound its
+// files are. So a transaction that may have one is applied alone, and only those deletions may find nothing.
+type Feeder struct {
+	Server *server.Process
+	Log    *txlog.Log
+	Feed   *stream.Feed
+	// Moved is called as the transactions go.
+	Moved func(bytes int)
+
+	// last is the latest transaction that it has given, or zero.
+	last binlog.GTID
+	// cascades are the server's once it has applied that, or nil if they are not known.
+	cascades map[binlog.Change][]binlog.Change
+}
+
+// Send gives the next stretch. The server must have committed all that comes before the first.
+func (f *Feeder) Send(ctx context.Context, stretch Stretch) error {
+	return stretch.each(f.Feed, f.Log, func(gtid binlog.GTID, transaction []byte) error {
+		excused, err := f.deletedTwice(ctx, transaction)
+		if err != nil {
+			return err
+		}
+		give := func() error { f.last = gtid; return hungUp(f.Feed.Send(transaction, f.Moved)) }
+		if len(excused) == 0 {
+			return give()
+		}
+		if err := f.drain(ctx); err != nil {
+			return err
+		}
+		return f.Server.ApplyLeniently(ctx, excused, func() error {
+			if err := give(); err != nil {
+				return err
+			}
+			return f.drain(ctx)
+		})
+	})
+}
+
+// drain waits until the server has committed all that it has been given.
+func (f *Feeder) drain(ctx context.Context) error {
+	if err := f.Feed.Flush(); err != nil || f.last == (binlog.GTID{}) {
+		return hungUp(err)
+	}
+	return f.Server.AwaitExecuted(ctx, f.last)
+}
+
+// deletedTwice returns the tables from which a statement deletes after one of its own cascades may have reached them.
+func (f *Feeder) deletedTwice(ctx context.Context, transaction []byte) (tables []binlog.Table, err error) {
+	if !binlog.ChangesRows(transaction) {
+		f.cascades = nil
+		return nil, nil
+	}
+	contents, err := binlog.Open(transaction)
+	if err != nil {
+		return nil, err
+	}
+	var earlier []binlog.Change
+	for change, endsStatement := range contents.Changes() {
+		if !slices.Contains(earlier, change) {
+			earlier = append(earlier, change)
+		}
+		if change.Kind == binlog.Delete && len(earlier) > 1 && !slices.Contains(tables, change.Table) {
+			if err := f.learnCascades(ctx); err != nil {
+				return nil, err
+			}
+			if f.cascadesReach(earlier, change.Table) {
+				tables = append(tables, change.Table)
+			}
+		}
+		if endsStatement {
+			earlier = earlier[:0]
+		}
+	}
+	return tables, nil
+}
+
+func (f *Feeder) learnCascades(ctx context.Context) error {
+	if f.cascades != nil {
+		return nil
+	}
+	err := f.drain(ctx)
+	if err == nil {
+		f.cascades, err = f.Server.Cascades(ctx)
+	}
+	return err
+}
+
+func (f *Feeder) cascadesReach(causes []binlog.Change, table binlog.Table) bool {
+	causes = slices.Clone(causes)
+	for i := 0; i < len(causes); i++ {
+		for _, effect := range f.cascades[causes[i]] {
+			if effect.Table == table {
+				return true
+			}
+			if !slices.Contains(causes, effect) {
+				causes = append(causes, effect)
+			}
+		}
+	}
+	return false
+}

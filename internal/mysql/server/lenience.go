@@ -1,0 +1,55 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"cellmend/internal/mysql/binlog"
+)
+
+// strictApplying stops an applier at any row that is not as the primary had it.
+const strictApplying = "replica_exec_mode=STRICT"
+
+// Cascades returns, for a change to a table, those that foreign keys make follow in the tables that refer to it.
+func (s *Session) Cascades(ctx context.Context) (map[binlog.Change][]binlog.Change, error) {
+	_, keys, err := Table(ctx, s.db, `select unique_constraint_schema, referenced_table_name, constraint_schema, table_name,
+		delete_rule, update_rule from information_schema.referential_constraints`)
+	cascades := map[binlog.Change][]binlog.Change{}
+	for _, key := range keys {
+		for kind, rule := range map[binlog.Type]string{binlog.Delete: key[4], binlog.Update: key[5]} {
+			if rule == "CASCADE" {
+				cause := binlog.Change{Table: binlog.Table{Schema: key[0], Name: key[1]}, Kind: kind}
+				cascades[cause] = append(cascades[cause], binlog.Change{Table: binlog.Table{Schema: key[2], Name: key[3]}, Kind: kind})
+			}
+		}
+	}
+	return cascades, err
+}
+
+// AwaitExecuted returns once the server has committed a transaction.
+func (s *Session) AwaitExecuted(ctx context.Context, gtid binlog.GTID) error {
+	for {
+		// Each wait is short, since the server would go on with one that the guard has given up.
+		if late, err := s.row(ctx, fmt.Sprintf("select wait_for_executed_gtid_set('%s', 1)", gtid)); err != nil || late[0] == "0" {
+			return err
+		}
+	}
+}
+
+// ApplyLeniently lets the applier pass over rows that it does not find, during some work.
+// It logs each, and any but a deletion from an excused table then shows as Damage.
+func (p *Process) ApplyLeniently(ctx context.Context, excused []binlog.Table, work func() error) error {
+	p.lenient.Lock()
+	defer p.lenient.Unlock()
+	p.leniences.Add(1)
+	defer p.leniences.Add(1)
+	p.said.excuse(excused)
+	// The server could run a statement that was given up after the one that undoes it. Its end still ends these.
+	lasting := context.WithoutCancel(ctx)
+	err := p.Set(lasting, NameOf(strictApplying)+"=IDEMPOTENT")
+	if err == nil {
+		err = work()
+	}
+	return errors.Join(err, p.Set(lasting, strictApplying))
+}
