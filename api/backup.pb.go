@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// RestoreStep is a part of a restore or an upgrade that leaves the replica's present data as it is, and so needs no token.
+// RestoreStep is a part of a restore that leaves the replica's present data as it is, and so needs no token.
 type RestoreStep int32
 
 const (
@@ -35,14 +35,6 @@ const (
 	RestoreStep_RESTORE_STEP_CANCEL RestoreStep = 3
 	// Delete the data that earlier restores replaced.
 	RestoreStep_RESTORE_STEP_DISCARD_OLD RestoreStep = 4
-	// Upgrade a copy of the present data, and delete it.
-	RestoreStep_RESTORE_STEP_REHEARSE RestoreStep = 5
-	// Make a copy that follows the log, for a ConvertRequest. It is deleted unless this is repeated every few seconds.
-	RestoreStep_RESTORE_STEP_STAGE RestoreStep = 6
-	// Stop either of those two, and delete the copy.
-	RestoreStep_RESTORE_STEP_UNSTAGE RestoreStep = 7
-	// For a primary: gather the statistics that an upgrade has left behind.
-	RestoreStep_RESTORE_STEP_ANALYZE RestoreStep = 8
 )
 
 // Enum value maps for RestoreStep.
@@ -53,10 +45,6 @@ var (
 		2: "RESTORE_STEP_PREPARE",
 		3: "RESTORE_STEP_CANCEL",
 		4: "RESTORE_STEP_DISCARD_OLD",
-		5: "RESTORE_STEP_REHEARSE",
-		6: "RESTORE_STEP_STAGE",
-		7: "RESTORE_STEP_UNSTAGE",
-		8: "RESTORE_STEP_ANALYZE",
 	}
 	RestoreStep_value = map[string]int32{
 		"RESTORE_STEP_ASK":         0,
@@ -64,10 +52,6 @@ var (
 		"RESTORE_STEP_PREPARE":     2,
 		"RESTORE_STEP_CANCEL":      3,
 		"RESTORE_STEP_DISCARD_OLD": 4,
-		"RESTORE_STEP_REHEARSE":    5,
-		"RESTORE_STEP_STAGE":       6,
-		"RESTORE_STEP_UNSTAGE":     7,
-		"RESTORE_STEP_ANALYZE":     8,
 	}
 )
 
@@ -114,9 +98,7 @@ type Backups struct {
 	// It keeps data that a restore has replaced.
 	KeepsOldData bool `protobuf:"varint,6,opt,name=keeps_old_data,json=keepsOldData,proto3" json:"keeps_old_data,omitempty"`
 	// It has prepared data for a restore that has not been made.
-	Prepared bool `protobuf:"varint,7,opt,name=prepared,proto3" json:"prepared,omitempty"`
-	// The major upgrade that made its data's version, if one did.
-	Upgraded      *Upgraded `protobuf:"bytes,8,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
+	Prepared      bool `protobuf:"varint,7,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,91 +182,6 @@ func (x *Backups) GetPrepared() bool {
 	return false
 }
 
-func (x *Backups) GetUpgraded() *Upgraded {
-	if x != nil {
-		return x.Upgraded
-	}
-	return nil
-}
-
-// Upgraded is a major upgrade that has been made.
-type Upgraded struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	FromVersion  uint32                 `protobuf:"varint,1,opt,name=from_version,json=fromVersion,proto3" json:"from_version,omitempty"`
-	ToVersion    uint32                 `protobuf:"varint,2,opt,name=to_version,json=toVersion,proto3" json:"to_version,omitempty"`
-	AtUnixMicros int64                  `protobuf:"varint,3,opt,name=at_unix_micros,json=atUnixMicros,proto3" json:"at_unix_micros,omitempty"`
-	// The term of the upgraded log, and where that began.
-	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Upgraded) Reset() {
-	*x = Upgraded{}
-	mi := &file_backup_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Upgraded) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Upgraded) ProtoMessage() {}
-
-func (x *Upgraded) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Upgraded.ProtoReflect.Descriptor instead.
-func (*Upgraded) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Upgraded) GetFromVersion() uint32 {
-	if x != nil {
-		return x.FromVersion
-	}
-	return 0
-}
-
-func (x *Upgraded) GetToVersion() uint32 {
-	if x != nil {
-		return x.ToVersion
-	}
-	return 0
-}
-
-func (x *Upgraded) GetAtUnixMicros() int64 {
-	if x != nil {
-		return x.AtUnixMicros
-	}
-	return 0
-}
-
-func (x *Upgraded) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *Upgraded) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
 // Restored is a restore that has been made.
 type Restored struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -298,7 +195,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +207,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +220,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{2}
+	return file_backup_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Restored) GetPoint() *RestorePoint {
@@ -351,16 +248,14 @@ func (x *Restored) GetTerm() uint64 {
 type RestorePoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With 0, it is the end of the archive.
-	UnixMicros int64 `protobuf:"varint,1,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
-	// Unless it is 0, the moment is that of the upgrade of this term, and the data is what the replicas kept then.
-	BeforeUpgrade uint64 `protobuf:"varint,2,opt,name=before_upgrade,json=beforeUpgrade,proto3" json:"before_upgrade,omitempty"`
+	UnixMicros    int64 `protobuf:"varint,1,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestorePoint) Reset() {
 	*x = RestorePoint{}
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +267,7 @@ func (x *RestorePoint) String() string {
 func (*RestorePoint) ProtoMessage() {}
 
 func (x *RestorePoint) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,19 +280,12 @@ func (x *RestorePoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePoint.ProtoReflect.Descriptor instead.
 func (*RestorePoint) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{3}
+	return file_backup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RestorePoint) GetUnixMicros() int64 {
 	if x != nil {
 		return x.UnixMicros
-	}
-	return 0
-}
-
-func (x *RestorePoint) GetBeforeUpgrade() uint64 {
-	if x != nil {
-		return x.BeforeUpgrade
 	}
 	return 0
 }
@@ -422,7 +310,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +322,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +335,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{4}
+	return file_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Backup) GetLabel() string {
@@ -521,7 +409,7 @@ type BackupWork struct {
 
 func (x *BackupWork) Reset() {
 	*x = BackupWork{}
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +421,7 @@ func (x *BackupWork) String() string {
 func (*BackupWork) ProtoMessage() {}
 
 func (x *BackupWork) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +434,7 @@ func (x *BackupWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupWork.ProtoReflect.Descriptor instead.
 func (*BackupWork) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{5}
+	return file_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BackupWork) GetStep() string {
@@ -583,7 +471,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_backup_proto_msgTypes[6]
+	mi := &file_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +483,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[6]
+	mi := &file_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +496,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{6}
+	return file_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BackupRequest) GetTarget() *Identity {
@@ -649,7 +537,7 @@ type BackupReport struct {
 
 func (x *BackupReport) Reset() {
 	*x = BackupReport{}
-	mi := &file_backup_proto_msgTypes[7]
+	mi := &file_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +549,7 @@ func (x *BackupReport) String() string {
 func (*BackupReport) ProtoMessage() {}
 
 func (x *BackupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[7]
+	mi := &file_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +562,7 @@ func (x *BackupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupReport.ProtoReflect.Descriptor instead.
 func (*BackupReport) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{7}
+	return file_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackupReport) GetBackups() []*Backup {
@@ -714,16 +602,14 @@ type RestoreStepRequest struct {
 	Id    uint64        `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
 	Point *RestorePoint `protobuf:"bytes,4,opt,name=point,proto3" json:"point,omitempty"`
 	// It names the repository. A replica that has lost its disk has none of its own.
-	Declaration *Declaration `protobuf:"bytes,5,opt,name=declaration,proto3" json:"declaration,omitempty"`
-	// The major version that an upgrade leads to.
-	Version       uint32 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	Declaration   *Declaration `protobuf:"bytes,5,opt,name=declaration,proto3" json:"declaration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreStepRequest) Reset() {
 	*x = RestoreStepRequest{}
-	mi := &file_backup_proto_msgTypes[8]
+	mi := &file_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +621,7 @@ func (x *RestoreStepRequest) String() string {
 func (*RestoreStepRequest) ProtoMessage() {}
 
 func (x *RestoreStepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[8]
+	mi := &file_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +634,7 @@ func (x *RestoreStepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStepRequest.ProtoReflect.Descriptor instead.
 func (*RestoreStepRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{8}
+	return file_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RestoreStepRequest) GetTarget() *Identity {
@@ -786,13 +672,6 @@ func (x *RestoreStepRequest) GetDeclaration() *Declaration {
 	return nil
 }
 
-func (x *RestoreStepRequest) GetVersion() uint32 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
 // Preparation says how a step stands. With neither work nor a failure, it is done.
 type Preparation struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -801,20 +680,14 @@ type Preparation struct {
 	// Absent unless there is data that is ready to be put in place.
 	Prepared *Prepared `protobuf:"bytes,3,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	// What a new history must know of the replica's present one, in the engine's own encoding.
-	Lineage []byte `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	// The rest are for the steps of an upgrade. This is the major version of the present data.
-	Version uint32 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
-	// How long a rehearsal took over the part that an upgrade does behind the fence.
-	ConvertMs uint64 `protobuf:"varint,6,opt,name=convert_ms,json=convertMs,proto3" json:"convert_ms,omitempty"`
-	// What the operator must see to afterwards.
-	Notes         []string `protobuf:"bytes,7,rep,name=notes,proto3" json:"notes,omitempty"`
+	Lineage       []byte `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Preparation) Reset() {
 	*x = Preparation{}
-	mi := &file_backup_proto_msgTypes[9]
+	mi := &file_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +699,7 @@ func (x *Preparation) String() string {
 func (*Preparation) ProtoMessage() {}
 
 func (x *Preparation) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[9]
+	mi := &file_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +712,7 @@ func (x *Preparation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preparation.ProtoReflect.Descriptor instead.
 func (*Preparation) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{9}
+	return file_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Preparation) GetWork() *BackupWork {
@@ -870,27 +743,6 @@ func (x *Preparation) GetLineage() []byte {
 	return nil
 }
 
-func (x *Preparation) GetVersion() uint32 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *Preparation) GetConvertMs() uint64 {
-	if x != nil {
-		return x.ConvertMs
-	}
-	return 0
-}
-
-func (x *Preparation) GetNotes() []string {
-	if x != nil {
-		return x.Notes
-	}
-	return nil
-}
-
 // Prepared describes recovered data.
 type Prepared struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -900,8 +752,6 @@ type Prepared struct {
 	Branch string `protobuf:"bytes,3,opt,name=branch,proto3" json:"branch,omitempty"`
 	// When its last transaction ended, or 0 if that is not known.
 	LastCommitUnixMicros int64 `protobuf:"varint,4,opt,name=last_commit_unix_micros,json=lastCommitUnixMicros,proto3" json:"last_commit_unix_micros,omitempty"`
-	// It is the present data in a later major version, and has no point.
-	Upgraded bool `protobuf:"varint,5,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
 	// The term of the last restore that its maker knows of, or 0. Indexes compare only among logs that go on from the same one.
 	LastRestore   uint64 `protobuf:"varint,6,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -910,7 +760,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_backup_proto_msgTypes[10]
+	mi := &file_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +772,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[10]
+	mi := &file_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +785,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{10}
+	return file_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Prepared) GetPoint() *RestorePoint {
@@ -966,215 +816,11 @@ func (x *Prepared) GetLastCommitUnixMicros() int64 {
 	return 0
 }
 
-func (x *Prepared) GetUpgraded() bool {
-	if x != nil {
-		return x.Upgraded
-	}
-	return false
-}
-
 func (x *Prepared) GetLastRestore() uint64 {
 	if x != nil {
 		return x.LastRestore
 	}
 	return 0
-}
-
-// ConvertRequest has a fenced replica turn its staged copy into upgraded data, which is then prepared. It is answered with a Preparation,
-// once that is done or after wait_ms.
-type ConvertRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Change *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
-	// That of the request which staged the copy.
-	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
-	// The end of the shard's log, which the replica must have.
-	Until *Position `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
-	// The one member that converts the catalog. The others take that from it, so that all have the same.
-	Source        *Member `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
-	WaitMs        uint32  `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ConvertRequest) Reset() {
-	*x = ConvertRequest{}
-	mi := &file_backup_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ConvertRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ConvertRequest) ProtoMessage() {}
-
-func (x *ConvertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ConvertRequest.ProtoReflect.Descriptor instead.
-func (*ConvertRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *ConvertRequest) GetChange() *Change {
-	if x != nil {
-		return x.Change
-	}
-	return nil
-}
-
-func (x *ConvertRequest) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *ConvertRequest) GetUntil() *Position {
-	if x != nil {
-		return x.Until
-	}
-	return nil
-}
-
-func (x *ConvertRequest) GetSource() *Member {
-	if x != nil {
-		return x.Source
-	}
-	return nil
-}
-
-func (x *ConvertRequest) GetWaitMs() uint32 {
-	if x != nil {
-		return x.WaitMs
-	}
-	return 0
-}
-
-// CatalogRequest asks that member for a CatalogPiece.
-type CatalogRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Target *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	// That of the ConvertRequest's token.
-	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CatalogRequest) Reset() {
-	*x = CatalogRequest{}
-	mi := &file_backup_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CatalogRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CatalogRequest) ProtoMessage() {}
-
-func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CatalogRequest.ProtoReflect.Descriptor instead.
-func (*CatalogRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *CatalogRequest) GetTarget() *Identity {
-	if x != nil {
-		return x.Target
-	}
-	return nil
-}
-
-func (x *CatalogRequest) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *CatalogRequest) GetOffset() uint64 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
-}
-
-// CatalogPiece is a part of the upgraded data's files, less those of the tables, in the engine's own encoding.
-type CatalogPiece struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// It is empty while the conversion goes on.
-	Data          []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	Last          bool   `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CatalogPiece) Reset() {
-	*x = CatalogPiece{}
-	mi := &file_backup_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CatalogPiece) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CatalogPiece) ProtoMessage() {}
-
-func (x *CatalogPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CatalogPiece.ProtoReflect.Descriptor instead.
-func (*CatalogPiece) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *CatalogPiece) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
-func (x *CatalogPiece) GetLast() bool {
-	if x != nil {
-		return x.Last
-	}
-	return false
 }
 
 // InstallRequest has a fenced replica put its prepared data in place, as a log of the token's term, and keep the old data aside.
@@ -1192,7 +838,7 @@ type InstallRequest struct {
 
 func (x *InstallRequest) Reset() {
 	*x = InstallRequest{}
-	mi := &file_backup_proto_msgTypes[14]
+	mi := &file_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +850,7 @@ func (x *InstallRequest) String() string {
 func (*InstallRequest) ProtoMessage() {}
 
 func (x *InstallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[14]
+	mi := &file_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +863,7 @@ func (x *InstallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallRequest.ProtoReflect.Descriptor instead.
 func (*InstallRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{14}
+	return file_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InstallRequest) GetChange() *Change {
@@ -1258,7 +904,7 @@ type OutlineRequest struct {
 
 func (x *OutlineRequest) Reset() {
 	*x = OutlineRequest{}
-	mi := &file_backup_proto_msgTypes[15]
+	mi := &file_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +916,7 @@ func (x *OutlineRequest) String() string {
 func (*OutlineRequest) ProtoMessage() {}
 
 func (x *OutlineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[15]
+	mi := &file_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +929,7 @@ func (x *OutlineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutlineRequest.ProtoReflect.Descriptor instead.
 func (*OutlineRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{15}
+	return file_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OutlineRequest) GetTarget() *Identity {
@@ -1306,7 +952,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_backup_proto_msgTypes[16]
+	mi := &file_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +964,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[16]
+	mi := &file_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +977,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{16}
+	return file_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Outline) GetTerms() []byte {
@@ -1352,7 +998,7 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\"\xbb\x02\n" +
+	"\fbackup.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\"\x88\x02\n" +
 	"\aBackups\x12\x19\n" +
 	"\bevery_ms\x18\x01 \x01(\x04R\aeveryMs\x12)\n" +
 	"\x11last_good_unix_ms\x18\x02 \x01(\x03R\x0elastGoodUnixMs\x12(\n" +
@@ -1360,23 +1006,14 @@ const file_backup_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x121\n" +
 	"\brestored\x18\x05 \x01(\v2\x15.cellmend.v1.RestoredR\brestored\x12$\n" +
 	"\x0ekeeps_old_data\x18\x06 \x01(\bR\fkeepsOldData\x12\x1a\n" +
-	"\bprepared\x18\a \x01(\bR\bprepared\x121\n" +
-	"\bupgraded\x18\b \x01(\v2\x15.cellmend.v1.UpgradedR\bupgraded\"\x9c\x01\n" +
-	"\bUpgraded\x12!\n" +
-	"\ffrom_version\x18\x01 \x01(\rR\vfromVersion\x12\x1d\n" +
-	"\n" +
-	"to_version\x18\x02 \x01(\rR\ttoVersion\x12$\n" +
-	"\x0eat_unix_micros\x18\x03 \x01(\x03R\fatUnixMicros\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\"u\n" +
+	"\bprepared\x18\a \x01(\bR\bprepared\"u\n" +
 	"\bRestored\x12/\n" +
 	"\x05point\x18\x01 \x01(\v2\x19.cellmend.v1.RestorePointR\x05point\x12$\n" +
 	"\x0eat_unix_micros\x18\x02 \x01(\x03R\fatUnixMicros\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"V\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"/\n" +
 	"\fRestorePoint\x12\x1f\n" +
 	"\vunix_micros\x18\x01 \x01(\x03R\n" +
-	"unixMicros\x12%\n" +
-	"\x0ebefore_upgrade\x18\x02 \x01(\x04R\rbeforeUpgrade\"\xe7\x01\n" +
+	"unixMicros\"\xe7\x01\n" +
 	"\x06Backup\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x12\n" +
 	"\x04full\x18\x02 \x01(\bR\x04full\x12\"\n" +
@@ -1399,43 +1036,24 @@ const file_backup_proto_rawDesc = "" +
 	"\abackups\x18\x01 \x03(\v2\x13.cellmend.v1.BackupR\abackups\x12+\n" +
 	"\x04work\x18\x02 \x01(\v2\x17.cellmend.v1.BackupWorkR\x04work\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12\x16\n" +
-	"\x06listed\x18\x04 \x01(\bR\x06listed\"\x88\x02\n" +
+	"\x06listed\x18\x04 \x01(\bR\x06listed\"\xee\x01\n" +
 	"\x12RestoreStepRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12,\n" +
 	"\x04step\x18\x02 \x01(\x0e2\x18.cellmend.v1.RestoreStepR\x04step\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12/\n" +
 	"\x05point\x18\x04 \x01(\v2\x19.cellmend.v1.RestorePointR\x05point\x12:\n" +
-	"\vdeclaration\x18\x05 \x01(\v2\x18.cellmend.v1.DeclarationR\vdeclaration\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\rR\aversion\"\xf0\x01\n" +
+	"\vdeclaration\x18\x05 \x01(\v2\x18.cellmend.v1.DeclarationR\vdeclaration\"\xa1\x01\n" +
 	"\vPreparation\x12+\n" +
 	"\x04work\x18\x01 \x01(\v2\x17.cellmend.v1.BackupWorkR\x04work\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x121\n" +
 	"\bprepared\x18\x03 \x01(\v2\x15.cellmend.v1.PreparedR\bprepared\x12\x18\n" +
-	"\alineage\x18\x04 \x01(\fR\alineage\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\rR\aversion\x12\x1d\n" +
-	"\n" +
-	"convert_ms\x18\x06 \x01(\x04R\tconvertMs\x12\x14\n" +
-	"\x05notes\x18\a \x03(\tR\x05notes\"\xdf\x01\n" +
+	"\alineage\x18\x04 \x01(\fR\alineage\"\xc3\x01\n" +
 	"\bPrepared\x12/\n" +
 	"\x05point\x18\x01 \x01(\v2\x19.cellmend.v1.RestorePointR\x05point\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\tR\x06branch\x125\n" +
-	"\x17last_commit_unix_micros\x18\x04 \x01(\x03R\x14lastCommitUnixMicros\x12\x1a\n" +
-	"\bupgraded\x18\x05 \x01(\bR\bupgraded\x12!\n" +
-	"\flast_restore\x18\x06 \x01(\x04R\vlastRestore\"\xc0\x01\n" +
-	"\x0eConvertRequest\x12+\n" +
-	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\x12+\n" +
-	"\x05until\x18\x03 \x01(\v2\x15.cellmend.v1.PositionR\x05until\x12+\n" +
-	"\x06source\x18\x04 \x01(\v2\x13.cellmend.v1.MemberR\x06source\x12\x17\n" +
-	"\await_ms\x18\x05 \x01(\rR\x06waitMs\"k\n" +
-	"\x0eCatalogRequest\x12-\n" +
-	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\"6\n" +
-	"\fCatalogPiece\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\bR\x04last\"\xb0\x01\n" +
+	"\x17last_commit_unix_micros\x18\x04 \x01(\x03R\x14lastCommitUnixMicros\x12!\n" +
+	"\flast_restore\x18\x06 \x01(\x04R\vlastRestore\"\xb0\x01\n" +
 	"\x0eInstallRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x121\n" +
 	"\bprepared\x18\x02 \x01(\v2\x15.cellmend.v1.PreparedR\bprepared\x12\x18\n" +
@@ -1445,17 +1063,13 @@ const file_backup_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\";\n" +
 	"\aOutline\x12\x14\n" +
 	"\x05terms\x18\x01 \x01(\fR\x05terms\x12\x1a\n" +
-	"\barchived\x18\x02 \x01(\x04R\barchived*\xf5\x01\n" +
+	"\barchived\x18\x02 \x01(\x04R\barchived*\x8e\x01\n" +
 	"\vRestoreStep\x12\x14\n" +
 	"\x10RESTORE_STEP_ASK\x10\x00\x12\x18\n" +
 	"\x14RESTORE_STEP_ARCHIVE\x10\x01\x12\x18\n" +
 	"\x14RESTORE_STEP_PREPARE\x10\x02\x12\x17\n" +
 	"\x13RESTORE_STEP_CANCEL\x10\x03\x12\x1c\n" +
-	"\x18RESTORE_STEP_DISCARD_OLD\x10\x04\x12\x19\n" +
-	"\x15RESTORE_STEP_REHEARSE\x10\x05\x12\x16\n" +
-	"\x12RESTORE_STEP_STAGE\x10\x06\x12\x18\n" +
-	"\x14RESTORE_STEP_UNSTAGE\x10\a\x12\x18\n" +
-	"\x14RESTORE_STEP_ANALYZE\x10\bB\x0eZ\fcellmend/apib\x06proto3"
+	"\x18RESTORE_STEP_DISCARD_OLD\x10\x04B\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once
@@ -1470,58 +1084,47 @@ func file_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_backup_proto_goTypes = []any{
 	(RestoreStep)(0),           // 0: cellmend.v1.RestoreStep
 	(*Backups)(nil),            // 1: cellmend.v1.Backups
-	(*Upgraded)(nil),           // 2: cellmend.v1.Upgraded
-	(*Restored)(nil),           // 3: cellmend.v1.Restored
-	(*RestorePoint)(nil),       // 4: cellmend.v1.RestorePoint
-	(*Backup)(nil),             // 5: cellmend.v1.Backup
-	(*BackupWork)(nil),         // 6: cellmend.v1.BackupWork
-	(*BackupRequest)(nil),      // 7: cellmend.v1.BackupRequest
-	(*BackupReport)(nil),       // 8: cellmend.v1.BackupReport
-	(*RestoreStepRequest)(nil), // 9: cellmend.v1.RestoreStepRequest
-	(*Preparation)(nil),        // 10: cellmend.v1.Preparation
-	(*Prepared)(nil),           // 11: cellmend.v1.Prepared
-	(*ConvertRequest)(nil),     // 12: cellmend.v1.ConvertRequest
-	(*CatalogRequest)(nil),     // 13: cellmend.v1.CatalogRequest
-	(*CatalogPiece)(nil),       // 14: cellmend.v1.CatalogPiece
-	(*InstallRequest)(nil),     // 15: cellmend.v1.InstallRequest
-	(*OutlineRequest)(nil),     // 16: cellmend.v1.OutlineRequest
-	(*Outline)(nil),            // 17: cellmend.v1.Outline
-	(*Identity)(nil),           // 18: cellmend.v1.Identity
-	(*Declaration)(nil),        // 19: cellmend.v1.Declaration
-	(*Change)(nil),             // 20: cellmend.v1.Change
-	(*Position)(nil),           // 21: cellmend.v1.Position
-	(*Member)(nil),             // 22: cellmend.v1.Member
+	(*Restored)(nil),           // 2: cellmend.v1.Restored
+	(*RestorePoint)(nil),       // 3: cellmend.v1.RestorePoint
+	(*Backup)(nil),             // 4: cellmend.v1.Backup
+	(*BackupWork)(nil),         // 5: cellmend.v1.BackupWork
+	(*BackupRequest)(nil),      // 6: cellmend.v1.BackupRequest
+	(*BackupReport)(nil),       // 7: cellmend.v1.BackupReport
+	(*RestoreStepRequest)(nil), // 8: cellmend.v1.RestoreStepRequest
+	(*Preparation)(nil),        // 9: cellmend.v1.Preparation
+	(*Prepared)(nil),           // 10: cellmend.v1.Prepared
+	(*InstallRequest)(nil),     // 11: cellmend.v1.InstallRequest
+	(*OutlineRequest)(nil),     // 12: cellmend.v1.OutlineRequest
+	(*Outline)(nil),            // 13: cellmend.v1.Outline
+	(*Identity)(nil),           // 14: cellmend.v1.Identity
+	(*Declaration)(nil),        // 15: cellmend.v1.Declaration
+	(*Change)(nil),             // 16: cellmend.v1.Change
 }
 var file_backup_proto_depIdxs = []int32{
-	3,  // 0: cellmend.v1.Backups.restored:type_name -> cellmend.v1.Restored
-	2,  // 1: cellmend.v1.Backups.upgraded:type_name -> cellmend.v1.Upgraded
-	4,  // 2: cellmend.v1.Restored.point:type_name -> cellmend.v1.RestorePoint
-	18, // 3: cellmend.v1.BackupRequest.target:type_name -> cellmend.v1.Identity
-	5,  // 4: cellmend.v1.BackupReport.backups:type_name -> cellmend.v1.Backup
-	6,  // 5: cellmend.v1.BackupReport.work:type_name -> cellmend.v1.BackupWork
-	18, // 6: cellmend.v1.RestoreStepRequest.target:type_name -> cellmend.v1.Identity
-	0,  // 7: cellmend.v1.RestoreStepRequest.step:type_name -> cellmend.v1.RestoreStep
-	4,  // 8: cellmend.v1.RestoreStepRequest.point:type_name -> cellmend.v1.RestorePoint
-	19, // 9: cellmend.v1.RestoreStepRequest.declaration:type_name -> cellmend.v1.Declaration
-	6,  // 10: cellmend.v1.Preparation.work:type_name -> cellmend.v1.BackupWork
-	11, // 11: cellmend.v1.Preparation.prepared:type_name -> cellmend.v1.Prepared
-	4,  // 12: cellmend.v1.Prepared.point:type_name -> cellmend.v1.RestorePoint
-	20, // 13: cellmend.v1.ConvertRequest.change:type_name -> cellmend.v1.Change
-	21, // 14: cellmend.v1.ConvertRequest.until:type_name -> cellmend.v1.Position
-	22, // 15: cellmend.v1.ConvertRequest.source:type_name -> cellmend.v1.Member
-	18, // 16: cellmend.v1.CatalogRequest.target:type_name -> cellmend.v1.Identity
-	20, // 17: cellmend.v1.InstallRequest.change:type_name -> cellmend.v1.Change
-	11, // 18: cellmend.v1.InstallRequest.prepared:type_name -> cellmend.v1.Prepared
-	18, // 19: cellmend.v1.OutlineRequest.target:type_name -> cellmend.v1.Identity
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	2,  // 0: cellmend.v1.Backups.restored:type_name -> cellmend.v1.Restored
+	3,  // 1: cellmend.v1.Restored.point:type_name -> cellmend.v1.RestorePoint
+	14, // 2: cellmend.v1.BackupRequest.target:type_name -> cellmend.v1.Identity
+	4,  // 3: cellmend.v1.BackupReport.backups:type_name -> cellmend.v1.Backup
+	5,  // 4: cellmend.v1.BackupReport.work:type_name -> cellmend.v1.BackupWork
+	14, // 5: cellmend.v1.RestoreStepRequest.target:type_name -> cellmend.v1.Identity
+	0,  // 6: cellmend.v1.RestoreStepRequest.step:type_name -> cellmend.v1.RestoreStep
+	3,  // 7: cellmend.v1.RestoreStepRequest.point:type_name -> cellmend.v1.RestorePoint
+	15, // 8: cellmend.v1.RestoreStepRequest.declaration:type_name -> cellmend.v1.Declaration
+	5,  // 9: cellmend.v1.Preparation.work:type_name -> cellmend.v1.BackupWork
+	10, // 10: cellmend.v1.Preparation.prepared:type_name -> cellmend.v1.Prepared
+	3,  // 11: cellmend.v1.Prepared.point:type_name -> cellmend.v1.RestorePoint
+	16, // 12: cellmend.v1.InstallRequest.change:type_name -> cellmend.v1.Change
+	10, // 13: cellmend.v1.InstallRequest.prepared:type_name -> cellmend.v1.Prepared
+	14, // 14: cellmend.v1.OutlineRequest.target:type_name -> cellmend.v1.Identity
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -1537,7 +1140,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,3 +49,15 @@ In a test where a prepared transaction stopped the conversion, the shard paused 
 
 The simulation makes no upgrades. `internal/repair` tests the order of the steps, and `TestUpgrades` runs 15 to 18 on real servers under load. It kills the command and every agent before the conversion, before and during the swap,
 and before the announcement; the primary within `pg_upgrade`; a follower at the fence; and the only member that has the new data. Backups through an upgrade need a newer pgBackRest than Debian 12's, which `.ci/build-pgbackrest` builds.
+
+## Taken out
+
+No release has this feature. Commit `ef7a8928` has all of it, with its manual and tests, and builds.
+A tester, a model, tried it there, and within twenty minutes showed three losses that take no fault:
+
+- `pg_xact_status` called rolled-back transactions committed, since the staged copy was promoted without passing over transaction IDs.
+- Every `ALTER ROLE ALL SET` was dropped with no word, since `pg_dumpall` leaves those out.
+- The last writes before the fence were never archived, so an older backup recovered without them.
+
+Each could be mended, but they have one cause: the conversion goes round the engine's own promotion and archiving, and so round whatever else those guard.
+`experiments/upgrade` has the tester's scripts, which run against that commit's programs.

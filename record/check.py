@@ -96,11 +96,7 @@ class Record:
         self.forks = by([dict(fork, kept=self.kept_until(fork)) for fork in events["fork"]], "s")
 
     def kept_until(self, fork):
-        """A restore keeps what was acknowledged before its point, and a promotion whatever its site was seen to have.
-        The way back from an upgrade keeps whatever was seen on the old version."""
-        if fork["cause"] == "back":
-            old = [e for e in self.looks[fork["s"]] if e.get("version") != self.meta["major"] and e["t1"] < fork["t0"]]
-            return max(e.get("beat", 0) for e in old)
+        """A restore keeps what was acknowledged before its point, and a promotion whatever its site was seen to have."""
         if fork["cause"] == "restore":
             return fork["since"]
         return max((e.get("beat", 0) for e in self.looks[fork["s"]] if at_site(e) and e["t1"] < fork["t0"]), default=0)
@@ -592,18 +588,9 @@ def restores_keep_no_later_write(r):
                 yield e["key"] in r.final[e["s"]] and r.say(e, f"{e['key']} outlasted a restore to {r.at(fork['since'])}")
 
 
-@rule("MJ-1", "postgres")
-def upgrades_give_the_version_asked_for(r):
-    commands = sorted(r.commands("upgrade"), key=lambda c: c["t0"])
-    for c, following in zip(commands, commands[1:] + [dict(t0=INF)]):
-        for e in r.looks[c["args"][1]] if c["code"] == 0 else []:
-            if e.get("primary") and c["t1"] < e["t0"] and e["t1"] < min(c["t1"] + 3, following["t0"]):
-                yield (e["version"] == r.meta["major"]) == ("--back" in c["args"]) and r.say(e, f"{e['version']} after {c['args']}")
-
-
-@rule("RG-1 RG-4 BK-5 MJ-1")
+@rule("RG-1 RG-4 BK-5")
 def commands_finish_when_run_again(r):
-    for c in r.commands("region") + r.commands("backup") + r.commands("restore") + r.commands("upgrade"):
+    for c in r.commands("region") + r.commands("backup") + r.commands("restore"):
         yield c["code"] and r.say(c, f"{c['args']}: {c['said']}")
 
 

@@ -394,7 +394,7 @@ def pg_step(w, conn):
         sql(w, conn, "put", f"{insert} returning id, {WHERE}", key=token)
     elif pick < 0.2:
         sql(w, conn, "put", f"{insert}; notify news, '{token}'", key=token)
-    elif pick < 0.23 and not (w.meta["major"] and conn.s == w.shards[-1]):
+    elif pick < 0.23:
         if sql(w, conn, "prepare", f"begin; {insert}; prepare transaction '{token}'", key=token)["r"] != "ok":
             raise OSError("start afresh")
         sql(w, conn, "put", f"commit prepared '{token}'", sure=False, key=token)
@@ -617,11 +617,10 @@ def pg_publisher(w):
 
 def pg_look(w, replica):
     with contextlib.closing(Postgres(replica["addr"], w.password, timeout=1)) as conn:
-        path, recovering, beat, count, value, paused, source, read_only, version = (
+        path, recovering, beat, count, value, paused, source, read_only = (
             conn("""select current_setting('data_directory'), pg_is_in_recovery(), (select v from kv where key = 'beat'),
             (select n from kv where key = 'c0'), (select v from kv where key = 'r0'), case when pg_is_in_recovery() then pg_is_wal_replay_paused() end,
-            current_setting('primary_conninfo'), current_setting('default_transaction_read_only'),
-            left(current_setting('server_version_num'), 2)""")[0]
+            current_setting('primary_conninfo'), current_setting('default_transaction_read_only')""")[0]
         )
     return dict(
         on=re.search(r"replicas/([^/]+)", path)[1],
@@ -630,7 +629,6 @@ def pg_look(w, replica):
         beat=float(beat or 0),
         count=count,
         value=value,
-        version=version,
     )
 
 
@@ -678,7 +676,7 @@ def postgres(w):
     jobs += [(pg_mixed, consenting, "gateway", "lazy")] * 2 + [(pg_decoder, consenting), (pg_streamer, consenting), (pg_publisher,)]
     # Version 0.3 allows polls, and does not keep ALTER SYSTEM through a failover.
     return (
-        jobs + [(pg_peeker, strict)] * (not w.meta["major"]) + [(pg_forbidden, strict), (pg_administrator, strict)] * (not w.meta["mixed"])
+        jobs + [(pg_peeker, strict)] + [(pg_forbidden, strict), (pg_administrator, strict)] * (not w.meta["mixed"])
     )
 
 

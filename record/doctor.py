@@ -306,12 +306,6 @@ def copy_has_a_wrong_block(e):
     finals(e, max(f["s"] for f in e["final"]))[0]["ballast"] = "other"
 
 
-@lie("upgrades_give_the_version_asked_for", "look")
-def upgrade_changes_no_version(e):
-    upgrade = [c for c in e["command"] if c["args"][0] == "upgrade"][0]
-    [look.update(version="0") for look in e["look"] if look["s"] == upgrade["args"][1]]
-
-
 @lie("upgrades_reach_every_part", "builds")
 def part_keeps_the_older_program(e):
     e["builds"][0]["programs"]["a-host1"] = "/older/cellmend"

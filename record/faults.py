@@ -725,22 +725,3 @@ def upgrade_fleet(t):
     t.run("apply", t.site.fleet_file, "--wait", "30s")
     programs = {p["name"]: open(f"/proc/{p['pid']}/cmdline").read().split("\0")[0] for p in t.site.ps() if p["pid"]}
     t.w.log("builds", t1=now(), programs=programs)
-
-
-@fault("other", ["postgres"], alone=True, weight=4, needs="major")
-def major_upgrade(t):
-    """Something is killed meanwhile. A shard that has the new version already goes back instead, which gives up its writes since."""
-    t.s = t.w.shards[-1]
-    if upgraded := t.site.upgraded.pop(t.s, None):
-        with killing_meanwhile(t, 2):
-            asked = now()
-            failed = t.run("upgrade", t.s, "--back", "--yes")
-            back = now()
-        t.site.healthy(45)
-        if not failed:
-            t.w.log("fork", s=t.s, cause="back", since=upgraded, t0=asked, t1=back, reseeded=now())
-        return t.site.call("upgrade", t.s, "--discard-old")
-    began = now()
-    with killing_meanwhile(t, 30):
-        if not killed_halfway(t, "upgrade", t.s, "--to", t.w.meta["major"], "--yes", within=30):
-            t.site.upgraded[t.s] = began

@@ -195,7 +195,6 @@ def main():
     parser.add_argument("--backups", action="store_true", help="give PostgreSQL's last shard backups, which needs pgBackRest")
     parser.add_argument("--delay", metavar="DURATION", help="delay the calls between different cells' replicas throughout")
     parser.add_argument("--upgrade-from", type=os.path.abspath, metavar="DIR", help="start the fleet on an older release's programs")
-    parser.add_argument("--major", metavar="VERSION", help="keep PostgreSQL's last shard fit for an upgrade to this version, later on PATH")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--inside", metavar="LAB", help=argparse.SUPPRESS)
     parser.add_argument("--clients-core", type=int, help=argparse.SUPPRESS)

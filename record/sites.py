@@ -146,7 +146,7 @@ class Site:
         with open(self.fleet_file, "w") as file:
             json.dump(dict(groups=groups), file, indent=1)
         self.set_up()
-        self.meta.update(mixed=bool(self.args.upgrade_from), major=self.args.major)
+        self.meta.update(mixed=bool(self.args.upgrade_from))
         self.meta.update(at_once=self.args.at_once, shards=sorted({p["shard"] for p in self.ps("replica")}))
         self.meta["lease"] = self.meta["shards"][-groups[-1]["shards"] :] if lease else []
         with open(self.out + "/meta.json", "w") as file:
@@ -209,7 +209,6 @@ class PostgresSite(Site):
         super().__init__(args)
         self.meta.update(gateways=["127.0.0.1:6501", "127.0.0.1:6502"], publisher="127.0.0.1:6500")
         self.gateways, self.restarting = {}, threading.Lock()
-        self.upgraded = {}  # by shard, when the command began that upgraded it
         self.programs = run("pg_config", "--bindir").strip()
 
     @staticmethod
@@ -277,7 +276,7 @@ class PostgresSite(Site):
         first("create unlogged table scratch (id serial)")
         first(f"create role lazy login superuser password '{self.password}'; alter role lazy set synchronous_commit = off")
         first("create subscription feed connection 'host=127.0.0.1 port=6500 user=postgres' publication everything")
-        for conn, slot in [(first, "polled"), (first, "streamed")] + [(second, "peeked")] * (not self.args.major):
+        for conn, slot in (first, "polled"), (first, "streamed"), (second, "peeked"):
             conn(f"select pg_create_logical_replication_slot('{slot}', 'test_decoding')")
 
     def restart_gateway(self, n, pause=0):

@@ -23,7 +23,7 @@ func operatorCommands() []*cobra.Command {
 		statusCommand(), faultsCommand(), explainCommand(), historyCommand(), routesCommand(),
 		switchoverCommand(), failoverCommand(), regionCommand(), replaceCommand(),
 		holdCommand(), releaseCommand(), drainCommand(), undrainCommand(),
-		rollCommand(), rebalanceCommand(), removeCommand(), backupCommand(), restoreCommand(), upgradeCommand(),
+		rollCommand(), rebalanceCommand(), removeCommand(), backupCommand(), restoreCommand(),
 	}
 }
 

@@ -16,9 +16,8 @@ import (
 
 // restoreFlags are those of the command restore.
 type restoreFlags struct {
-	consent
-	to                                           string
-	again, lost, prepareOnly, cancel, discardOld bool
+	to                                                string
+	yes, again, lost, prepareOnly, cancel, discardOld bool
 }
 
 func restoreCommand() *cobra.Command {
@@ -64,7 +63,11 @@ func (f *restoreFlags) run(ctx context.Context, op *operation, job *upkeep.Job, 
 		told, err := job.CancelRestores(ctx, shards)
 		return op.conclude(map[string][]string{"cancelled": told}, "No restore of "+name+" is prepared.", err)
 	case f.discardOld:
-		return f.discardOldData(ctx, op, job, name, shards)
+		if err := f.confirm(ctx, op, name, "This deletes for good the data that "+name+" had before it was restored."); err != nil {
+			return err
+		}
+		had, err := job.DiscardOld(ctx, shards)
+		return op.conclude(map[string][]string{"discarded": had}, fmt.Sprintf("Deleted the old data of %d replicas.", len(had)), err)
 	}
 	point, err := parsePoint(f.to, time.Now())
 	if err != nil {
@@ -109,18 +112,7 @@ func (f *restoreFlags) restore(ctx context.Context, op *operation, job *upkeep.R
 	return op.conclude(report, fmt.Sprintf(summary, name, to), nil)
 }
 
-// consent is the operator's, to a step that gives up data.
-type consent struct{ yes bool }
-
-func (f consent) discardOldData(ctx context.Context, op *operation, job *upkeep.Job, name string, shards []string) error {
-	if err := f.confirm(ctx, op, name, "This deletes for good the data that "+name+" had before it was restored or upgraded."); err != nil {
-		return err
-	}
-	had, err := job.DiscardOld(ctx, shards)
-	return op.conclude(map[string][]string{"discarded": had}, fmt.Sprintf("Deleted the old data of %d replicas.", len(had)), err)
-}
-
-func (f consent) confirm(ctx context.Context, op *operation, name, warning string) error {
+func (f *restoreFlags) confirm(ctx context.Context, op *operation, name, warning string) error {
 	if f.yes {
 		return nil
 	}

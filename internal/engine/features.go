@@ -94,10 +94,6 @@ type BackupKeeper interface {
 	// Install is like an Installer's Finish, for prepared data. Every entry of the new log has that term, and the old data is kept aside.
 	// A repeat does nothing.
 	Install(term uint64, request *api.InstallRequest) error
-	// Convert prepares the data of a major upgrade, from a log that ends where the request says. Like RestoreStep, it changes nothing.
-	// The source is nil on the member that converts the catalog, which gives it to the others by Catalog.
-	Convert(request *api.ConvertRequest, source CatalogSource) (*api.Preparation, error)
-	Catalog(request *api.CatalogRequest) (*api.CatalogPiece, error)
 
 	// Outline is asked of a primary, and does not yield. It fails if the shard's replicas can't be reseeded from a backup.
 	Outline() (*api.Outline, error)
@@ -105,9 +101,6 @@ type BackupKeeper interface {
 	// an Installer's. It is nil if a whole copy is to be taken instead.
 	FromBackup(reseed Reseed) (end shard.Position, finish func() error, err error)
 }
-
-// CatalogSource asks another member for a piece of the catalog that it has converted. It yields.
-type CatalogSource func(offset uint64) (*api.CatalogPiece, error)
 
 // Reseed is the guard as FromBackup sees it. Both methods yield.
 type Reseed interface {

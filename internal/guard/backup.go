@@ -53,26 +53,3 @@ func (g *Guard) serveInstall(from transport.Peer, request *api.InstallRequest) (
 		carryOut: func(gr promise.Grant, _ time.Time) error { return g.catchup.Install(gr, request) },
 	}))
 }
-
-// serveConvert counts as a part of step 3, so that agents see the term change get on.
-func (g *Guard) serveConvert(from transport.Peer, request *api.ConvertRequest) (said *api.Preparation, err error) {
-	if _, err := g.backupKeeper(request.GetChange().GetTarget()); err != nil {
-		return nil, err
-	}
-	_, err = g.obey(order{
-		act: api.Act_ACT_SYNC, from: from, change: request.GetChange(), permit: promise.BeforeCommit,
-		carryOut: func(promise.Grant, time.Time) (err error) {
-			said, err = g.catchup.Convert(request)
-			return err
-		},
-	})
-	return said, err
-}
-
-func (g *Guard) serveCatalog(_ transport.Peer, request *api.CatalogRequest) (*api.CatalogPiece, error) {
-	keeper, err := g.backupKeeper(request.GetTarget())
-	if err != nil {
-		return nil, err
-	}
-	return keeper.Catalog(request)
-}

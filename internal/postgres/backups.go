@@ -9,7 +9,6 @@ import (
 	"cellmend/internal/postgres/backups"
 	"cellmend/internal/postgres/pgbackrest"
 	"cellmend/internal/postgres/restore"
-	"cellmend/internal/postgres/upgrade"
 )
 
 // backupKeeper is the engine as an engine.BackupKeeper, and as packages backups and restore see it.
@@ -18,7 +17,6 @@ type backupKeeper struct {
 	taker *backups.Keeper
 	// preparer serves an operator's restore, and reseeder a reseed from a backup.
 	preparer, reseeder *restore.Preparer
-	upgrader           *upgrade.Upgrader
 	old                restore.OldData
 }
 
@@ -32,16 +30,12 @@ func newBackupKeeper(e *Engine) *backupKeeper {
 	// Agents pace the reseeds. A restore has turns of its own, so that it never waits behind hours of backups.
 	how.Dir, how.TurnFile = "restoring", filepath.Join(hostDir, "restore-turns")
 	k.preparer = restore.Open(e.life, how)
-	k.upgrader = upgrade.Open(e.life, upgrade.Options{
-		Replica: upgradedReplica{k}, Home: e.home, Data: currentData, Programs: e.opts.Programs, FreeSpace: e.opts.FreeSpace, Log: e.opts.Log,
-	})
 	return k
 }
 
 func (k *backupKeeper) close() {
 	k.preparer.Close()
 	k.reseeder.Close()
-	k.upgrader.Close()
 }
 
 func (k *backupKeeper) run(ctx context.Context) {
@@ -55,21 +49,11 @@ func (k *backupKeeper) run(ctx context.Context) {
 func (k *backupKeeper) Backups() *api.Backups {
 	status := cmp.Or(k.taker.Status().CloneVT(), new(api.Backups))
 	status.KeepsOldData, status.Prepared = k.old.Kept(), k.preparer.Result() != nil
-	var book *ledger
-	k.e.get(func() { book = k.e.ledger })
-	last := book.lastRestore()
-	if last.Term == 0 {
-		return status
-	}
-	if status.Restored = (&api.Restored{AtUnixMicros: last.At, Term: last.Term}); last.Upgrade == (restore.Upgrade{}) {
-		status.Restored.Point = &api.RestorePoint{UnixMicros: last.To}
-	}
-	if made := restore.LastUpgrade(book.Restores); made.Term != 0 {
-		status.Upgraded = &api.Upgraded{
-			FromVersion: uint32(made.Upgrade.From), ToVersion: uint32(made.Upgrade.To),
-			AtUnixMicros: made.At, Term: made.Term, Index: uint64(made.Upgrade.Begin),
+	k.e.get(func() {
+		if made := k.e.ledger.lastRestore(); made.Term != 0 {
+			status.Restored = &api.Restored{Point: &api.RestorePoint{UnixMicros: made.To}, AtUnixMicros: made.At, Term: made.Term}
 		}
-	}
+	})
 	return status
 }
 
@@ -82,7 +66,6 @@ func (k *backupKeeper) Snapshot() (now backups.Snapshot) {
 	v := k.e.look()
 	k.e.get(func() { now.Serving = k.e.leading && k.e.commits.Serving() })
 	now.System, now.Notes, now.Repository = v.cluster().System, v.cluster().Notes(), v.archived.Repository
-	now.FormerSystems = restore.FormerSystems(v.cluster().Lineage.Restores)
 	now.Took = func(b pgbackrest.Backup) bool {
 		return v.ledger != nil && b.Timeline >= v.lastRestore().Timeline && b.Timeline == v.TimelineAt(b.Stop)
 	}

@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
@@ -23,17 +22,9 @@ const (
 // RestoreStep implements engine.BackupKeeper.
 func (k *backupKeeper) RestoreStep(request *api.RestoreStepRequest) (report *api.Preparation, err error) {
 	k.e.opts.Sched.Outside(func() {
-		switch {
-		case request.GetStep() == api.RestoreStep_RESTORE_STEP_DISCARD_OLD:
+		if request.GetStep() == api.RestoreStep_RESTORE_STEP_DISCARD_OLD {
 			report, err = new(api.Preparation), k.old.Discard()
-		case request.GetVersion() != 0:
-			report, err = k.upgrader.Step(k.e.life, request)
-		case request.GetPoint().GetBeforeUpgrade() != 0:
-			result, _, missing := k.keptAtUpgrade(request.GetPoint())
-			if report = (&api.Preparation{Prepared: result.Message(), Lineage: k.Cluster().Lineage.Encode()}); missing != nil {
-				report.Failure = missing.Error()
-			}
-		default:
+		} else {
 			report, err = k.preparer.Step(k.e.life, request)
 		}
 	})
@@ -51,23 +42,11 @@ func (k *backupKeeper) Install(term uint64, request *api.InstallRequest) error {
 		if e.look().lastRestore().Term == term {
 			return nil
 		}
-		return k.takePrepared(term, request.GetPrepared(), func(result *restore.Result, dir string) error {
+		return k.preparer.Take(request.GetPrepared(), func(result *restore.Result, dir string) error {
 			made := restore.Made{To: result.Point, At: request.GetAtUnixMicros(), Term: term}
-			if own := k.Cluster().System; own != result.Cluster.System {
-				made.FormerSystem = own
-			}
-			if result.Upgrade != nil {
-				made.Upgrade = *result.Upgrade
-				e.opts.Log.Warn("upgraded data takes the place of the present data", "from", made.Upgrade.From, "to", made.Upgrade.To)
-			} else {
-				e.opts.Log.Warn("restored data takes the place of the present data", "to", request.GetPrepared().GetPoint().Words())
-			}
+			e.opts.Log.Warn("restored data takes the place of the present data", "to", request.GetPrepared().GetPoint().Words())
 			book, mark := restoredLedger(result, lineage, made), e.archive.Mark()
 			book.Archived.Repository, book.Archived.Folder, book.Archived.Spared = mark.Repository, mark.Folder, mark.Spared
-			// Data that comes from no repository may be that of a shard with no archive.
-			if made.FormerSystem != 0 && !mark.Kept() {
-				book.Archived = archive.Mark{}
-			}
 			if err := e.home.Put(filepath.Join(dir, ledgerFile), book.encode()); err != nil {
 				return err
 			}
@@ -76,39 +55,16 @@ func (k *backupKeeper) Install(term uint64, request *api.InstallRequest) error {
 	})
 }
 
-// takePrepared passes use the data that is wanted, from wherever this replica has it.
-func (k *backupKeeper) takePrepared(term uint64, wanted *api.Prepared, use func(result *restore.Result, dir string) error) error {
-	switch {
-	case wanted.GetUpgraded():
-		return k.upgrader.Take(term, wanted, use)
-	case wanted.GetPoint().GetBeforeUpgrade() == 0:
-		return k.preparer.Take(wanted, use)
-	}
-	result, dir, err := k.keptAtUpgrade(wanted.GetPoint())
-	if err != nil || !result.Message().Same(wanted) {
-		return cmp.Or(err, restore.NotPrepared())
-	}
-	return use(result, dir)
-}
-
 // restoredLedger begins a history. All of its log has the restore's term, and its next timeline is above any that the old one may have used.
 func restoredLedger(result *restore.Result, lineage restore.Lineage, made restore.Made) *ledger {
 	taken := max(lineage.Timeline, lineage.Archived)
-	// A recovery looks for the latest timeline until a number has no history file. Such a gap keeps it from another cluster's.
-	if made.FormerSystem != 0 {
-		taken++
-	}
 	made.Timeline = max(timelineAfter(lineage.Timeline, lineage.Term, made.Term), taken+1)
 	made.Left = lineage.Timeline
 	book := &ledger{
-		System: result.Cluster.System, Secret: result.Cluster.Secret, SegmentSize: result.SegmentSize, Ancestry: result.Ancestry,
+		System: result.Cluster.System, Secret: result.Cluster.Secret, SegmentSize: result.SegmentSize, Ancestry: result.Ancestry + made.Comment(),
 		Sealed: result.End, Data: sound, Restores: lineage.With(made),
 		// The old history's timelines look skipped from this one. The archive must keep their true history files.
 		Archived: archive.Mark{Segment: result.SegmentSize.Floor(result.End), Timeline: taken, Checked: true},
-	}
-	// Another cluster's WAL has a folder of its own in the repository, where no backup of the old history is looked for.
-	if made.FormerSystem == 0 {
-		book.Ancestry += made.Comment()
 	}
 	for _, branch := range result.Branches {
 		book.Eras = append(book.Eras, era{Term: made.Term, Timeline: branch.Timeline, Begin: branch.Begin})

@@ -127,7 +127,7 @@ func (r *restore) checkPrepared(point *api.RestorePoint, lastRestore uint64) err
 	if len(members) > 0 && r.seen[members[0].GetId()].GetBackups().GetRestored().GetTerm() != lastRestore {
 		return errors.New("the shard has been restored meanwhile")
 	}
-	preparations := r.askPreparations(members, &api.RestoreStepRequest{Point: point})
+	preparations := r.askPreparations(members)
 	for _, m := range members {
 		said := preparations[m.GetId()]
 		if said.GetPrepared().GetPoint().GetUnixMicros() != point.GetUnixMicros() {
@@ -146,11 +146,10 @@ func (r *restore) checkPrepared(point *api.RestorePoint, lastRestore uint64) err
 
 func (r *restore) isReady(id string) bool { return r.ready[id] }
 
-func (r *restore) askPreparations(members []*api.Member, about *api.RestoreStepRequest) map[string]*api.Preparation {
+func (r *restore) askPreparations(members []*api.Member) map[string]*api.Preparation {
 	preparations := map[string]*api.Preparation{}
 	r.round(members, func(m *api.Member) (*api.Status, error) {
-		said, question := new(api.Preparation), about.CloneVT()
-		question.Target = shard.Identity(r.Fleet, r.plan.Shard, m)
+		said, question := new(api.Preparation), &api.RestoreStepRequest{Target: shard.Identity(r.Fleet, r.plan.Shard, m)}
 		err := r.Net.Call(Endpoint(m), question, said, r.stepDeadline())
 		if err == nil {
 			preparations[m.GetId()] = said

@@ -57,9 +57,6 @@ func CheckBuild(who, build string) error {
 	return nil
 }
 
-// KnowsUpgrades reports whether a part of that version can follow a shard through a major upgrade of its database.
-func KnowsUpgrades(build string) bool { return build != "0.3" && levelOf(build) >= MinLevel }
-
 // levelOf is the level of a peer that states none. Only 0.1 and 0.2 leave their version out anywhere.
 func levelOf(build string) uint32 {
 	switch build {

@@ -183,7 +183,7 @@ func (r *Restoring) prepare(ctx context.Context, s *ShardRestore, report *api.Sh
 	if len(record.GetCohort()) <= shard.K(record) {
 		return errors.New("too few of its replicas answer: wait for the lost ones to be replaced, or run `cellmend replace` for each")
 	}
-	if !r.Point.Latest() && r.Point.GetBeforeUpgrade() == 0 {
+	if !r.Point.Latest() {
 		r.archive(ctx, s.Shard)
 	}
 	request := &api.RestoreStepRequest{Step: api.RestoreStep_RESTORE_STEP_PREPARE, Id: rand.Uint64(), Point: r.Point}

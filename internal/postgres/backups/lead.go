@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -111,10 +110,7 @@ func (r *round) run(ctx context.Context) error {
 		err = errMissing // a new one in its place would leave a gap in the old one's WAL
 	case contents.System == 0:
 		err = r.repository().Create(ctx)
-	case contents.System == now.System:
-	case slices.Contains(now.FormerSystems, contents.System):
-		contents, err = pgbackrest.Contents{}, r.repository().Upgrade(ctx)
-	default:
+	case contents.System != now.System:
 		err = errForeign
 	}
 	if err != nil {

@@ -113,11 +113,6 @@ func (r Repository) Create(ctx context.Context) error {
 	return r.do(ctx, "stanza-create", r.Home.GuardEnv(r.Data), r.onServer())
 }
 
-// Upgrade has the repository go on with the running primary's cluster, in place of its last one, whose backups stay until they expire.
-func (r Repository) Upgrade(ctx context.Context) error {
-	return r.do(ctx, "stanza-upgrade", r.Home.GuardEnv(r.Data), r.onServer())
-}
-
 // Backup takes one of the running primary, and returns once the archive has the WAL that it needs. No note may have a colon.
 func (r Repository) Backup(ctx context.Context, full bool, notes map[string]string) error {
 	// A backup is never resumed, since a deposed primary may still be writing to the last one's folder. Files are compared

@@ -36,10 +36,6 @@ type Result struct {
 	Branches []Branch `json:"branches"`
 	End      wal.LSN  `json:"end"`
 	Ancestry string   `json:"ancestry"`
-
-	// Upgrade is set for data that an upgrade has converted, and BeforeUpgrade is the term of one that kept the data. Neither is ever stored.
-	Upgrade       *Upgrade `json:"-"`
-	BeforeUpgrade uint64   `json:"-"`
 }
 
 // Timeline is the one on which the log ends.
@@ -51,7 +47,7 @@ func (r *Result) Message() *api.Prepared {
 		return nil
 	}
 	return &api.Prepared{
-		Point: &api.RestorePoint{UnixMicros: r.Point, BeforeUpgrade: r.BeforeUpgrade}, Upgraded: r.Upgrade != nil,
+		Point: &api.RestorePoint{UnixMicros: r.Point},
 		Index: uint64(r.End), LastCommitUnixMicros: r.LastCommit, LastRestore: Last(r.Cluster.Lineage.Restores).Term,
 		Branch: fmt.Sprintf("timeline %d of cluster %d", r.Timeline(), r.Cluster.System),
 	}

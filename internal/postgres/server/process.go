@@ -64,7 +64,7 @@ type Process struct {
 // log goes to output, and what it sends on connections of its own waits until it
 // is cleared. No other server of this home may be running. ALTER SYSTEM outranks the settings.
 func (l *Launcher) Start(ctx context.Context, data string, settings []string, output io.Writer, cleared Clearance) (*Process, error) {
-	programs := l.suit(ctx, data)
+	l.suit(ctx, data)
 	// A lock file's process id may be someone else's by now.
 	err := errors.Join(l.configure(data, settings), l.allowTablespaces(data),
 		l.RemoveAll(filepath.Join(data, "postmaster.pid")), l.RemoveAll("run/.s.PGSQL.5432.lock"),
@@ -88,8 +88,7 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 	// The system call gate depends on the library, so that is pinned for this run.
 	library := configured["archive_library"]
 	relay := "cellmend_relay_" + rand.Text()
-	pinned := slices.Concat(raised, []string{"synchronous_standby_names=" + relay, "archive_library=" + library})
-	cmd := l.commandIn(context.WithoutCancel(ctx), programs, "postgres", l.arguments(data, pinned)...)
+	cmd := l.command(context.WithoutCancel(ctx), "postgres", l.arguments(data, slices.Concat(raised, []string{"synchronous_standby_names=" + relay, "archive_library=" + library}))...)
 	cmd.ExtraFiles = []*os.File{marked}
 	if l.PasswordFile != "" {
 		cmd.Env = append(cmd.Env, "PGPASSFILE="+l.PasswordFile)

@@ -46,38 +46,26 @@ func (l *Launcher) GuardEnv(data string) []string {
 	return []string{"PGPASSWORD=" + l.connector.password(), "PGOPTIONS=" + options}
 }
 
-var (
-	// aside is for any server that runs beside the replica's own, with which it shares the machine's memory. Whoever runs it syncs
-	// the data. The server would begin by syncing the whole file system, which the machine's replicas share.
-	aside = []string{"hot_standby=off", "archive_mode=off", "lc_messages=C", "shared_buffers=128MB", "huge_pages=off", "fsync=off"}
-	// anyLimits is for replay, since the primary's limit may have been any at the time. The tables of locks grow with it, so stay small.
-	anyLimits = []string{"max_prepared_transactions=16384", "max_locks_per_transaction=10", "max_pred_locks_per_transaction=10"}
-)
-
-// Recover is RunAside for restored data, which is to be recovered from an archive.
-func (l *Launcher) Recover(ctx context.Context, data string, settings, pinned []string, line func(string)) error {
-	if err := l.Put(filepath.Join(data, "recovery.signal"), nil); err != nil {
-		return err
-	}
-	return l.RunAside(ctx, data, settings, pinned, line)
-}
-
-// RunAside runs a server that takes no clients and never vacuums, until it ends. The pinned settings outrank
+// Recover runs a server that takes no clients on restored data, until it ends by itself. The pinned settings outrank
 // the operator's and the data's own. The error has the server's last words. No other server of this home may be running.
-func (l *Launcher) RunAside(ctx context.Context, data string, settings, pinned []string, line func(string)) error {
-	err := errors.Join(l.configure(data, settings), l.RemoveAll("run/.s.PGSQL.5432.lock"), l.RemoveBars(data), l.allowTablespaces(data))
+// The caller syncs the data. The server would begin by syncing the whole file system, which the machine's replicas share.
+func (l *Launcher) Recover(ctx context.Context, data string, settings, pinned []string, line func(string)) error {
+	l.suit(ctx, data)
+	err := errors.Join(l.configure(data, settings), l.RemoveAll("run/.s.PGSQL.5432.lock"), l.RemoveBars(data),
+		l.allowTablespaces(data), l.Put(filepath.Join(data, "recovery.signal"), nil))
 	if err != nil {
 		return err
-	}
-	if isBackup, _ := l.Exists(filepath.Join(data, labelFile)); isBackup { // the server says what can't be read
-		pinned = slices.Concat(pinned, anyLimits)
 	}
 	marked, err := openMarked(l.Root)
 	if err != nil {
 		return err
 	}
-	// Only pg_upgrade's flag also stops the vacuums against wraparound.
-	cmd := l.commandIn(ctx, l.suit(ctx, data), "postgres", append(l.arguments(data, slices.Concat(pinned, aside)), "-b")...)
+	// It shares the machine's memory with the replica's own server.
+	cmd := l.command(ctx, "postgres", l.arguments(data, slices.Concat(pinned, []string{
+		"hot_standby=off", "archive_mode=off", "lc_messages=C", "shared_buffers=128MB", "huge_pages=off", "fsync=off",
+		// The primary's limit may have been any at the time. Replay with no clients takes no locks, so those tables stay small.
+		"max_prepared_transactions=16384", "max_locks_per_transaction=10", "max_pred_locks_per_transaction=10",
+	}))...)
 	cmd.ExtraFiles, cmd.SysProcAttr.Pdeathsig = []*os.File{marked}, syscall.SIGQUIT
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 	var words lastWords
