@@ -3,6 +3,7 @@ package postgres
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -81,23 +82,28 @@ func TestALoginOfTheGuardsDoesNotHoldUpAStandbysReplay(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t, "max_standby_streaming_delay=-1", "autovacuum=off")
 	a.run("create database shop")
-	writer, locker := a.enter("shop"), a.enter("shop")
-	query(t, writer, "create table churned as select 1 n")
+	deleter, locker := a.enter("shop"), a.enter("shop")
+	query(t, deleter, "create table doomed as select 1")
 	cache := b.engine.home.Path(currentData + "/base/" + a.run("select oid from pg_database where datname = 'shop'") + "/pg_internal.init")
 	b.connect()
+	query(t, deleter, "begin; delete from doomed")
 	query(t, locker, "begin; lock pg_ts_parser; select pg_switch_wal()")
-	awaitLock := func(granted string) {
+	awaitLock := func(granted, title string) {
 		b.onceOpen("a lock is "+granted, func() bool {
-			return b.inside("select 1 from pg_locks where relation = 'pg_ts_parser'::regclass and "+granted) == "1"
+			pids := b.inside("select string_agg(pid::text, ' ') from pg_locks where relation = 'pg_ts_parser'::regclass and " + granted)
+			return slices.ContainsFunc(strings.Fields(pids), func(pid string) bool {
+				shown, _ := os.ReadFile("/proc/" + pid + "/cmdline") // it may have ended
+				return strings.Contains(string(shown), title)
+			})
 		})
 	}
-	awaitLock("granted and mode = 'AccessExclusiveLock'")
+	awaitLock("granted and mode = 'AccessExclusiveLock'", "startup")
 	refused := make(chan error, 1)
 	go func() {
 		// A login opens that catalog only if the database has no cache file, and any login of the guard's may have written one.
 		for {
 			_ = os.Remove(cache) // there may be none
-			conn, err := b.engine.home.Connect(t.Context(), server.Local+" dbname=shop")
+			conn, err := b.engine.home.Connect(t.Context(), server.Local+" dbname=shop"+server.AsSender)
 			if err != nil {
 				refused <- err
 				return
@@ -105,16 +111,17 @@ func TestALoginOfTheGuardsDoesNotHoldUpAStandbysReplay(t *testing.T) {
 			_ = conn.Close(t.Context())
 		}
 	}()
-	awaitLock("not granted")
-	// Replay waits for the login's snapshot once a vacuum removes a row that it could see. Any snapshot on the primary can put that off.
-	eventually(t, "the login has ended", func() bool {
-		query(t, writer, "update churned set n = n + 1")
-		query(t, writer, "vacuum (truncate off) churned")
-		return len(refused) > 0
+	awaitLock("not granted", "walsender") // that tells it from the logins that the guard makes by itself
+	query(t, deleter, "commit")
+	// Replay waits for the login's snapshot once the row is removed. A snapshot of the primary's guard can put that off.
+	eventually(t, "the row is removed", func() bool {
+		query(t, deleter, "vacuum (truncate off) doomed")
+		return query(t, deleter, "select relallvisible from pg_class where oid = 'doomed'::regclass") == "1"
 	})
+	a.run(insert("later"))
+	b.shows("later")
+	eventually(t, "the login has ended", func() bool { return len(refused) > 0 })
 	if err := <-refused; !server.Blocked(err) {
 		t.Errorf("the login was told %v", err)
 	}
-	a.run(insert("later"))
-	b.shows("later")
 }

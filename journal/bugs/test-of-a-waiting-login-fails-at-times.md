@@ -10,7 +10,8 @@
 
 The first guess was that the guard had missed a login that it should have ended. In every failure, replay was up to date.
 
-**Fix:** the test removes the cache file until its login has to wait, and changes and vacuums a row until that login is ended. It asserts what it did before.
-With `DismissWaitingLogins` taken out, it failed 3 times of 3.
+**Fix:** the test removes the cache file until its login has to wait, tells that login from the guard's own by its title, and vacuums until the row is gone. It asserts what it did before.
+
+**What failed:** a first rewrite updated and vacuumed a row in a loop, and failed every time. No row that is deleted after the locker's transaction began can be removed.
 
 **Cost:** none. The product did not change.
