@@ -310,6 +310,10 @@ func (p *promotion) startLeading(ctx context.Context) error {
 	return errors.Join(err, refusal)
 }
 
+// passOverOIDs draws two of the server's reservations. If it has stray files from a crash, their numbers are then given out no more. Its
+// backups take those files along, and a server that replays the archive has no guard to empty them, as package rebuild does.
+const passOverOIDs = server.Briefly + `select count(pg_nextoid('pg_catalog.pg_am', 'oid', 'pg_catalog.pg_am_oid_index')) from generate_series(1, 2 * 8192)`
+
 // checkpoint hurries the one that follows a promotion. Until it is done,
 // pg_rewind 15 takes this server to be on its old timeline, and can't rewind it.
 func (p *promotion) checkpoint(ctx context.Context) {
@@ -320,6 +324,9 @@ func (p *promotion) checkpoint(ctx context.Context) {
 	}
 	session := e.home.NewSession()
 	defer session.Close()
+	if _, err := session.Row(ctx, passOverOIDs); err != nil && ctx.Err() == nil {
+		e.opts.Log.Warn("the number of a file that a crash left may be given out again", "error", err)
+	}
 	if _, err := session.Row(ctx, "checkpoint"); err == nil {
 		e.sequences.Load().Checkpointed()
 	} else if ctx.Err() == nil {

@@ -32,7 +32,9 @@ func (r rebuiltReplica) snapshot() rebuild.Snapshot {
 	now := rebuild.Snapshot{
 		Log: e.log, End: e.end, ReplayLimit: e.replayLimit, Rewrites: e.rewrites,
 		Leading: e.leading, Source: e.wanted.GetSource(), DataBytes: e.dataBytes, Progress: e.steps,
-		Server: rebuild.Server{Up: s.Up, Promoted: s.Promoted, Paused: s.Paused, Yielding: s.Yielding, Redo: s.Redo, Replayed: s.Replayed},
+		Server: rebuild.Server{
+			Up: s.Up, Promoted: s.Promoted, Paused: s.Paused, Yielding: s.Yielding, Redo: s.Redo, Replayed: s.Replayed, Reported: max(s.Replayed, s.reported),
+		},
 	}
 	if book := e.ledger; book != nil {
 		now.Eras, now.System, now.Led = book, book.System, book.Led

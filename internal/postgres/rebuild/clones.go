@@ -105,9 +105,20 @@ func (r *Rebuilder) passClones(ctx context.Context) {
 	}
 }
 
-// Feedable returns how far the server may be fed from at towards to. At a change to a template, it first has the server make a restartpoint.
+// Feedable returns how far the server may be fed from at towards to, and readies its data for that.
 func (r *Rebuilder) Feedable(ctx context.Context, log *wal.Log, clones *wal.Clones, at, to, until wal.LSN) (wal.LSN, error) {
-	clones.Forget(r.opts.Replica.Snapshot().Server.Redo)
+	redo := r.opts.Replica.Snapshot().Server.Redo
+	clones.Forget(redo)
+	clones.Created.Forget(redo)
+	to, err := r.beforeTemplateChange(ctx, log, clones, at, to, until)
+	if err != nil {
+		return 0, err
+	}
+	return r.clearRunning(ctx, &clones.Created, at, to)
+}
+
+// beforeTemplateChange is Feedable as far as clones go. At a change to a template, it first has the server make a restartpoint.
+func (r *Rebuilder) beforeTemplateChange(ctx context.Context, log *wal.Log, clones *wal.Clones, at, to, until wal.LSN) (wal.LSN, error) {
 	for {
 		made, err := r.readClones(ctx, log, clones, to, until)
 		if err != nil || made == 0 {

@@ -51,6 +51,8 @@ type Server struct {
 	Paused, Yielding bool
 	// Redo is where its recovery would begin, and Replayed how far that has got.
 	Redo, Replayed wal.LSN
+	// Reported is Replayed, or more by the word of its WAL receiver, which speaks even while the server takes no session.
+	Reported wal.LSN
 }
 
 // Replica is what a Rebuilder needs of its engine.

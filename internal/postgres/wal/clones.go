@@ -19,8 +19,10 @@ const (
 // template as that is on disk, so it is right only on data that has none of the template's later changes.
 type Clones struct {
 	// At is the boundary up to which it has read.
-	At     LSN
-	clones []clone
+	At LSN
+	// Created takes the same records, so that the log is read only once ahead of its replay.
+	Created Creations
+	clones  []clone
 }
 
 type clone struct {
@@ -49,6 +51,7 @@ func (c *Clones) Read(s SegmentSize, records []byte) (made LSN) {
 				c.clones = append(c.clones, clone{at: c.At, template: body.number()})
 			}
 		}
+		c.Created.note(&r, cursor{size: s, data: data, at: c.At})
 		c.At = r.end
 	}
 }

@@ -145,9 +145,9 @@ func (x Extents) grow(r *record, at LSN, body fields) {
 func (x Extents) shrink(r *record, c cursor, body fields, settled bool) {
 	switch manager := r.header[recordManagerAt]; {
 	case manager == xactManager:
-		x.dropWithTransaction(r, c)
-	case r.is(storageManager, createInfo) && body.skipHeaders():
-		if file := body.file(); body.number() == mainFork {
+		r.dropped(c, func(file File) { delete(x, file) })
+	case r.is(storageManager, createInfo):
+		if file, _, first := body.created(); first {
 			delete(x, file)
 		}
 	case r.is(storageManager, truncateInfo) && body.skipHeaders():
@@ -197,12 +197,15 @@ func (x Extents) remakeDatabase(body fields, cloned bool) {
 	maps.Copy(x, clones)
 }
 
-// dropWithTransaction takes the files that a commit or an abort removes.
-func (x Extents) dropWithTransaction(r *record, c cursor) {
+// dropped passes visit the files that a commit or an abort removes.
+func (r *record) dropped(c cursor, visit func(File)) {
 	switch info := r.header[recordInfoAt]; info & xactOperation {
 	case commitInfo, abortInfo, commitPreparedInfo, abortPreparedInfo:
+		if info&hasMoreInfo == 0 {
+			return
+		}
 		body := fields(c.gather(nil, r.length())[recordHeader:])
-		if info&hasMoreInfo == 0 || !body.skipHeaders() {
+		if !body.skipHeaders() {
 			return
 		}
 		body.take(8) // the time
@@ -215,12 +218,12 @@ func (x Extents) dropWithTransaction(r *record, c cursor) {
 		}
 		if has&hasFiles != 0 {
 			for range min(int(body.number()), len(body)) {
-				delete(x, body.file())
+				visit(body.file())
 			}
 		}
 		// Where the rest names a prepared transaction depends on the server's version, so any number there may be its ID.
 		for operation := info & xactOperation; len(body) >= 4 && (operation == commitPreparedInfo || operation == abortPreparedInfo); {
-			delete(x, File{Database: Prepared, Number: body.number()})
+			visit(File{Database: Prepared, Number: body.number()})
 		}
 	}
 }
