@@ -30,6 +30,8 @@ type stream struct {
 	// told is the highest commit index that this stream has given the engine, and round the latest that it has heard.
 	told, round uint64
 	wait        time.Duration
+	// continued is set once it has been sent entries that continue its log.
+	continued bool
 	// goal is where the primary's log ended after the confirmation.
 	goal *shard.Position
 	// bulk is set while fetches take the bulk lane, and beating while heartbeats go beside them.
@@ -149,15 +151,16 @@ func (s *stream) take(made transfer.Request, position shard.Position, batch *api
 	if err != nil || batch.GetDiverged() {
 		return err
 	}
-	return s.Settle(batch.GetCommit())
+	return s.Settle(batch)
 }
 
-// Settle tells the engine of a commit index, and proves the replica once it has caught up.
-func (s *stream) Settle(commit uint64) error {
+// Settle tells the engine of the commit index of a batch that has been taken, and proves the replica once it has caught up.
+func (s *stream) Settle(batch *api.Batch) error {
 	if err := s.Allowed(); err != nil {
 		return err
 	}
-	if c := min(commit, s.Promise.Position().Index); c > s.told {
+	s.noteAgreement(batch)
+	if c := min(batch.GetCommit(), s.Promise.Position().Index); c > s.told && s.agrees() {
 		s.told, s.commit = c, c
 		s.DB.Engine.Commit(c)
 	}
@@ -231,7 +234,7 @@ func (s *stream) noteBatch(made transfer.Request, position shard.Position, batch
 	if chunk == nil {
 		s.fetching = health.Stall{} // the primary has nothing for it yet, or means it to rest
 	}
-	if batch.GetCommit() > 0 && !batch.GetCutOff() && !batch.GetDiverged() {
+	if s.noteAgreement(batch); s.agrees() && batch.GetCommit() > 0 && !batch.GetCutOff() && !batch.GetDiverged() {
 		s.horizon = engine.Horizon{Commit: batch.GetCommit(), At: made.Began.Add(env.FromMicros(batch.GetHeldMicros()))}
 		s.Staleness.Note(s.horizon.Commit, s.horizon.At)
 	}

@@ -74,7 +74,8 @@ func (h *heldFetch) answer(at place, bare bool) (*api.Batch, error) {
 	if !h.current() {
 		return nil, peer.NotLeading()
 	}
-	if bare || h.hush.holds {
+	// A log that does not agree is always told so.
+	if h.agrees && (bare || h.hush.holds) {
 		h.buffer.Ending(h.DB.Engine.State().End)
 		return h.sign(), nil
 	}

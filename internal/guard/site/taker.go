@@ -24,8 +24,8 @@ var (
 type Stream interface {
 	// Allowed fails once the stream has ended. It does not yield.
 	Allowed() error
-	// Settle does what follows any batch, given the commit index that came with it.
-	Settle(commit uint64) error
+	// Settle does what follows any batch that has been taken.
+	Settle(*api.Batch) error
 }
 
 // Taker takes one stream's entries from the feeders that its primary names.
@@ -132,5 +132,5 @@ func (t *Taker) takeNext(f *feed) error {
 		return err
 	}
 	f.commit = min(batch.GetCommit(), max(position.Index, shard.PositionOf(batch.GetChunk().GetLast()).Index))
-	return t.Stream.Settle(f.commit)
+	return t.Stream.Settle(batch)
 }

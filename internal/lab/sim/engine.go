@@ -92,8 +92,21 @@ func (e *watchedEngine) Configure(settings *api.Settings) error {
 func (e *watchedEngine) Commit(index uint64) {
 	if e.leading {
 		e.judge.acknowledged(e, shard.Position{Term: e.term, Index: index})
+	} else if at := positionAt(e.State().Terms, index); !e.judge.wasAcknowledged(at) {
+		e.judge.fail(P5, "%s committed %v, which no primary has acknowledged", e.replica.id(), at)
 	}
 	e.DB.Commit(index)
+}
+
+// positionAt gives an index its term, in a log whose terms begin so.
+func positionAt(terms []shard.Position, index uint64) shard.Position {
+	at := shard.Position{Index: index}
+	for _, first := range terms {
+		if first.Index <= index {
+			at.Term = first.Term
+		}
+	}
+	return at
 }
 
 func (e *watchedEngine) Append(chunk *api.Chunk) error {

@@ -403,6 +403,14 @@ func (j *judge) acknowledged(primary *watchedEngine, p shard.Position) {
 	}
 }
 
+// wasAcknowledged reports whether some primary has committed an entry, as its own or as one that it began with.
+func (j *judge) wasAcknowledged(p shard.Position) bool {
+	return slices.ContainsFunc(j.committed, func(c shard.Position) bool {
+		inherited := func(o opening) bool { return o.term == c.Term && o.holds(p) }
+		return p.Index <= c.Index && (p.Term == c.Term || slices.ContainsFunc(j.openings, inherited))
+	})
+}
+
 func (j *judge) opened(o opening) {
 	if slices.ContainsFunc(j.openings, func(other opening) bool { return other.term == o.term }) {
 		j.fail(P5, "term %s was opened twice", shard.FormatTerm(o.term))
