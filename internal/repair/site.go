@@ -49,11 +49,13 @@ func (p Planner) Promote(site *api.Region, order *Waiver, asked []*api.Member) (
 	return plan, nil
 }
 
-// HoldEveryWrite reports whether the answers cover a record.
-// A store that was reopened may have forgotten a later one, which shows as a higher promise.
+// HoldEveryWrite reports whether the answers cover a record, and that is sure to be the newest. It is exposed if the global store is down,
+// or may have forgotten a later one. Members that are silent may then have gone on by themselves, and under a waiver any one of them can.
+// So every member must answer, be proven, and have promised no later term.
 func (a Answers) HoldEveryWrite(record *api.Record, exposed bool) bool {
 	covered := shard.Covered(record, func(id string) shard.Standing { return shard.StandingOf(a[id]) })
-	return covered && (!exposed || a.Promised() == record.GetTerm())
+	everyone := shard.Count(record.GetCohort(), func(id string) bool { return a[id].GetProven() }) == len(record.GetCohort())
+	return covered && (!exposed || everyone && a.Promised() == record.GetTerm())
 }
 
 // siteCohort lists the replicas of a site that can take part. A member that joins holds the promotion

@@ -108,3 +108,16 @@ func TestAPromotionThatWasShownAsLosingNothingNeedsACover(t *testing.T) {
 		t.Errorf("with the old primary's answer the outcome is %q, and without it %q", with, without)
 	}
 }
+
+func TestACoverProvesNothingWhileSilentMembersMayHaveAForgottenRecord(t *testing.T) {
+	for answering, whenExposed := range map[string]bool{"d1 d2": false, "d1 d2 a1 b1": false, "d1 d2 a1 b1 c1": true} {
+		s := serving("d1 d2 a1 b1 c1", answering).inRegions()
+		for _, a := range s.Answers {
+			a.Token = &api.Token{Term: s.Record.GetTerm()}
+		}
+		answers := repair.Answers(s.Answers)
+		if sure, exposed := answers.HoldEveryWrite(s.Record, false), answers.HoldEveryWrite(s.Record, true); !sure || exposed != whenExposed {
+			t.Errorf("%s hold every write: %v, and after a restore of the store: %v", answering, sure, exposed)
+		}
+	}
+}
