@@ -218,6 +218,7 @@ func TestWALGArchivesIntoNoFolderThatIsNotTheShards(t *testing.T) {
 	a, b, stop := newPair(t, into(store)...)
 	segment := fillSegment(t, a.connect(), "a")
 	eventually(t, "the shard's folder has it", func() bool { return store.size("wal_005/"+segment) > 0 })
+	eventually(t, "the standby knows that folder", func() bool { return b.engine.look().archived.Folder == store.dir })
 	stop()
 	b.stop()
 	b.settings = into(unshared)
