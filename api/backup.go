@@ -15,7 +15,9 @@ func (p *RestorePoint) Latest() bool { return p.GetUnixMicros() == 0 }
 
 // Words gives the point as an operator would write it.
 func (p *RestorePoint) Words() string {
-	if p.Latest() {
+	if p.GetStopsAtGap() {
+		return "the first segment that its archive lacks"
+	} else if p.Latest() {
 		return "the end of its archive"
 	}
 	return time.UnixMicro(p.GetUnixMicros()).UTC().Format(time.RFC3339Nano)

@@ -248,7 +248,9 @@ func (x *Restored) GetTerm() uint64 {
 type RestorePoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With 0, it is the end of the archive.
-	UnixMicros    int64 `protobuf:"varint,1,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	UnixMicros int64 `protobuf:"varint,1,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	// For the end of the archive: a missing segment ends it, even if later ones are there.
+	StopsAtGap    bool `protobuf:"varint,3,opt,name=stops_at_gap,json=stopsAtGap,proto3" json:"stops_at_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +290,13 @@ func (x *RestorePoint) GetUnixMicros() int64 {
 		return x.UnixMicros
 	}
 	return 0
+}
+
+func (x *RestorePoint) GetStopsAtGap() bool {
+	if x != nil {
+		return x.StopsAtGap
+	}
+	return false
 }
 
 // Backup is one that the repository has.
@@ -1010,10 +1019,12 @@ const file_backup_proto_rawDesc = "" +
 	"\bRestored\x12/\n" +
 	"\x05point\x18\x01 \x01(\v2\x19.cellmend.v1.RestorePointR\x05point\x12$\n" +
 	"\x0eat_unix_micros\x18\x02 \x01(\x03R\fatUnixMicros\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"/\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"Q\n" +
 	"\fRestorePoint\x12\x1f\n" +
 	"\vunix_micros\x18\x01 \x01(\x03R\n" +
-	"unixMicros\"\xe7\x01\n" +
+	"unixMicros\x12 \n" +
+	"\fstops_at_gap\x18\x03 \x01(\bR\n" +
+	"stopsAtGap\"\xe7\x01\n" +
 	"\x06Backup\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x12\n" +
 	"\x04full\x18\x02 \x01(\bR\x04full\x12\"\n" +

@@ -68,6 +68,7 @@ func (m *RestorePoint) CloneVT() *RestorePoint {
 	}
 	r := new(RestorePoint)
 	r.UnixMicros = m.UnixMicros
+	r.StopsAtGap = m.StopsAtGap
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -365,6 +366,9 @@ func (this *RestorePoint) EqualVT(that *RestorePoint) bool {
 		return false
 	}
 	if this.UnixMicros != that.UnixMicros {
+		return false
+	}
+	if this.StopsAtGap != that.StopsAtGap {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -835,6 +839,16 @@ func (m *RestorePoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StopsAtGap {
+		i--
+		if m.StopsAtGap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.UnixMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMicros))
@@ -1532,6 +1546,9 @@ func (m *RestorePoint) SizeVT() (n int) {
 	if m.UnixMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMicros))
 	}
+	if m.StopsAtGap {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2164,6 +2181,26 @@ func (m *RestorePoint) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StopsAtGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StopsAtGap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,8 +16,8 @@ import (
 
 // restoreFlags are those of the command restore.
 type restoreFlags struct {
-	to                                                string
-	yes, again, lost, prepareOnly, cancel, discardOld bool
+	to                                                           string
+	yes, again, lost, stopAtGap, prepareOnly, cancel, discardOld bool
 }
 
 func restoreCommand() *cobra.Command {
@@ -42,11 +42,12 @@ restored to that time already.`,
 	c.Flags().BoolVar(&f.yes, "yes", false, "don't ask")
 	c.Flags().BoolVar(&f.again, "again", false, "restore even a shard that has been restored to that time, and give up its writes since")
 	c.Flags().BoolVar(&f.lost, "lost", false, "the members that do not answer are gone for good, so restore onto their replacements")
+	c.Flags().BoolVar(&f.stopAtGap, "stop-at-gap", false, "with --to latest, give up what the archive has beyond a missing segment")
 	c.Flags().BoolVar(&f.prepareOnly, "prepare-only", false, "stop before the question. A later run uses the prepared data")
 	c.Flags().BoolVar(&f.cancel, "cancel", false, "stop a preparation, and delete its data")
 	c.Flags().BoolVar(&f.discardOld, "discard-old", false, "delete the data that earlier restores replaced")
 	c.MarkFlagsOneRequired("to", "cancel", "discard-old")
-	for _, flag := range []string{"to", "again", "lost", "prepare-only"} {
+	for _, flag := range []string{"to", "again", "lost", "stop-at-gap", "prepare-only"} {
 		c.MarkFlagsMutuallyExclusive(flag, "cancel", "discard-old")
 	}
 	return c.Command
@@ -72,6 +73,9 @@ func (f *restoreFlags) run(ctx context.Context, op *operation, job *upkeep.Job, 
 	point, err := parsePoint(f.to, time.Now())
 	if err != nil {
 		return err
+	}
+	if point.StopsAtGap = f.stopAtGap; f.stopAtGap && !point.Latest() {
+		return errors.New("--stop-at-gap goes only with --to latest")
 	}
 	return f.restore(ctx, op, &upkeep.Restoring{Job: job, Point: point, Again: f.again, Lost: f.lost}, name, shards)
 }

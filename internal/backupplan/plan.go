@@ -168,11 +168,13 @@ func (s *Shard) Settings() map[string]string {
 	encoded, _ := json.Marshal(s) // of plain fields
 	// Each replica has its data at another path, but that is always the command's working directory.
 	const here = "--pg1-path=/proc/self/cwd --lock-path=/proc/self/cwd --log-level-file=off"
+	// The credentials file may set these. One would leave that directory, and the other would drop WAL and call it archived.
+	const push = "--no-archive-async --reset-archive-push-queue-max archive-push %p"
 	return map[string]string{
 		Setting:           string(encoded),
 		"archive_mode":    "on",
 		"archive_library": "",
-		"archive_command": fmt.Sprintf("pgbackrest %s %s %s archive-push %%p", strings.Join(s.Options(), " "), Compression, here),
+		"archive_command": fmt.Sprintf("pgbackrest %s %s %s %s", strings.Join(s.Options(), " "), Compression, here, push),
 	}
 }
 

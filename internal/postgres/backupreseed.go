@@ -62,7 +62,9 @@ func (k *backupKeeper) FromBackup(reseed engine.Reseed) (end shard.Position, fin
 // recoverLatest returns once a backup has been replayed to the end of the archive. It needs the turn.
 func (k *backupKeeper) recoverLatest(reseed engine.Reseed) (*api.Prepared, error) {
 	step := func(step api.RestoreStep) (said *api.Preparation, err error) {
-		k.e.opts.Sched.Outside(func() { said, err = k.reseeder.Step(k.e.life, &api.RestoreStepRequest{Step: step, Id: rand.Uint64()}) })
+		// What the archive lacks comes from the primary's log.
+		request := &api.RestoreStepRequest{Step: step, Id: rand.Uint64(), Point: &api.RestorePoint{StopsAtGap: true}}
+		k.e.opts.Sched.Outside(func() { said, err = k.reseeder.Step(k.e.life, request) })
 		return said, err
 	}
 	said, err := step(api.RestoreStep_RESTORE_STEP_ASK)

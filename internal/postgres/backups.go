@@ -9,6 +9,7 @@ import (
 	"cellmend/internal/postgres/backups"
 	"cellmend/internal/postgres/pgbackrest"
 	"cellmend/internal/postgres/restore"
+	"cellmend/internal/postgres/wal"
 )
 
 // backupKeeper is the engine as an engine.BackupKeeper, and as packages backups and restore see it.
@@ -66,6 +67,8 @@ func (k *backupKeeper) Snapshot() (now backups.Snapshot) {
 	v := k.e.look()
 	k.e.get(func() { now.Serving = k.e.leading && k.e.commits.Serving() })
 	now.System, now.Notes, now.Repository = v.cluster().System, v.cluster().Notes(), v.archived.Repository
+	now.Timeline, now.Restores = v.cluster().Lineage.Timeline, v.cluster().Lineage.Restores
+	now.Archived = func(from wal.LSN) []string { return v.forArchive().Past(from, v.archived) }
 	now.Took = func(b pgbackrest.Backup) bool {
 		return v.ledger != nil && b.Timeline >= v.lastRestore().Timeline && b.Timeline == v.TimelineAt(b.Stop)
 	}
@@ -78,5 +81,7 @@ func (k *backupKeeper) Archives(ctx context.Context) (bool, error) {
 	row, err := k.e.session.Row(ctx, "select current_setting('archive_mode')")
 	return err == nil && row[0] != "off", err
 }
+
+func (k *backupKeeper) VerifyFiles(ctx context.Context) error { return k.e.files.Verify(ctx) }
 
 func (k *backupKeeper) NoteRepository(id string) { k.e.archive.NoteRepository(id) }

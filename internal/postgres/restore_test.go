@@ -40,9 +40,14 @@ func newBackedUpPair(t *testing.T, plan backupplan.Plan) (a, b *node, stop func(
 	return a, b, stop, repository
 }
 
-func (n *node) restoreStep(step api.RestoreStep, micros int64) (said *api.Preparation) {
+func (n *node) restoreStep(step api.RestoreStep, micros int64) *api.Preparation {
 	n.t.Helper()
-	request := &api.RestoreStepRequest{Step: step, Id: rand.Uint64(), Point: &api.RestorePoint{UnixMicros: micros}}
+	return n.restoreStepAt(step, &api.RestorePoint{UnixMicros: micros})
+}
+
+func (n *node) restoreStepAt(step api.RestoreStep, point *api.RestorePoint) (said *api.Preparation) {
+	n.t.Helper()
+	request := &api.RestoreStepRequest{Step: step, Id: rand.Uint64(), Point: point}
 	eventually(n.t, "the step ends", func() bool {
 		must(n.t, n.do(func() (err error) { said, err = n.engine.backups.RestoreStep(request); return err }))
 		return said.GetWork() == nil

@@ -1,6 +1,6 @@
 # A restore to `latest` gave up writes that replicas still had
 
-**Found** by an outside check, by a model. It was in 0.4.
+**Found** by an outside check, by a model. It was in `92c9a090`.
 
 **What happened.** `restore --to latest` is for a shard that has lost its data. It also ran when the agents could not reach a primary that went on serving, and lost 795 of 798 rows.
 And it ran on a held shard whose primary had died, though both followers had every write.

@@ -46,6 +46,19 @@ func (l Log) segmentName(start wal.LSN) string {
 	return wal.Files{Size: l.Size, Timeline: l.owner(start)}.Name(start)
 }
 
+// Past names the segments, from that of an address on, that will not be offered to the archive in their turn any more:
+// those that a mark has passed, and those that the log no longer has.
+func (l Log) Past(from wal.LSN, mark Mark) (names []string) {
+	if l.Files == nil {
+		return nil
+	}
+	until := min(max(mark.Segment, l.Files.Start()), l.End)
+	for at := l.Size.Floor(from); l.segmentEnd(at) <= until; at = l.segmentEnd(at) {
+		names = append(names, l.segmentName(at))
+	}
+	return names
+}
+
 // CheckSegment returns wal.ErrInvalid if a recovery would stop within that content of a segment.
 func (l Log) CheckSegment(start wal.LSN, content []byte) error {
 	if l.segmentEnd(start) <= l.Origin {

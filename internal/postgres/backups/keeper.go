@@ -12,7 +12,9 @@ import (
 	"cellmend/api"
 	"cellmend/internal/backupplan"
 	"cellmend/internal/postgres/pgbackrest"
+	"cellmend/internal/postgres/restore"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
 )
 
 // requestNote marks a backup with the request that asked for it, so that a later primary knows that request to be served.
@@ -28,6 +30,11 @@ type Snapshot struct {
 	System  uint64
 	// Took reports whether a backup is of the present history, and not from before a restore, or of writes that a waiver gave up.
 	Took func(pgbackrest.Backup) bool
+	// Timeline is the primary's, and Restores are those that the shard has had, oldest first.
+	Timeline uint32
+	Restores []restore.Made
+	// Archived names the segments, from that of an address on, that the archive should have by now.
+	Archived func(from wal.LSN) []string
 	// Repository is what NoteRepository was last told, here or on an earlier primary.
 	Repository string
 	// Notes are what a restore needs beside the data, in case every replica has lost its own.
@@ -41,6 +48,8 @@ type Replica interface {
 	Settings() []string
 	// Archives reports whether the running server's archive_mode is on.
 	Archives(ctx context.Context) (bool, error)
+	// VerifyFiles returns the evidence against the server's files, after a new look at them.
+	VerifyFiles(ctx context.Context) error
 	// NoteRepository is told the ID of one that has the shard's cluster.
 	NoteRepository(id string)
 }
@@ -74,8 +83,10 @@ type term struct {
 	// listed says that contents has been read.
 	listed   bool
 	contents pgbackrest.Contents
-	failure  error
-	requests []*request
+	// beforeGap is the label of the last backup after whose start the archive was found to lack a segment.
+	beforeGap string
+	failure   error
+	requests  []*request
 }
 
 // request is an operator's, that no backup has served yet.
@@ -146,6 +157,9 @@ func (k *Keeper) Serve(asked *api.BackupRequest) (*api.BackupReport, error) {
 	}
 	report := &api.BackupReport{Listed: t.listed, Work: k.progress.Work()}
 	for _, b := range t.contents.Backups {
+		if b.Unchecked {
+			continue
+		}
 		report.Backups = append(report.Backups, &api.Backup{
 			Label: b.Label, Full: b.Full, BeganUnixMs: b.Began.UnixMilli(), EndedUnixMs: b.Ended.UnixMilli(),
 			Bytes: b.Bytes, StoredBytes: b.StoredBytes, Request: requestOf(b), Damaged: b.Damaged,
@@ -172,7 +186,7 @@ func requestOf(b pgbackrest.Backup) uint64 {
 }
 
 func (t *term) served(id uint64) bool {
-	return slices.ContainsFunc(t.contents.Backups, func(b pgbackrest.Backup) bool { return requestOf(b) == id && !b.Damaged })
+	return slices.ContainsFunc(t.contents.Backups, func(b pgbackrest.Backup) bool { return requestOf(b) == id && b.Sound() })
 }
 
 // waiting returns the oldest request that has been neither served nor failed, or nil.

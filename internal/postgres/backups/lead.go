@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -118,60 +119,61 @@ func (r *round) run(ctx context.Context) error {
 	}
 	r.opts.Replica.NoteRepository(r.plan.RepositoryID())
 	last, lastFull := newest(contents.Backups, now.Took)
-	if r.request == nil && !last.Before(r.plan.Due(time.Now())) {
-		return nil
+	// A backup that is due is taken even if the archive can't be listed.
+	gap, err := r.findGap(ctx, contents, last, now)
+	if r.request == nil && !gap && !last.Began.Before(r.plan.Due(time.Now())) {
+		return err
 	}
 	if archives, err := r.opts.Replica.Archives(ctx); err != nil {
 		return err
 	} else if !archives {
 		return errNoArchive
 	}
-	full := lastFull.Before(r.plan.FullDue(time.Now()))
+	full := lastFull.Began.Before(r.plan.FullDue(time.Now()))
 	if r.request != nil {
 		full, now.Notes[requestNote] = full || r.request.full, strconv.FormatUint(r.request.id, 16)
 	}
 	return r.take(ctx, full, now.Notes)
 }
 
-// newest returns when the last good backup began, and the last good full one.
-func newest(backups []pgbackrest.Backup, counts func(pgbackrest.Backup) bool) (last, lastFull time.Time) {
+// newest returns the last good backup, and the last good full one. Either is zero if there is none.
+func newest(backups []pgbackrest.Backup, counts func(pgbackrest.Backup) bool) (last, lastFull pgbackrest.Backup) {
 	for _, b := range backups {
-		if b.Damaged || !counts(b) {
+		if !b.Sound() || !counts(b) {
 			continue
 		}
-		if last = b.Began; b.Full {
-			lastFull = b.Began
+		if last = b; b.Full {
+			lastFull = b
 		}
 	}
 	return last, lastFull
 }
 
-func (r *round) take(ctx context.Context, full bool, notes map[string]string) error {
-	release, err := pgbackrest.Turn(ctx, r.opts.TurnFile, r.plan.PerHost, &r.progress)
+// findGap reports whether the archive lacks a segment from after the last backup's start, so that no backup leads up to the present.
+// That is so once archiving has been off for a while, or has gone to another repository.
+func (r *round) findGap(ctx context.Context, contents pgbackrest.Contents, last pgbackrest.Backup, now Snapshot) (bool, error) {
+	if last.Label == "" {
+		return false, nil
+	}
+	wanted := now.Archived(last.Start)
+	if len(wanted) == 0 {
+		return false, nil
+	}
+	archived, err := r.repository().Segments(ctx, contents, wanted[0])
 	if err != nil {
-		return err
+		return false, err
 	}
-	defer release()
-	repo := r.repository()
-	r.progress.Begin("copying the files")
-	r.opts.Log.Info("a backup begins", "full", full)
-	if err := repo.Backup(ctx, full, notes); err != nil {
-		return err
+	var beforeGap string
+	for _, name := range wanted {
+		if _, found := slices.BinarySearch(archived, name); !found {
+			r.opts.Log.Warn("the archive lacks a segment from after the last backup, so another is due", "segment", name)
+			beforeGap = last.Label
+			break
+		}
 	}
-	r.progress.Begin("deleting what is no longer kept")
-	contents, err := repo.List(ctx)
-	if err != nil {
-		return err
-	}
-	// A damaged backup must not take a good one's place in the retention, nor pass its pages on to the next.
-	if n := len(contents.Backups); n > 0 && contents.Backups[n-1].Damaged {
-		damaged := errors.New("the backup found pages whose checksums are wrong: switch over, and replace this replica")
-		return errors.Join(damaged, repo.Delete(ctx, contents.Backups[n-1].Label))
-	}
-	r.opts.Log.Info("the backup is whole")
-	unexpired := repo.Expire(ctx)
-	_, err = r.list(ctx)
-	return errors.Join(unexpired, err)
+	r.locked(func() { r.term.beforeGap = beforeGap })
+	r.report()
+	return beforeGap != "", nil
 }
 
 func (r *round) list(ctx context.Context) (pgbackrest.Contents, error) {
@@ -207,12 +209,15 @@ func (r *round) conclude(failure error) (more bool) {
 func (r *round) report() {
 	status := &api.Backups{EveryMs: uint64(r.plan.Every.Milliseconds())}
 	var backups []pgbackrest.Backup
-	r.locked(func() { backups, status.Failure = r.term.contents.Backups, words(r.term.failure) })
-	if last, _ := newest(backups, r.opts.Replica.Snapshot().Took); !last.IsZero() {
-		status.LastGoodUnixMs = last.UnixMilli()
+	var beforeGap string
+	r.locked(func() {
+		backups, beforeGap, status.Failure = r.term.contents.Backups, r.term.beforeGap, words(r.term.failure)
+	})
+	if last, _ := newest(backups, r.opts.Replica.Snapshot().Took); last.Label != "" && last.Label != beforeGap {
+		status.LastGoodUnixMs = last.Began.UnixMilli()
 	}
-	if len(backups) > 0 {
-		status.EarliestUnixMs = backups[0].Ended.Add(time.Second).UnixMilli()
+	if i := slices.IndexFunc(backups, pgbackrest.Backup.Sound); i >= 0 {
+		status.EarliestUnixMs = backups[i].Ended.Add(time.Second).UnixMilli()
 	}
 	r.status.Store(status)
 }

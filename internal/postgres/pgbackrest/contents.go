@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"cellmend/internal/postgres/stream"
@@ -17,8 +19,8 @@ import (
 // Backup is one that is whole, and whose WAL the archive had when it ended.
 type Backup struct {
 	Label string
-	// Damaged says that it has pages whose checksums are wrong.
-	Full, Damaged bool
+	// Damaged says that it has pages whose checksums are wrong. Unchecked says that its taker has not called Approve.
+	Full, Damaged, Unchecked bool
 	// Began and Ended are rounded down to a second.
 	Began, Ended time.Time
 	// Its replay goes from Start to at least Stop, on Timeline.
@@ -29,6 +31,9 @@ type Backup struct {
 	Notes              map[string]string
 }
 
+// Sound reports whether the backup may be restored, and may count as one.
+func (b Backup) Sound() bool { return !b.Damaged && !b.Unchecked }
+
 // Contents is what a repository has of its present cluster.
 type Contents struct {
 	// System identifies that cluster. It is 0 until the repository has been created.
@@ -37,6 +42,8 @@ type Contents struct {
 	Backups []Backup
 	// archive is the folder of the cluster's WAL.
 	archive string
+	// fulls has the label of every full backup, even of one that Backups leaves out.
+	fulls []string
 }
 
 // info is the output of the command of that name.
@@ -55,6 +62,7 @@ type info struct {
 	Backup []struct {
 		Label, Type  string
 		Error        bool
+		ErrorList    []string `json:"error-list"`
 		Annotation   map[string]string
 		Database     struct{ ID int }
 		Archive, LSN struct{ Start, Stop string }
@@ -70,16 +78,40 @@ type info struct {
 const unreadable = 99
 
 // List reads the repository's contents.
-func (r Repository) List(ctx context.Context) (contents Contents, err error) {
-	document, err := r.read(ctx, "info", "--output=json")
+func (r Repository) List(ctx context.Context) (Contents, error) {
+	said, err := r.info(ctx)
 	if err != nil {
-		return contents, err
+		return Contents{}, err
 	}
+	return said.contents()
+}
+
+func (r Repository) info(ctx context.Context, args ...string) (info, error) {
 	var stanzas [1]info
-	if err := json.Unmarshal(document, &stanzas); err != nil {
-		return contents, fmt.Errorf("reading what pgbackrest info printed: %w", err)
+	document, err := r.read(ctx, "info", append(args, "--output=json")...)
+	if err != nil {
+		return info{}, err
 	}
-	return stanzas[0].contents()
+	if err := json.Unmarshal(document, &stanzas); err != nil {
+		return info{}, fmt.Errorf("reading what pgbackrest info printed: %w", err)
+	}
+	return stanzas[0], nil
+}
+
+// relationFile matches the path of a file of a table or an index.
+var relationFile = regexp.MustCompile(`/\d+(_[a-z]+)?(\.\d+)?$`)
+
+// BadFiles names the relations' files in which a backup found a wrong checksum. pgBackRest takes any file
+// beside those for pages too, such as one that an extension keeps there.
+func (r Repository) BadFiles(ctx context.Context, label string) ([]string, error) {
+	said, err := r.info(ctx, "--set="+label)
+	if err != nil {
+		return nil, err
+	}
+	if len(said.Backup) != 1 || len(said.Backup[0].ErrorList) == 0 {
+		return nil, fmt.Errorf("the errors of the backup %s can't be read", label)
+	}
+	return slices.DeleteFunc(said.Backup[0].ErrorList, func(name string) bool { return !relationFile.MatchString(name) }), nil
 }
 
 func (i info) contents() (contents Contents, err error) {
@@ -94,13 +126,17 @@ func (i info) contents() (contents Contents, err error) {
 	db := i.DB[len(i.DB)-1]
 	contents.System, contents.archive = db.System, fmt.Sprintf("%s-%d", db.Version, db.ID)
 	for _, b := range i.Backup {
+		if b.Type == "full" {
+			contents.fulls = append(contents.fulls, b.Label)
+		}
 		start, badStart := wal.ParseLSN(b.LSN.Start)
 		stop, badStop := wal.ParseLSN(b.LSN.Stop)
 		if b.Database.ID != db.ID || badStart != nil || badStop != nil {
 			continue // it is from before an upgrade, or of a stopped server
 		}
 		contents.Backups = append(contents.Backups, Backup{
-			Label: b.Label, Full: b.Type == "full", Damaged: b.Error, Notes: b.Annotation,
+			Label: b.Label, Full: b.Type == "full", Notes: b.Annotation,
+			Damaged: b.Error && b.Annotation[checkNote] != checkPassed, Unchecked: b.Annotation[checkNote] == checkPending,
 			Began: time.Unix(b.Timestamp.Start, 0), Ended: time.Unix(b.Timestamp.Stop, 0),
 			Timeline: timelineOf(b.Archive.Start), Start: start, Stop: stop, Bytes: b.Info.Size, StoredBytes: b.Info.Repository.Delta,
 		})
@@ -110,7 +146,7 @@ func (i info) contents() (contents Contents, err error) {
 
 // timelineOf returns the timeline that a name begins with, or 0.
 func timelineOf(name string) uint32 {
-	number, _ := strconv.ParseUint(name[:min(len(name), 8)], 16, 32)
+	number, _ := strconv.ParseUint(name[:min(len(name), timelineDigits)], 16, 32)
 	return uint32(number)
 }
 
@@ -134,6 +170,37 @@ func (r Repository) Timelines(ctx context.Context, of Contents) (withWAL, all []
 		}
 	}
 	return slices.Compact(withWAL), slices.Compact(all), nil
+}
+
+// The name of a segment has its timeline, and then two halves of its address. The archive has a folder for each timeline and upper half.
+const timelineDigits, folderDigits, segmentDigits = 8, 16, 24
+
+// Segments returns the names of the archive's segments, in order, whose timeline and address are both no lower than those of a name.
+func (r Repository) Segments(ctx context.Context, of Contents, from string) (names []string, err error) {
+	reaches := func(name string) bool {
+		return timelineOf(name) >= timelineOf(from) && name[timelineDigits:] >= from[timelineDigits:len(name)]
+	}
+	folders, err := r.read(ctx, "repo-ls", "--filter=^[0-9A-F]{16}$", r.inArchive(of, ""))
+	if err != nil {
+		return nil, err
+	}
+	for folder := range strings.FieldsSeq(string(folders)) {
+		if len(folder) != folderDigits || !reaches(folder) {
+			continue
+		}
+		files, err := r.read(ctx, "repo-ls", "--filter=^[0-9A-F]{24}-[0-9a-f]{40}([.][a-z0-9]+)?$", r.inArchive(of, folder))
+		if err != nil {
+			return nil, err
+		}
+		r.Progress.Reach(0)
+		for file := range strings.FieldsSeq(string(files)) {
+			if name, _, _ := strings.Cut(file, "-"); len(name) == segmentDigits && reaches(name) {
+				names = append(names, name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return names, nil
 }
 
 func (r Repository) inArchive(of Contents, name string) string {

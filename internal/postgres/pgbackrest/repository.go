@@ -113,37 +113,61 @@ func (r Repository) Create(ctx context.Context) error {
 	return r.do(ctx, "stanza-create", r.Home.GuardEnv(r.Data), r.onServer())
 }
 
+// A backup's checkNote says whether it has been approved. One without the note, as one that was taken by hand, needs no approval.
+const checkNote, checkPending, checkPassed = "cellmend-check-1", "pending", "passed"
+
+// ErrNeedsFull means that no incremental backup can follow, as pgBackRest 2.45 has it once the newest full one has been deleted.
+var ErrNeedsFull = errors.New("the next backup must be a full one")
+
 // Backup takes one of the running primary, and returns once the archive has the WAL that it needs. No note may have a colon.
+// The backup is not Sound until it is approved.
 func (r Repository) Backup(ctx context.Context, full bool, notes map[string]string) error {
 	// A backup is never resumed, since a deposed primary may still be writing to the last one's folder. Files are compared
 	// by their contents, since the last backup may be of another replica, whose sizes and times say nothing of this one's.
-	how := []string{"--type=incr", "--no-resume", "--delta", "--start-fast", "--no-expire-auto", "--repo1-bundle", backupplan.Compression}
+	how := []string{"--type=incr", "--no-resume", "--delta", "--start-fast", "--no-expire-auto", "--archive-check", "--repo1-bundle", backupplan.Compression}
 	if full {
 		how[0] = "--type=full"
 	}
-	var annotations []string
+	annotations := []string{checkNote + "=" + checkPending}
 	for _, name := range slices.Sorted(maps.Keys(notes)) {
 		annotations = append(annotations, name+"="+notes[name])
 	}
 	env := append(r.Home.GuardEnv(r.Data), "PGBACKREST_ANNOTATION="+strings.Join(annotations, ":")) // out of the list of processes
-	return r.do(ctx, "backup", env, r.onServer(), r.copying(), r.retention(), how)
-}
-
-func (r Repository) retention() []string {
-	if r.Plan.KeepFull > 0 {
-		return []string{fmt.Sprint("--repo1-retention-full=", r.Plan.KeepFull)}
+	err := r.do(ctx, "backup", env, r.onServer(), r.copying(), retention(everyFull), how)
+	if err != nil && !full && strings.Contains(err.Error(), "is not later than latest backup label") {
+		return fmt.Errorf("%w: %w", ErrNeedsFull, err)
 	}
-	return []string{fmt.Sprint("--repo1-retention-full=", r.Plan.KeepDays), "--repo1-retention-full-type=time"}
+	return err
 }
 
-// Expire deletes the backups and the WAL that the plan no longer keeps.
-func (r Repository) Expire(ctx context.Context) error {
-	return r.do(ctx, "expire", nil, r.retention(), []string{r.lockOption()})
+// Approve notes that the files of a backup have been found sound.
+func (r Repository) Approve(ctx context.Context, label string) error {
+	return r.do(ctx, "annotate", nil, []string{"--set=" + label, "--annotation=" + checkNote + "=" + checkPassed, r.lockOption()})
 }
 
-// Delete deletes one backup, and nothing else.
+// everyFull is the most full backups that pgBackRest can be told to keep.
+const everyFull = 9999999
+
+// retention keeps so many full backups and all that came after them, whatever the credentials file says.
+func retention(fulls int) []string {
+	return []string{
+		fmt.Sprint("--repo1-retention-full=", fulls), "--repo1-retention-full-type=count",
+		"--reset-repo1-retention-diff", "--reset-repo1-retention-archive", "--reset-repo1-retention-archive-type",
+	}
+}
+
+// Expire deletes the backups and the WAL from before a full backup, and what unfinished backups have left. With no label it deletes only the last.
+func (r Repository) Expire(ctx context.Context, of Contents, oldestKept string) error {
+	fulls := everyFull
+	if i := slices.Index(of.fulls, oldestKept); i >= 0 {
+		fulls = len(of.fulls) - i
+	}
+	return r.do(ctx, "expire", nil, retention(fulls), []string{r.lockOption()})
+}
+
+// Delete deletes one backup, and the incremental ones that build on it.
 func (r Repository) Delete(ctx context.Context, label string) error {
-	return r.do(ctx, "expire", nil, []string{"--set=" + label, r.lockOption()})
+	return r.do(ctx, "expire", nil, retention(everyFull), []string{"--set=" + label, r.lockOption()})
 }
 
 // Restore puts a backup's files in the empty data directory, and syncs them.
@@ -154,7 +178,7 @@ func (r Repository) Restore(ctx context.Context, label string) error {
 
 // Fetch copies a file of the archive to a name in the home, or returns ErrAbsent.
 func (r Repository) Fetch(ctx context.Context, file, to string) error {
-	err := r.do(ctx, "archive-get", nil, r.onData(), []string{file, r.Home.Arg(to)})
+	err := r.do(ctx, "archive-get", nil, r.onData(), []string{"--no-archive-async", file, r.Home.Arg(to)})
 	if exit, ended := errors.AsType[*exec.ExitError](err); ended && exit.ExitCode() == 1 {
 		return fmt.Errorf("%s: %w", file, ErrAbsent)
 	}
@@ -164,6 +188,6 @@ func (r Repository) Fetch(ctx context.Context, file, to string) error {
 // RestoreCommand is a server's way to Fetch. A failure ends the server. It would otherwise take the file for absent, and
 // turn to an earlier timeline's segment, which may go on into a history that the shard has left.
 func (r Repository) RestoreCommand() string {
-	here := []string{"--pg1-path=/proc/self/cwd", "--lock-path=/proc/self/cwd", "archive-get", "%f", "%p"}
+	here := []string{"--pg1-path=/proc/self/cwd", "--lock-path=/proc/self/cwd", "--no-archive-async", "archive-get", "%f", "%p"}
 	return strings.Join(slices.Concat([]string{Program}, r.options(), here), " ") + " || exit $(( $? == 1 ? 1 : 126 ))"
 }

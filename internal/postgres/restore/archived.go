@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"cellmend/internal/postgres/pgbackrest"
 	"cellmend/internal/postgres/wal"
@@ -34,13 +35,39 @@ func openArchived(ctx context.Context, repo pgbackrest.Repository, line descent,
 	return a, a.fetch(ctx)
 }
 
-// fetch adds the next segment to the files. A segment is archived under the timeline in which it ends.
+// name returns that of the segment which begins at an address. A segment is archived under the timeline in which it ends.
+func (a *archivedWAL) name(start wal.LSN) string {
+	size := a.files.Size
+	return wal.Files{Size: size, Timeline: a.descent.at(start + wal.LSN(size) - 1)}.Name(start)
+}
+
+// fetch adds the next segment to the files.
 func (a *archivedWAL) fetch(ctx context.Context) error {
 	start := a.next
 	a.next += wal.LSN(a.files.Size)
 	a.repo.Progress.Reach(0)
-	name := wal.Files{Size: a.files.Size, Timeline: a.descent.at(a.next - 1)}.Name(start)
-	return a.repo.Fetch(ctx, name, filepath.Join(fetchedDir, a.files.Name(start)))
+	return a.repo.Fetch(ctx, a.name(start), filepath.Join(fetchedDir, a.files.Name(start)))
+}
+
+// errGap means that the archive goes on beyond a segment that it lacks.
+var errGap = errors.New("the archive has a gap")
+
+// checkEnd is for a reader that has found a segment absent. It returns errGap if the archive has a later one of the same line.
+func (a *archivedWAL) checkEnd(ctx context.Context, of pgbackrest.Contents) error {
+	absent := a.name(a.next - wal.LSN(a.files.Size))
+	names, err := a.repo.Segments(ctx, of, absent)
+	if err != nil {
+		return err
+	}
+	if slices.Contains(names, absent) {
+		return fmt.Errorf("%s has only just been archived, so run this again", absent)
+	}
+	for _, name := range slices.Backward(names) {
+		if _, start, _ := a.files.Size.ParseName(name); name == a.name(start) {
+			return fmt.Errorf("%w: it lacks %s, and goes on up to %s", errGap, absent, name)
+		}
+	}
+	return nil
 }
 
 // read returns the next whole records, up to a boundary at most. At the end of the archive it returns pgbackrest.ErrAbsent.

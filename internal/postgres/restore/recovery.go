@@ -100,14 +100,15 @@ func (r *recovery) choose(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if r.contents = contents; len(contents.Backups) == 0 {
+	oldest := slices.IndexFunc(contents.Backups, pgbackrest.Backup.Sound)
+	if r.contents = contents; oldest < 0 {
 		return errors.New("the repository has no backup of this shard")
 	}
 	if err := r.findDescent(ctx); err != nil {
 		return err
 	}
 	for _, b := range contents.Backups {
-		if !b.Damaged && r.descent.at(b.Stop-1) == b.Timeline && b.Ended.Unix() < r.instant().Unix() {
+		if b.Sound() && r.descent.at(b.Stop-1) == b.Timeline && b.Ended.Unix() < r.instant().Unix() {
 			r.backups = append(r.backups, b)
 		}
 	}
@@ -115,7 +116,7 @@ func (r *recovery) choose(ctx context.Context) error {
 		return nil
 	}
 	return fmt.Errorf("no backup leads up to %s. The oldest one allows a restore to %s or later",
-		r.point.Words(), contents.Backups[0].Ended.Add(time.Second).UTC().Format(time.RFC3339))
+		r.point.Words(), contents.Backups[oldest].Ended.Add(time.Second).UTC().Format(time.RFC3339))
 }
 
 func (r *recovery) findDescent(ctx context.Context) (err error) {
@@ -145,7 +146,9 @@ func (r *recovery) findDescent(ctx context.Context) (err error) {
 // recover turns to an older backup if the newer one can't be replayed soundly.
 func (r *recovery) recover(ctx context.Context) (result *Result, err error) {
 	for _, backup := range slices.Backward(r.backups) {
-		if result, err = r.recoverFrom(ctx, backup); !errors.Is(err, errCloneSpoiled) {
+		result, err = r.recoverFrom(ctx, backup)
+		pastGap := r.point.GetStopsAtGap() && errors.Is(err, errGap)
+		if !pastGap && !errors.Is(err, errCloneSpoiled) {
 			break
 		}
 	}
@@ -192,18 +195,46 @@ func (r *recovery) findMoment(ctx context.Context, backup pgbackrest.Backup) (*w
 		}
 		moment.Read(r.size, records, archived.at-wal.LSN(len(records)))
 	}
-	switch ended := errors.Is(err, pgbackrest.ErrAbsent); {
-	case moment.End >= backup.Stop && (err == nil || ended && r.point.Latest()):
-		return moment, nil
-	case err == nil:
+	switch {
+	case errors.Is(err, pgbackrest.ErrAbsent):
+		return moment, r.checkReached(ctx, archived, moment, err)
+	case err == nil && moment.End < backup.Stop:
 		return nil, fmt.Errorf("the backup %s has a transaction from after %s, so a clock has been set back", backup.Label, r.point.Words())
-	case !ended:
-		return nil, err
 	}
-	if err = fmt.Errorf("the archive ends before %s (%w)", r.point.Words(), err); !moment.Transaction.IsZero() {
-		err = fmt.Errorf("%w. Its last transaction is of %s, so choose a time before that", err, moment.Transaction.UTC().Format(time.RFC3339Nano))
+	return moment, err
+}
+
+// checkReached is for a search that has come to an absent segment. It fails unless that is just where the point is.
+func (r *recovery) checkReached(ctx context.Context, archived *archivedWAL, moment *wal.Moment, absent error) error {
+	if moment.End < moment.Least {
+		return r.refuseGap(fmt.Errorf("%w within the last backup (%w)", errGap, absent), new(wal.Moment))
 	}
-	return nil, err
+	if r.point.GetStopsAtGap() || moment.Transaction.Equal(moment.Instant) {
+		return nil
+	}
+	switch err := archived.checkEnd(ctx, r.contents); {
+	case errors.Is(err, errGap):
+		return r.refuseGap(err, moment)
+	case err != nil || r.point.Latest():
+		return err
+	}
+	return fmt.Errorf("the archive ends before %s (%w)%s", r.point.Words(), absent, lastReached(moment))
+}
+
+func (r *recovery) refuseGap(gap error, reached *wal.Moment) error {
+	instead := "choose another time"
+	if r.point.Latest() {
+		instead = "add --stop-at-gap to give up all that came after them"
+	}
+	return fmt.Errorf("%w. Put the missing files back, or %s%s", gap, instead, lastReached(reached))
+}
+
+// lastReached ends a refusal with the latest time that can be restored to instead, if one is known.
+func lastReached(moment *wal.Moment) string {
+	if moment.Transaction.IsZero() {
+		return ""
+	}
+	return ". The last transaction that can be reached is of " + moment.Transaction.UTC().Format(time.RFC3339Nano)
 }
 
 func (r *recovery) replay(ctx context.Context, from wal.LSN, to *wal.Moment) error {
