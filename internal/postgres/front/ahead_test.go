@@ -96,6 +96,9 @@ func TestAnOverduePipelineOfReadsLeavesNoCommitInDoubt(t *testing.T) {
 			backend.Send(&pgproto3.ReadyForQuery{TxStatus: 'I'})
 			_ = backend.Flush()
 			n, err = conn.Read(buffer)
+			backend.Send(new(pgproto3.ParseComplete))
+			backend.Send(new(pgproto3.BindComplete))
+			backend.Send(new(pgproto3.NoData))
 			backend.Send(&pgproto3.CommandComplete{CommandTag: []byte("SELECT 1")})
 		}
 		close(stuck)

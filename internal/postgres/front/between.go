@@ -58,9 +58,9 @@ const (
 func givable(p []byte, requests pipeline, answers *framer, within reach) int {
 	const commands = "QFPBDEC"
 	for rest := p; len(rest) > 0; {
-		if requests.have == 0 && !requests.unsynced {
+		if requests.have == 0 && !requests.unsynced && !requests.awaitsData() {
 			answered := requests.answered(answers.readies)
-			command := strings.IndexByte(commands, rest[0]) >= 0 || rest[0] == 'S' && requests.mixed
+			command := strings.IndexByte(commands, rest[0]) >= 0
 			reached := within == openRequest || within == openTransaction && answers.transaction.outside
 			if answered && reached || command && !answered {
 				return len(p) - len(rest)

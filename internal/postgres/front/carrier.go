@@ -144,6 +144,9 @@ func (s *gatewaySession) reject(rejection Rejection) {
 
 // Answer implements proxy.Policy.
 func (s *gatewaySession) Answer(answer []byte) error {
+	if !s.requests.hear(answer) {
+		return nil
+	}
 	s.answers.hasValues(answer)
 	return s.pump.ToClient(answer)
 }
@@ -162,6 +165,11 @@ func (s *gatewaySession) ServerLeft(error) error {
 func (s *gatewaySession) Stepped() error {
 	switch {
 	case s.closing || s.rejected:
+	case s.requests.lost:
+		if s.answers.have == 0 {
+			_ = s.pump.ToClient(refusal(errOutOfStep)) // the session ends either way
+		}
+		s.beginClosing()
 	case s.portLeft || s.superseded.Err() != nil:
 		if s.betweenTransactions() && s.answers.readies > 0 {
 			_ = s.pump.ToClient(farewell("this session's replica has stopped, or has another role: connect again")) // it ends either way

@@ -73,6 +73,7 @@ func (s *portSession) endWait(admitted bool) error {
 	failure := pgproto3.ErrorResponse{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: TooManyConnections, Message: errOverloaded.Error()}
 	answer, _ := failure.Encode(nil) // both are short
 	answer, _ = (&pgproto3.ReadyForQuery{TxStatus: 'I'}).Encode(answer)
+	s.requests.dropUnanswered()
 	return s.Answer(answer)
 }
 

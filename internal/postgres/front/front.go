@@ -159,10 +159,10 @@ func (f *Front) begin(ctx context.Context, conn net.Conn, sessions *sync.WaitGro
 	}
 	s := &portSession{front: f, pump: pump, client: proxy.End{Socket: socket, Conn: socket}, arrived: arrived}
 	f.lobby.Enter(conn)
-	sessions.Go(func() {
+	sessions.Go(proxy.Contained(func() {
 		defer arrived.Leave()
 		s.run(func() { f.lobby.Leave(conn) })
-	})
+	}, func() { f.lobby.Leave(conn) }))
 	return nil
 }
 

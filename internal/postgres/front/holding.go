@@ -225,7 +225,6 @@ func (s *heldSession) givable(requests []byte) int {
 	case s.who.Gateway != nil && s.who.Gateway.Standby:
 		return len(requests) // it commits nothing
 	}
-	s.requests.noteSkipped(&s.answers)
 	if n := givable(requests, s.requests, &s.answers, within); n > 0 || within != anyTransaction || s.entering.waiting != nil {
 		return n
 	}
@@ -258,7 +257,8 @@ func (s *heldSession) ServerLeft(why error) error {
 	case s.outlived:
 		return nil
 	case s.overdue && s.ahead.cutCommit:
-		s.outlived, s.requests.asked = true, s.answers.readies+1 // the later ones will never run
+		s.outlived = true
+		s.requests.dropUnanswered()
 		return s.Answer([]byte(readyIdle))
 	}
 	return s.portSession.ServerLeft(why)

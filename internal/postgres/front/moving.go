@@ -137,7 +137,10 @@ func (s *movingSession) Answer(answer []byte) error {
 		_, rest, _ := s.sifted.next(answer[at:])
 		end := len(answer) - len(rest)
 		if gathers {
-			if err := errors.Join(s.tell(answer[passed:at]), s.gather(answer[at:end])); err != nil {
+			if err := s.tell(answer[passed:at]); err != nil {
+				return err
+			}
+			if err := s.gather(answer[at:end]); err != nil {
 				return err
 			}
 			passed = end
@@ -192,7 +195,7 @@ func (s *movingSession) gather(part []byte) error {
 		s.missesDraw, said.Code, said.Message = true, AdminShutdown, cannotGoOn(sessionstate.ErrDrawsLost)
 		message, _ = said.Encode(nil) // it is no longer than a message that came
 		return s.tell(message)
-	case s.survey == nil || kind == 'A' || kind == 'S':
+	case s.survey == nil || kind == 'A' || kind == 'S' || kind == 'Z' && s.requests.doubtful > 0:
 		return s.tell(message)
 	default:
 		return s.takeFinding(kind, body)
@@ -225,6 +228,13 @@ func (s *movingSession) beginSurvey() error {
 }
 
 func (s *movingSession) takeFinding(kind byte, body []byte) error {
+	if kind != 'N' {
+		s.requests.doubtful = 0 // The server has gone past all that the client has sent.
+	}
+	if !s.survey.Expects(kind) {
+		s.survey, s.requests.lost = nil, true
+		return nil
+	}
 	questions, done := s.survey.Take(kind, body)
 	if done {
 		s.state, s.stays = s.survey.Result()
@@ -262,7 +272,7 @@ func (s *movingSession) TakesAnswers() bool { return !s.moving && s.gatewaySessi
 // Stepped implements proxy.Policy.
 func (s *movingSession) Stepped() (err error) {
 	switch {
-	case s.closing || s.rejected || s.moving:
+	case s.closing || s.rejected || s.moving || s.requests.lost:
 	case s.lost():
 		s.leave()
 	case s.missesDraw && s.answers.have == 0 && s.answers.readies >= s.requests.asked:

@@ -1,22 +1,50 @@
 package front
 
-// pipeline follows the messages that a client sends. It may send them without waiting for
-// answers, so a server that says that it is idle may have begun the next transaction already.
+import "errors"
+
+// ProtocolViolation is the SQLSTATE for messages that make no sense where they come.
+const ProtocolViolation = "08P01"
+
+// errOutOfStep ends a session in which nobody can tell any longer which request an answer belongs to.
+var errOutOfStep = errors.New("the server's answers can't be matched with this session's requests, so the outcome of those is unknown")
+
+// pipeline matches a server's answers with the messages that its client has sent. A client may send those without waiting,
+// so a server that says that it is idle may have begun the next transaction already.
+//
+// A message alone does not say what the server will do with it. After an error in the extended protocol the server skips all up to
+// the next Sync, during a COPY it ignores each Sync, and outside a COPY it ignores that one's data. So messages wait in a queue,
+// and each is judged only once the server's own words show that it has finished those before.
+//
+// A copy of a pipeline may take more requests, to look ahead. It must not hear answers.
 type pipeline struct {
+	// frames follows the client's messages, and heard the server's.
 	frames
-	// asked counts the ReadyForQuery messages that the server owes, or has sent.
-	asked int
-	// syncs counts the Sync messages since the last command, and unsynced says that a command has had none yet.
-	syncs    int
+	heard frames
+	// asked counts the ReadyForQuery messages that the server has sent, or owes as far as is known. readies counts the former.
+	asked, readies int
+	// unsynced says that a command of the extended protocol has no such message to follow it yet.
 	unsynced bool
 	// begun says that one of those commands begins a transaction, which a Close does not.
 	begun bool
-	// commands counts those of the latest run. mixed says that a Query or a FunctionCall came last, with no Sync between it and them.
-	commands int
-	mixed    bool
+
+	// running is the kind of the message that the server is answering, or 0. Those that it has yet to reach are queue[reached:].
+	// The sockets' buffers bound their number.
+	running byte
+	queue   []byte
+	reached int
+	// batch says that the server has reached a command of the extended protocol since it was last ready, and skipping that one failed.
+	batch, skipping bool
+	// copying says that the server is reading a COPY's data, and ignored counts the Sync messages among that.
+	copying bool
+	ignored int
+	// doubtful counts the Sync messages among the data of a COPY that has failed. The server does not say how far it had read, so it
+	// may yet answer any of them. They run nothing, and the doubt ends with its first word about a later command.
+	doubtful int
+	// lost says that the session is out of step, and must end.
+	lost bool
 }
 
-// take follows the next bytes. It reports whether they end a message that may ask for something new,
+// take follows the client's next bytes. It reports whether they end a message that may ask for something new,
 // which a password, a COPY's data and a farewell do not.
 func (q *pipeline) take(p []byte) (asks bool) {
 	for len(p) > 0 {
@@ -25,33 +53,134 @@ func (q *pipeline) take(p []byte) (asks bool) {
 		}
 		kind := q.header[0]
 		asks = asks || kind != 'p' && kind != 'd' && kind != 'X'
-		q.begun = q.begun && kind != 'Q' && kind != 'F' && kind != 'S' || kind == 'P' || kind == 'B' || kind == 'D' || kind == 'E'
-		switch kind {
-		case 'Q', 'F':
-			q.asked, q.syncs, q.unsynced, q.mixed = q.asked+1, 0, false, q.unsynced
-		case 'S':
-			q.asked, q.syncs, q.unsynced, q.mixed = q.asked+1, q.syncs+1, false, false
-		case 'P', 'B', 'D', 'E', 'C':
-			if !q.unsynced {
-				q.commands = 0
-			}
-			q.syncs, q.unsynced, q.mixed, q.commands = 0, true, false, q.commands+1
-		case 'd', 'c', 'f': // a server that waits for the data of a COPY ignores each Sync
-			q.asked, q.syncs, q.unsynced = q.asked-q.syncs, 0, q.unsynced || q.syncs > 0
-		}
+		q.add(kind)
 	}
 	return asks
 }
 
-// answered reports whether so many ReadyForQuery messages leave nothing that the client has sent unanswered.
-func (q *pipeline) answered(readies int) bool {
-	return q.have == 0 && !q.unsynced && readies >= q.asked
+func (q *pipeline) add(kind byte) {
+	switch kind {
+	case 'Q', 'F', 'S':
+		q.asked, q.unsynced, q.begun = q.asked+1, false, false
+	case 'P', 'B', 'D', 'E', 'C':
+		q.unsynced, q.begun = true, q.begun || kind != 'C'
+	case 'c', 'f':
+	default:
+		return
+	}
+	q.queue = append(q.queue, kind)
+	q.advance()
 }
 
-// noteSkipped takes back a mixed request that the server will never answer. After an error in one of the commands before it, the
-// server skips everything up to the next Sync. This holds only if the server is given one request at a time.
-func (q *pipeline) noteSkipped(answers *framer) {
-	if q.mixed && answers.failed && answers.completed < q.commands && answers.readies < q.asked {
-		q.asked, q.unsynced, q.mixed = q.asked-1, true, false
+// beginLogin notes a startup packet, whose answer ends as that of a Query does.
+func (q *pipeline) beginLogin() { q.add('Q') }
+
+// advance passes the messages that the server will not answer, up to one that it will.
+func (q *pipeline) advance() {
+	for ; q.reached < len(q.queue); q.reached++ {
+		kind := q.queue[q.reached]
+		endsData, simple := kind == 'c' || kind == 'f', kind == 'Q' || kind == 'F'
+		switch {
+		case q.copying && kind == 'S':
+			q.asked, q.ignored = q.asked-1, q.ignored+1
+		case q.copying && endsData:
+			q.copying = false
+		case q.running != 0:
+			return
+		case endsData:
+		case q.skipping && kind != 'S':
+			// If the server has answered a doubtful Sync it runs this command, and otherwise it never says a word about it.
+			if q.lost = q.lost || q.doubtful > 0; simple {
+				q.asked--
+			}
+		default:
+			q.running, q.skipping, q.batch = kind, false, q.batch || !simple && kind != 'S'
+		}
 	}
+	if q.asked == q.readies {
+		q.unsynced = q.batch
+	}
+}
+
+// hear follows the server's next bytes. Unless they are in step, the client must not get them.
+func (q *pipeline) hear(p []byte) (inStep bool) {
+	for len(p) > 0 && !q.lost {
+		if _, p, _ = q.heard.next(p); q.heard.have == 0 {
+			q.match(q.heard.header[0])
+		}
+	}
+	if q.reached > len(q.queue)/2 {
+		q.queue, q.reached = append(q.queue[:0], q.queue[q.reached:]...), 0
+	}
+	return !q.lost
+}
+
+// match takes the kind of a whole message from the server.
+func (q *pipeline) match(kind byte) {
+	switch kind {
+	case 'Z':
+		q.ready()
+	case 'E':
+		q.fail()
+	case 'G':
+		q.copying, q.doubtful, q.lost = true, 0, q.running != 'Q' && q.running != 'E'
+	case 'V':
+		q.doubtful, q.lost = 0, q.running != 'F'
+	case '1':
+		q.complete('P', false)
+	case '2':
+		q.complete('B', false)
+	case '3':
+		q.complete('C', false)
+	case 'T', 'n':
+		q.complete('D', kind == 'T')
+	case 'C', 'I', 's':
+		q.complete('E', kind != 's')
+	default:
+		return
+	}
+	q.advance()
+}
+
+// complete takes the last message of the answer to a command of some kind. ofQuery says that a Query's answer may have it too.
+func (q *pipeline) complete(command byte, ofQuery bool) {
+	q.copying, q.ignored, q.doubtful = false, 0, 0
+	if q.running == command {
+		q.running = 0
+	} else {
+		q.lost = q.running != 'Q' || !ofQuery
+	}
+}
+
+func (q *pipeline) fail() {
+	q.copying, q.doubtful = false, 0
+	if q.batch && q.running != 'Q' && q.running != 'F' && q.running != 'S' {
+		q.running, q.skipping, q.doubtful, q.ignored = 0, true, q.ignored, 0
+	}
+}
+
+func (q *pipeline) ready() {
+	switch q.readies++; {
+	case q.running == 'S':
+		q.running, q.batch = 0, false
+	case q.doubtful > 0:
+		q.asked, q.doubtful, q.skipping, q.batch = q.asked+1, q.doubtful-1, false, q.batch && !q.skipping
+	case q.running == 'Q' || q.running == 'F':
+		q.running, q.batch, q.doubtful, q.ignored = 0, false, q.ignored, 0
+	default:
+		q.lost = true
+	}
+}
+
+// dropUnanswered notes that the server will answer no more of what it was to be given. One ReadyForQuery of the port's own ends it all.
+func (q *pipeline) dropUnanswered() {
+	q.running, q.reached, q.asked = 'S', len(q.queue), q.readies+1
+}
+
+// awaitsData reports whether the server waits for a COPY's data, and has been sent nothing that ends the wait.
+func (q *pipeline) awaitsData() bool { return q.copying && q.reached == len(q.queue) }
+
+// answered reports whether so many ReadyForQuery messages leave nothing that the client has sent unanswered.
+func (q *pipeline) answered(readies int) bool {
+	return q.have == 0 && !q.unsynced && !q.lost && readies >= q.asked
 }

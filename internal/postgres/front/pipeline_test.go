@@ -2,6 +2,7 @@ package front
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -14,31 +15,45 @@ func encode[M pgproto3.Message](messages ...M) (stream []byte) {
 	return stream
 }
 
-func TestPipelineKnowsHowManyAnswersAreOwedHoweverTheBytesAreSplit(t *testing.T) {
-	type messages = []pgproto3.FrontendMessage
-	query, execute, sync := &pgproto3.Query{String: "SSSSS"}, &pgproto3.Execute{}, &pgproto3.Sync{}
-	data, done := &pgproto3.CopyData{Data: []byte("QQQQQ")}, &pgproto3.CopyDone{}
-	const never = 9
-	for name, c := range map[string]struct {
-		sent messages
-		owed int
-	}{
-		"a password":               {messages{&pgproto3.PasswordMessage{}}, 0},
-		"two queries":              {messages{query, query}, 2},
-		"two batches":              {messages{&pgproto3.Parse{}, &pgproto3.Bind{}, execute, sync, execute, execute, sync}, 2},
-		"a batch with no end":      {messages{query, execute, &pgproto3.Flush{}}, never},
-		"a simple COPY":            {messages{sync, query, data, done}, 2},
-		"libpq's extended COPY":    {messages{execute, sync, data, data, done, sync}, 1},
-		"that COPY before it ends": {messages{execute, sync, data}, never},
+// The client's messages and the server's take turns, with a letter for each. A dot follows each turn that leaves all answered,
+// and an exclamation mark the one that must end the session.
+func TestPipelineKnowsWhenAllIsAnsweredHoweverTheBytesAreSplit(t *testing.T) {
+	for name, talk := range map[string]string{
+		"a password":                          "p.",
+		"two queries":                         "QQ TDCZ - CZ.",
+		"two batches":                         "PBESEES 12CZ - sCZ.",
+		"a batch with no end":                 "QEH CZC S Z.",
+		"a simple COPY":                       "SQdc Z - GCZ.",
+		"two of them in a query":              "QdScSdc GCGCZ.",
+		"libpq's extended COPY":               "ES G ddc C S Z.",
+		"that COPY with no wait":              "ESddcS GC - Z.",
+		"that COPY with a bad row":            "ES G d E cS Z. Q TDC - Z.",
+		"that COPY, failing before it reads":  "ES GEZ. dcS Z. Q C - Z.",
+		"the same with no wait":               "ESdcS GEZ. Q Z - CZ.",
+		"the same before a batch":             "ESdcS GEZ. PH Z - 1 S Z.",
+		"a Sync amid a simple COPY":           "QdSc GEZ. Q Z - CZ.",
+		"data that a pooler sends late":       "Qd GEZ. PBES 12CZ. dc. -. PBES 12 - CZ. Q T - CZ.",
+		"data behind a batch that is no COPY": "PBESdc 12C - Z.",
+		"queries that are skipped":            "PQFH E Q - S Z.",
+		"a query that fails after a Parse":    "PQ 1EZ.",
+		"a commit that fails":                 "ESQ CEZ - CZ.",
+		"a command that may be skipped":       "ESdcQ GE!",
+		"an answer too many":                  "Q CZ. -. Z!",
+		"an answer of another kind":           "PS C!",
 	} {
-		stream := encode(c.sent...)
-		for size := 1; size <= len(stream); size++ {
+		for size := 1; size <= 40; size++ {
 			var q pipeline
-			for piece := range slices.Chunk(stream, size) {
-				q.take(piece)
-			}
-			if q.answered(c.owed-1) || q.answered(c.owed) == (c.owed == never) {
-				t.Errorf("%s, in pieces of %d: %+v", name, size, q)
+			for i, turn := range strings.Fields(talk) {
+				for piece := range slices.Chunk(messages(strings.Trim(turn, "-.!")), size) {
+					if i%2 == 0 {
+						q.take(piece)
+					} else {
+						q.hear(piece)
+					}
+				}
+				if q.answered(q.readies) != strings.HasSuffix(turn, ".") || q.lost != strings.HasSuffix(turn, "!") {
+					t.Fatalf("%s, in pieces of %d, after turn %d: %+v", name, size, i, q)
+				}
 			}
 		}
 	}

@@ -65,8 +65,16 @@ func (s *portSession) ServerLeft(why error) error {
 	return nil
 }
 
-// Stepped implements proxy.Policy.
-func (s *portSession) Stepped() error { return nil }
+// Stepped implements proxy.Policy. A session that is out of step ends once its client has the answers from before that.
+func (s *portSession) Stepped() error {
+	if !s.requests.lost || len(s.held.bytes) > 0 {
+		return nil
+	}
+	if s.answers.have == 0 {
+		s.refuse(errOutOfStep)
+	}
+	return errOutOfStep
+}
 
 // watchLogin passes an answer to the session's login, while that lasts.
 func (s *portSession) watchLogin(answer []byte) {

@@ -22,7 +22,7 @@ type heldAnswers struct {
 
 // pass gives the client some bytes of the server's, once they are safe to hear.
 func (s *portSession) pass(bytes []byte) error {
-	if len(bytes) == 0 {
+	if len(bytes) == 0 || !s.requests.hear(bytes) {
 		return nil
 	}
 	if s.login != nil {

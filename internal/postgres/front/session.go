@@ -108,6 +108,8 @@ func refusal(why error) []byte {
 		code = notAuthorized
 	} else if errors.Is(why, ErrFull) {
 		code = TooManyConnections
+	} else if errors.Is(why, errOutOfStep) {
+		code = ProtocolViolation
 	}
 	message, _ := (&pgproto3.ErrorResponse{Severity: "FATAL", Code: code, Message: why.Error()}).Encode(nil)
 	return message
@@ -122,7 +124,7 @@ func (s *portSession) open(packet []byte) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.requests.asked++ // a login ends with a ReadyForQuery
+	s.requests.beginLogin()
 	s.answers.backup, s.answers.greeting = client.Parameters["replication"] == "true", true
 	s.replicates = client.Parameters["replication"] == "database"
 	s.entering.visitor.Exempt = neverWaits(client)

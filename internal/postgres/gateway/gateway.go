@@ -25,6 +25,7 @@ import (
 	"cellmend/internal/sched"
 	"cellmend/internal/transport"
 	"cellmend/internal/transport/lobby"
+	"cellmend/internal/transport/proxy"
 )
 
 const (
@@ -115,7 +116,7 @@ func Serve(stopping context.Context, listener net.Listener, options Options) {
 			continue
 		}
 		g.lobby.Enter(conn)
-		running.Go(func() { g.serve(ctx, conn) })
+		running.Go(proxy.Contained(func() { g.serve(ctx, conn) }, func() { _ = conn.Close() }))
 	}
 }
 

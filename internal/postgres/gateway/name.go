@@ -15,9 +15,8 @@ import (
 
 // The SQLSTATEs of a gateway's own refusals, besides those of package front.
 const (
-	protocolViolation = "08P01"
-	noSuchDatabase    = "3D000"
-	notSupported      = "0A000"
+	noSuchDatabase = "3D000"
+	notSupported   = "0A000"
 )
 
 // refusal is an error that a client is told, in the server's manner.

@@ -128,7 +128,7 @@ func (s *session) run(ctx context.Context) {
 func (s *session) begin() error {
 	parameters, err := s.greeting.Parameters()
 	if err != nil {
-		return refusal{protocolViolation, err.Error()}
+		return refusal{front.ProtocolViolation, err.Error()}
 	}
 	user, database := parameters["user"], cmp.Or(parameters["database"], parameters["user"])
 	user, database = user[:min(len(user), maxQuoted)], database[:min(len(database), maxQuoted)]

@@ -95,6 +95,8 @@ type Survey struct {
 	state   State
 	// asked is how many names of custom settings were asked about, and size counts toward maxState.
 	asked, size int
+	// begun says that the server has begun to answer.
+	begun bool
 	// shapes is set once the statements are being described.
 	shapes hash.Hash
 	stays  error
@@ -112,8 +114,9 @@ func (s *Survey) list() []byte {
 	return encode(appendQuery(nil, surveyQuery, strings.Join(names, " "), strconv.Itoa(maxState)), &pgproto3.Sync{})
 }
 
-// Take is given each message of the server's answer. It returns what to send next, if anything, and whether the survey has ended.
+// Take is given each message that it expects. It returns what to send next, if anything, and whether the survey has ended.
 func (s *Survey) Take(kind byte, body []byte) (questions []byte, done bool) {
+	s.begun = s.begun || kind != 'N'
 	var row pgproto3.DataRow
 	switch kind {
 	case 'D':
@@ -129,6 +132,12 @@ func (s *Survey) Take(kind byte, body []byte) (questions []byte, done bool) {
 		return questions, questions == nil
 	}
 	return nil, false
+}
+
+// Expects reports whether a message of some kind can be the next of the answer. The first question is a Close.
+func (s *Survey) Expects(kind byte) bool {
+	among := func(kinds string) bool { return strings.IndexByte(kinds, kind) >= 0 }
+	return among("3EN") || s.begun && among("12DCZ") || s.shapes != nil && among("tTn")
 }
 
 func (s *Survey) takeRow(kind, name, value, types string) error {

@@ -132,16 +132,16 @@ func (p *Pump) hangUp() {
 }
 
 // Step does some work under the pump's lock, unless the session has ended, and has the loop watch for what can follow.
-// An error ends the session.
+// An error or a panic ends the session.
 func (p *Pump) Step(work func() error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.ctx.Err() != nil {
 		return
 	}
-	err := work()
+	err := Contain(work)
 	if err == nil && p.policy != nil {
-		if err = p.policy.Stepped(); err == nil {
+		if err = Contain(p.policy.Stepped); err == nil {
 			err = errors.Join(p.watch(p.client.Socket, p.takesRequests()), p.watch(p.server.Socket, p.takesAnswers()))
 		}
 	}
@@ -154,7 +154,7 @@ func (p *Pump) Step(work func() error) {
 }
 
 // Go runs work that may wait, and that returns soon after Context has ended. It is for use within a step, as are the next five.
-func (p *Pump) Go(work func()) { p.waiting.Go(work) }
+func (p *Pump) Go(work func()) { p.waiting.Go(Contained(work, p.Close)) }
 
 // ToClient sends bytes, or queues them.
 func (p *Pump) ToClient(answer []byte) error {

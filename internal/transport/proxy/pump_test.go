@@ -97,3 +97,20 @@ func TestLoopsAreAddedSlowlyPastAQuarterOfTheProcessors(t *testing.T) {
 		}
 	}
 }
+
+func TestAPanicEndsOnlyItsOwnSession(t *testing.T) {
+	pool := newPool(t, 1)
+	for _, inStep := range []bool{true, false} {
+		client, _, pump := join(t, pool)
+		pump.Step(func() error {
+			if inStep {
+				panic("a bug")
+			}
+			pump.Go(func() { panic("a bug") })
+			return nil
+		})
+		if _, err := client.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+			t.Fatalf("the client's read gave %v", err)
+		}
+	}
+}
