@@ -135,7 +135,9 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 		return plan, a.undoTrials(err)
 	}
 	endorse := func(plan *Plan) error { return a.endorse(plan, state) }
-	steps := []func(*Plan) error{a.withdraw, a.place, endorse, a.writeSpecs}
+	placeBefore := func(plan *Plan) error { return a.place(plan, (*Shard).beforeSpec) }
+	placeAfter := func(plan *Plan) error { return a.place(plan, (*Shard).afterSpec) }
+	steps := []func(*Plan) error{a.withdraw, placeBefore, endorse, a.writeSpecs, placeAfter}
 	if !state.couldHideShard(file) {
 		steps = append(steps, func(*Plan) error { return a.persist("writing to the global store", a.edit.Settle) })
 	}
@@ -203,7 +205,7 @@ func (a *applier) withdraw(plan *Plan) error {
 }
 
 // place tells the hosts, and stops at the first that fails.
-func (a *applier) place(plan *Plan) error {
+func (a *applier) place(plan *Plan, part func(*Shard) []*api.Registration) error {
 	addrs := map[string]string{}
 	for _, h := range a.cfg.Hosts() {
 		addrs[h.GetName()] = h.GetAddr()
@@ -211,7 +213,7 @@ func (a *applier) place(plan *Plan) error {
 	var queue []*api.Registration
 	specs, records, created := map[string]*api.Spec{}, map[string]*api.Record{}, map[string]bool{}
 	for _, s := range plan.Shards {
-		queue, specs[s.Spec.GetShard()] = append(queue, s.Place...), s.Spec
+		queue, specs[s.Spec.GetShard()] = append(queue, part(&s)...), s.Spec
 		records[s.Spec.GetShard()], created[s.Spec.GetShard()] = s.record, slices.Contains(s.Changes, Created)
 	}
 	var failure error

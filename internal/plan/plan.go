@@ -63,6 +63,8 @@ type Shard struct {
 	Retire []string
 	// Changes says in words how Spec differs from the stored one. Empty if it doesn't.
 	Changes []string
+	// observing names those of Place that are observers now.
+	observing []string
 	// astray is set if its primary stays where it is, outside the preferred cells.
 	astray bool
 	// was is its stored spec, or nil.
@@ -71,6 +73,25 @@ type Shard struct {
 	record *api.Record
 	// block is the key of its engine's settings in the fleet file, and the word in Changes for a new declaration.
 	block string
+}
+
+// beforeSpec is Place, but with each observer left one. Agents retire a replica that is neither an observer nor in the cohort
+// of its generation, and another apply may yet take that generation.
+func (s *Shard) beforeSpec() (all []*api.Registration) {
+	for _, r := range s.Place {
+		if slices.Contains(s.observing, r.GetMember().GetId()) {
+			kept := r.CloneVT()
+			kept.Member, kept.Observer = r.GetMember(), true
+			r = kept
+		}
+		all = append(all, r)
+	}
+	return all
+}
+
+// afterSpec is the rest of Place.
+func (s *Shard) afterSpec() []*api.Registration {
+	return slices.DeleteFunc(slices.Clone(s.Place), func(r *api.Registration) bool { return !slices.Contains(s.observing, r.GetMember().GetId()) })
 }
 
 // planner holds the running totals that spread one shard's choices over the fleet.

@@ -95,6 +95,8 @@ func (d *draft) gather() {
 			observers = append(observers, r)
 		case r.GetGeneration() > d.Spec.GetGeneration(): // placed by an apply that was cut short
 			d.free = append(d.free, r)
+		case d.record.GetSite() == nil && shard.Member(d.record, r.GetMember().GetId()) != nil && shard.Member(d.current, r.GetReplaces()) == nil:
+			d.free = append(d.free, r) // the spec that drops this member has not been carried out
 		}
 	}
 	d.free = slices.DeleteFunc(append(d.free, observers...), func(r *api.Registration) bool { return d.lost[r.GetMember().GetId()] })
@@ -311,7 +313,8 @@ func (d *draft) register() {
 		r.Generation = d.Spec.GetGeneration()
 		old := d.registered(r.GetMember().GetId())
 		joins := !r.GetObserver() && shard.Member(d.current, r.GetMember().GetId()) == nil
-		changesRole := old.GetObserver() != r.GetObserver() && (joins || r.GetObserver())
+		yetToJoin := d.record.GetSite() == nil && shard.Member(d.record, r.GetMember().GetId()) == nil
+		changesRole := old.GetObserver() != r.GetObserver() && (joins || yetToJoin || r.GetObserver())
 		outdated := old != nil && (changesRole || joins && old.GetGeneration() < r.GetGeneration())
 		// The hosts of a new shard are all asked, since one may know that it is not.
 		if r.GetMember().GetAddr() == "" || d.isNew() || outdated {
@@ -327,6 +330,11 @@ func (d *draft) register() {
 		}
 		if r.GetObserver() || shard.Member(d.current, r.GetMember().GetId()) != nil {
 			d.Retire = append(d.Retire, r.GetMember().GetId())
+		}
+	}
+	for _, r := range d.Place {
+		if id := r.GetMember().GetId(); d.registered(id).GetObserver() {
+			d.observing = append(d.observing, id)
 		}
 	}
 	// A member that was lost before the first record may have had adopted data, and the shard would start empty without it.
