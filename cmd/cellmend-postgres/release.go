@@ -34,6 +34,9 @@ func releaseCommand(programs *programsFlag) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if released.DataDamage != "" {
+				fmt.Fprintf(cmd.OutOrStdout(), "Rows may be missing or wrong, since %s.\n", released.DataDamage)
+			}
 			if release.Abandoned {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s has the abandoned data, with archiving and subscriptions off: "+
 					"start a server on it at a port of its own.\n", pgdata)

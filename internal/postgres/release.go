@@ -7,6 +7,7 @@ import (
 
 	"cellmend/internal/postgres/adopt"
 	"cellmend/internal/postgres/archive"
+	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/slots"
 	"cellmend/internal/postgres/wal"
@@ -32,7 +33,8 @@ func OpenStopped(home *server.Home) (adopt.Stopped, error) {
 	}
 	stopped.Log, stopped.Position = v.forArchive(), book.position(v.end)
 	stopped.RestoreSlots = func() error { return restoreStoppedSlots(home, v) }
-	return stopped, nil
+	stopped.Damage, err = integrity.StoredDamage(home, currentData)
+	return stopped, err
 }
 
 // restoreStoppedSlots does for a replica with no engine what restoreSlots does before a promotion.

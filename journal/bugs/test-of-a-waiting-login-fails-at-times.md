@@ -15,3 +15,5 @@ The first guess was that the guard had missed a login that it should have ended.
 **What failed:** a first rewrite updated and vacuumed a row in a loop, and failed every time. No row that is deleted after the locker's transaction began can be removed.
 
 **Cost:** none. The product did not change.
+
+**Measured:** 400 of 400 runs passed, twelve at a time on three cores. With `DismissWaitingLogins` taken out, 3 of 3 failed, with replay standing still.

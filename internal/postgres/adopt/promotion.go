@@ -26,6 +26,13 @@ func formatPosition(replica string, at shard.Position) string {
 	return fmt.Sprintf("%s=%d/%d", replica, at.Term, at.Index)
 }
 
+// leavesOnly reports whether there is a promotion, and it gives every member but one as lost.
+func (p *Promotion) leavesOnly(record *api.Record, replica string) bool {
+	return p != nil && !slices.ContainsFunc(record.GetCohort(), func(m *api.Member) bool {
+		return m.GetId() != replica && !slices.Contains(p.Against, m.GetId()+"="+lostMember)
+	})
+}
+
 // check refuses unless the replica's log is the longest that is left. The name breaks a tie.
 func (p *Promotion) check(record *api.Record, replica string, own shard.Position) error {
 	positions := map[string]shard.Position{}

@@ -40,6 +40,8 @@ type Stopped struct {
 	// Log has no Files if they are Unreadable. A primary's data can do without them.
 	Log        archive.Log
 	Unreadable error
+	// Damage is what the replica has found wrong with its server's files, if anything.
+	Damage string
 	// Position is that of the log's last record.
 	Position shard.Position
 	// Term is the last that the data has been part of, or 0 if it has had none since it was made or adopted.
@@ -56,6 +58,8 @@ type Released struct {
 	// Primary says that it starts as one, and Promoted that it was checked against the other members. Term is as in Stopped.
 	Primary, Promoted bool
 	Term              uint64
+	// DataDamage is Damage in Stopped.
+	DataDamage string
 	// Position is a standby's, as Promotion takes it.
 	Position string
 	// Settings counts those that the replica gave the server, and that are now in its postgresql.auto.conf.
@@ -121,7 +125,7 @@ func (r *Release) releaseCurrent(ctx context.Context, stopped Stopped) (Released
 	// An adoption's plan stays beside the data that it brought. Until a first promotion, the old primary's is still the primary's.
 	plan, _ := ReadPlan(r.home, Current)
 	oldPrimary := stopped.Term == 0 && plan != nil && !plan.Standby
-	released := Released{Primary: log.Led || oldPrimary, Promoted: r.Promotion != nil, Term: stopped.Term, Role: true}
+	released := Released{Primary: log.Led || oldPrimary, Promoted: r.Promotion != nil, Term: stopped.Term, Role: true, DataDamage: stopped.Damage}
 	if !log.Led {
 		if err := r.feedWholeLog(ctx, log); err != nil {
 			return Released{}, fmt.Errorf("its log can't be put in pg_wal, so make this standby with pg_basebackup instead: %w", err)
@@ -201,6 +205,10 @@ func (r *Release) check(ctx context.Context, stopped Stopped) error {
 	}
 	if err := errors.Join(r.checkDestination(), checkOutsideRules(r.home)); err != nil {
 		return err
+	}
+	if stopped.Damage != "" && !r.Abandoned && !r.Promotion.leavesOnly(r.Record, r.Replica) {
+		return fmt.Errorf("%s. Release a sound replica instead, and copy that with pg_basebackup. To promote one, give it --against %s=%s. "+
+			"If none is left, use --promote here, with every other member as %[3]s", stopped.Damage, r.Replica, lostMember)
 	}
 	if r.Promotion != nil {
 		if err := r.Promotion.check(r.Record, r.Replica, stopped.Position); err != nil {

@@ -76,19 +76,32 @@ func (c *Checker) beside(name string) string { return filepath.Join(filepath.Dir
 
 const lossesFile = "losses"
 
+func readLosses(home *server.Home, data string) (stored Losses, _ error) {
+	content, err := home.ReadFile(filepath.Join(filepath.Dir(data), lossesFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return stored, nil
+	} else if err != nil {
+		return stored, err
+	}
+	if err := sealed.Decode("the list of its lost files", content, &stored); err != nil {
+		stored.condemn(fmt.Errorf("%w: %w", server.ErrDamaged, err))
+	}
+	return stored, nil
+}
+
+// StoredDamage says what a replica that is not running has found wrong with its data, or returns "".
+func StoredDamage(home *server.Home, data string) (string, error) {
+	stored, err := readLosses(home, data)
+	return stored.why(), err
+}
+
 // Load reads the losses of data that has just become current, and forgets all else.
 func (c *Checker) Load() error {
 	c.amending.Lock()
 	defer c.amending.Unlock()
-	var stored Losses
-	content, err := c.opts.Home.ReadFile(c.beside(lossesFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	stored, err := readLosses(c.opts.Home, c.opts.Data)
+	if err != nil {
 		return err
-	}
-	if err == nil {
-		if err := sealed.Decode("the list of its lost files", content, &stored); err != nil {
-			stored.condemn(fmt.Errorf("%w: %w", server.ErrDamaged, err))
-		}
 	}
 	c.unstored = false
 	c.locked(func() { c.findings, c.accepted = Findings{Losses: stored, LogNeeded: c.findings.LogNeeded}, false })
