@@ -104,11 +104,12 @@ func (s *portSession) partWith(why, end error) {
 
 func refusal(why error) []byte {
 	code := CannotConnectNow
-	if errors.Is(why, ErrForbidden) || errors.Is(why, relogin.ErrRefused) {
+	switch {
+	case errors.Is(why, ErrForbidden) || errors.Is(why, relogin.ErrRefused):
 		code = notAuthorized
-	} else if errors.Is(why, ErrFull) {
+	case errors.Is(why, ErrFull):
 		code = TooManyConnections
-	} else if errors.Is(why, errOutOfStep) {
+	case errors.Is(why, errOutOfStep):
 		code = ProtocolViolation
 	}
 	message, _ := (&pgproto3.ErrorResponse{Severity: "FATAL", Code: code, Message: why.Error()}).Encode(nil)
