@@ -42,6 +42,10 @@ func (a *applier) prepareStore(file File) error {
 	if err := a.persist(what, a.admin.Prepare); !errors.Is(err, store.ErrUninitialised) {
 		return err
 	}
+	if told := a.Told; told.KeyShards > 0 || len(told.Groups)+len(told.Removed) > 0 {
+		return errors.New("--key-shards, --group and --removed are for a fleet that has had shards, and no store knows of one. " +
+			"Nothing was changed: start the hosts that have them")
+	}
 	err := a.persist("the stores are empty, and only the hosts can tell whether the fleet is new", func() error {
 		state := State{Unsettled: true}
 		if err := a.readCells(&state); err != nil {

@@ -2,6 +2,7 @@ package plan_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,6 +40,13 @@ func TestEmptyStoresAndSilentHostsAreNoProofOfANewFleet(t *testing.T) {
 			t.Error("the store was taken for a new fleet's")
 		}
 	})
+}
+
+func TestAFleetThatItsOperatorRemembersIsNotNew(t *testing.T) {
+	err := newFleet(t).applyTold("{name: x, shards: 1}", plan.Recollection{Groups: map[string]string{"s0001": "x"}})
+	if err == nil || !strings.Contains(err.Error(), "a fleet that has had shards") {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestAnApplyWithHostsDownDoesNotAccountForTheirShards(t *testing.T) {

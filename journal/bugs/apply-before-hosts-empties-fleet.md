@@ -9,6 +9,7 @@ The same mistake was in a second place: any `apply` after a reopening marked the
 
 **Fix:** `apply` marks an empty store as new only once the hosts have registered, and waits for them for as long as `--timeout`. A store with no spec never counts as complete,
 and an `apply` marks it so only if it heard from the hosts. One silent host is enough to refuse if a group has only one replica to spare for its k lost disks.
+An operator who gives `--key-shards`, `--group` or `--removed` says that the fleet is not new, so that `apply` founds none.
 
 **What failed:** the first design only refused to create the shard. That left the store marked as new, in epoch 0, so the returning records would have met a store that was never reopened.
 
