@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"sort"
+	"strings"
+	"sync/atomic"
 	"time"
 
+	"cellmend/internal/child"
 	"cellmend/internal/disk"
 	"cellmend/internal/mysql/binlog"
-	"cellmend/internal/mysql/screen"
 	"cellmend/internal/mysql/stream"
 	"cellmend/internal/mysql/txlog"
 	"cellmend/internal/sched"
@@ -36,6 +38,9 @@ type intake struct {
 	taken binlog.Position
 	// warned is when it last logged that the brake is on.
 	warned time.Time
+	// stirs counts the events that it has read. Storing says that it waits for its log, whose faults are reported as such.
+	stirs   atomic.Uint64
+	storing atomic.Bool
 
 	// The engine's mu guards the rest. Dump is nil while none is open.
 	dump   *stream.Dump
@@ -118,7 +123,7 @@ func (in *intake) heedBrake() {
 func (in *intake) gather(dump *stream.Dump) (batch []stream.Transaction, err error) {
 	due := binlog.GTID{Source: in.uuid, Number: in.number + 1}
 	for size := 0; batch == nil || size < txlog.BatchBytes && dump.More(); {
-		t, err := dump.Next()
+		t, err := dump.Next(func() { in.stirs.Add(1) })
 		switch {
 		case err != nil:
 			return nil, err
@@ -129,13 +134,10 @@ func (in *intake) gather(dump *stream.Dump) (batch []stream.Transaction, err err
 		case t.Events == nil:
 		case t.GTID != due:
 			return nil, fmt.Errorf("%w: %s came where %s was due", stream.ErrUnfit, t.GTID, due)
-		case binlog.ChangesRows(t.Events):
-			due.Number++
 		default:
-			if err := screen.Check(in.ctx, in.process.Session, t.Events); err != nil {
-				return nil, err
+			if err := in.check(t.Events); err != nil {
+				return nil, fmt.Errorf("%w: %w", stream.ErrUnfit, err)
 			}
-			in.auditDue.ring()
 			due.Number++
 		}
 		batch, size = append(batch, t), size+len(t.Events)
@@ -143,8 +145,28 @@ func (in *intake) gather(dump *stream.Dump) (batch []stream.Transaction, err err
 	return batch, nil
 }
 
+// check says why followers must not get a transaction. Every later commit waits meanwhile, so it gives up as soon as two probes would.
+func (in *intake) check(transaction []byte) error {
+	contents, err := binlog.Open(transaction)
+	if err != nil {
+		return err
+	}
+	statement, found := contents.Statement()
+	if !found || strings.HasPrefix(statement.Text, "XA ") {
+		return nil
+	}
+	in.auditDue.ring()
+	return in.process.Unfrozen(func() error {
+		ctx, cancel := child.WithTimeout(in.ctx, in.process, 2*child.ProbeTimeout)
+		defer cancel()
+		return in.screen.Check(ctx, statement)
+	})
+}
+
 // appendWhenRoom keeps the commits waiting while the disk is full.
 func (in *intake) appendWhenRoom(batch []stream.Transaction) error {
+	in.storing.Store(true)
+	defer in.storing.Store(false)
 	for {
 		err := in.e.noteDisk(in.append(batch))
 		if in.e.tellGuard(); !disk.IsFull(err) || !sched.Rest(in.ctx, retryEvery) {
@@ -183,6 +205,18 @@ func (in *intake) append(batch []stream.Transaction) error {
 		in.acknowledge(in.e.commit)
 	})
 	return nil
+}
+
+// behind reports whether the server's binlog has something that it should be reading, or it has no dump to acknowledge on.
+func (in *intake) behind() bool {
+	var taken binlog.Position
+	var open bool
+	in.e.get(func() {
+		if taken, open = in.acknowledged, in.dump != nil; len(in.waiting) > 0 {
+			taken = in.waiting[len(in.waiting)-1].end
+		}
+	})
+	return !in.storing.Load() && (!open || !in.process.BinlogEndsAt(taken))
 }
 
 // keepSyncing runs beside the appends, so followers get entries without waiting for the primary's own disk.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/google/uuid"
 
-	"cellmend/internal/mysql/replay"
 	"cellmend/internal/mysql/server"
 )
 
@@ -50,9 +49,9 @@ func (w *watcher) beginIntake(ctx context.Context) error {
 		return err
 	}
 	// A follower that had been made writable may have taken a write since its last probe.
-	executed, err := w.process.Executed(ctx)
-	if _, known := w.log.State().Reach(executed); err != nil || !known {
-		return cmp.Or(err, replay.ErrErrant)
+	seen, err := w.process.Compare(ctx, server.RoleSettings(false))
+	if _, known := w.log.State().Reach(seen.Executed); err != nil || !known {
+		return cmp.Or(err, stray(seen))
 	}
 	in.taken = in.acknowledged
 	in.resume(w.log.State().End.Term)

@@ -3,6 +3,7 @@ package mysql
 import (
 	"context"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,7 +27,8 @@ func (n *node) contents() string {
 	for table := range strings.FieldsSeq(n.ask("show tables from d")) {
 		all = append(all, n.ask("show create table d."+table), n.ask("checksum table d."+table))
 	}
-	return strings.Join(all, "|")
+	// A table's counter also moves for rows that were never committed.
+	return regexp.MustCompile(` AUTO_INCREMENT=\d+`).ReplaceAllString(strings.Join(all, "|"), "")
 }
 
 func (p *pair) expectAlike() {

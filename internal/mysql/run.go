@@ -12,6 +12,7 @@ import (
 	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/port"
 	"cellmend/internal/mysql/replay"
+	"cellmend/internal/mysql/screen"
 	"cellmend/internal/mysql/server"
 	"cellmend/internal/mysql/stream"
 	"cellmend/internal/mysql/txlog"
@@ -42,6 +43,7 @@ type run struct {
 	process *server.Process
 	marks   *pages.Keeper
 	source  *stream.Source
+	screen  *screen.Screen
 	crowd   *child.Crowd
 	// ctx ends with the run, for the cause that is given to end. The helpers are waited for.
 	ctx     context.Context
@@ -99,6 +101,9 @@ func (r *run) serve() error {
 	}
 	r.process.Kill()
 	r.helpers.Wait()
+	if r.screen != nil {
+		r.screen.Close()
+	}
 	return why
 }
 
@@ -111,6 +116,9 @@ func (r *run) followAndWatch() (err error) {
 		return err
 	}
 	if err := r.marks.Recovered(pages.Server{PID: r.process.PID(), OpenFiles: openFiles}); err != nil {
+		return err
+	}
+	if r.screen, err = screen.Open(ctx, r.process.Session); err != nil {
 		return err
 	}
 	if r.reached, r.source, err = replay.Attach(ctx, r.process, r.log); err != nil {

@@ -12,6 +12,7 @@ import (
 	"cellmend/internal/freshness"
 	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/port"
+	"cellmend/internal/mysql/screen"
 	"cellmend/internal/mysql/server"
 	"cellmend/internal/readgate"
 	"cellmend/internal/sched"
@@ -143,6 +144,8 @@ func (b backend) Dial(ctx context.Context) (net.Conn, error) {
 func (b backend) Interrupt(ctx context.Context, id uint32) error {
 	return b.process.Exec(ctx, fmt.Sprint("kill query ", id))
 }
+
+func (b backend) Screen() *screen.Screen { return b.screen }
 
 func (b backend) MaxClients() (room int) {
 	b.e.get(func() { room = max(1, b.maxConnections-server.GuardConnections) })

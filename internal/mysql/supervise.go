@@ -25,6 +25,9 @@ var (
 // errYielded ends the run of a server whose term has ended. That is no fault.
 var errYielded = errors.New("its term has ended")
 
+// errStray ends the run of a follower whose next start will show whether its files are sound.
+var errStray = errors.New("it has given a GTID to a client's statement")
+
 // stop is how the last run of the server ended.
 type stop struct {
 	// fault keeps the server stopped until a repair starts it again. Why stays until one answers.
@@ -49,6 +52,11 @@ func (e *Engine) supervise(log *txlog.Log) {
 	running.Go(func() {
 		for e.await(ctx, mayStart) == nil && ctx.Err() == nil {
 			reached, why := e.runServer(ctx, log)
+			var promoted bool
+			if e.get(func() { promoted = e.term.promoted }); errors.Is(why, errStray) && !promoted {
+				e.opts.Log.Warn("the server is started again", "error", why)
+				continue
+			}
 			// The next start may have no way to find the same damage.
 			if errors.Is(why, server.ErrDamaged) || ctx.Err() == nil && !errors.Is(why, errYielded) {
 				e.noteStop(reached, why)

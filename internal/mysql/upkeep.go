@@ -83,7 +83,10 @@ func (r *run) trim() error {
 	if err != nil {
 		return err
 	}
-	flushed, _ := r.log.State().Reach(executed) // What the log lacks only makes it lower.
+	flushed, known := r.log.State().Reach(executed)
+	if !known {
+		return nil // A flush would make a stray GTID last.
+	}
 	if err := r.process.Flush(r.ctx); err != nil {
 		return err
 	}

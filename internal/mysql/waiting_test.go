@@ -164,27 +164,3 @@ func TestAForeignGTIDIsNeverAcknowledged(t *testing.T) {
 		})
 	}
 }
-
-func TestAnAlterThatFollowersWouldRunDifferentlyNeverReachesTheLog(t *testing.T) {
-	p := newPair(t)
-	const precise = "set div_precision_increment = 12; "
-	prepared := func(statement string) string { return "prepare s from '" + statement + "'; execute s" }
-	must(t, <-p.primary.begin(precise+prepared("/* harmless */ alter table d.t add w int")))
-	must(t, <-p.primary.begin(prepared("alter table d.t add third decimal(30, 12) as (id / 3) stored")))
-	p.primary.write("create procedure d.rebuild() alter table d.t force, algorithm = copy")
-	before := p.primary.contents()
-	for statements, cause := range map[string]string{
-		precise + "call d.rebuild()":                                        "div_precision_increment",
-		prepared("alter table d.t add who int default (connection_id ( ))"): "CONNECTION_ID",
-	} {
-		p.settle()
-		if <-p.primary.begin(statements) == nil {
-			t.Fatalf("%s was acknowledged", statements)
-		}
-		p.primary.awaitCondition(engine.Unusable, cause)
-		p.failOver()
-		if p.expectAlike(); p.primary.contents() != before {
-			t.Fatalf("%s was not undone", statements)
-		}
-	}
-}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"cellmend/api"
 	"cellmend/internal/child"
 	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/brake"
@@ -25,6 +26,8 @@ const (
 	slowAfter = 500 * time.Millisecond
 	// maxStuckProbes is about ten seconds' worth.
 	maxStuckProbes = 100
+	// maxStandstill is how long a primary's binlog may lie unread.
+	maxStandstill = 5 * time.Second
 )
 
 // reading is what the latest probe has shown.
@@ -58,6 +61,9 @@ type watcher struct {
 	// stuckProbes counts those in a row that have found no reason why it stands still, and steps is the engine's count at the first.
 	stuckProbes int
 	steps       uint64
+	// standstill is how long its binlog has been seen to lie unread, and stirs is the intake's count from before that.
+	standstill time.Duration
+	stirs      uint64
 	// undeclared are the declared settings that it does not have.
 	undeclared []string
 	// pause is the last wait between probes.
@@ -116,7 +122,7 @@ func (w *watcher) judge(failure error) error {
 		return nil
 	case errors.Is(failure, binlog.ErrTagged):
 		return replay.ErrErrant
-	case errors.Is(failure, server.ErrDamaged) || errors.Is(failure, errApplyFailed) || errors.Is(failure, errHung):
+	case errors.Is(failure, server.ErrDamaged) || errors.Is(failure, errApplyFailed) || errors.Is(failure, errHung) || errors.Is(failure, errStray):
 		return failure
 	case errors.Is(failure, context.DeadlineExceeded):
 		if w.silences.Note(failure, true); w.silences.Hung() != nil {
@@ -191,7 +197,7 @@ func (w *watcher) probe(ctx context.Context) error {
 	// A primary whose semi-synchronous replication is off commits ahead of the log. The port then holds its answers.
 	reached, known := history.Reach(seen.Executed)
 	if !known && !promoted {
-		return replay.ErrErrant
+		return stray(seen)
 	}
 	w.undeclared = nil
 	for _, setting := range seen.Lacking {
@@ -228,7 +234,32 @@ func (w *watcher) probe(ctx context.Context) error {
 	if now.channel.Failure != "" && now.channel.Source == now.wanted.Source {
 		return fmt.Errorf("%w: %s", errApplyFailed, now.channel.Failure)
 	}
+	// A longer gap between probes is a pause of the guard's own.
+	return w.probeIntake(min(now.asked.Sub(last.asked), idleProbeEvery))
+}
+
+// probeIntake finds a primary that answers its probes while all of its commits wait for the guard.
+func (w *watcher) probeIntake(elapsed time.Duration) error {
+	var in *intake
+	var roomy bool
+	if w.e.get(func() { in, roomy = w.intake, w.e.disk == api.Disk_DISK_OK }); in == nil {
+		return nil
+	}
+	if stirs := in.stirs.Load(); stirs != w.stirs || !roomy || w.process.DiskStalled() || !in.behind() {
+		w.stirs, w.standstill = stirs, 0
+	} else if w.standstill += elapsed; w.standstill > maxStandstill {
+		return fmt.Errorf("%w: its commits wait, and its binlog can't be read", errHung)
+	}
 	return nil
+}
+
+// stray says what it means that a follower has a GTID which its log lacks. A read-only server gives one to some statements that it
+// refuses. InnoDB records a GTID only with a change, so the next start either lacks it or finds the damage.
+func stray(seen server.Comparison) error {
+	if slices.Contains(seen.Lacking, server.SuperReadOnly+"=1") {
+		return replay.ErrErrant
+	}
+	return errStray
 }
 
 func (w *watcher) probeApplier(ctx context.Context, now *reading, promoted bool) (err error) {

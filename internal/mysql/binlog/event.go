@@ -182,18 +182,6 @@ func HeadOf(transaction []byte) (head Head, err error) {
 	return head, nil
 }
 
-// StatementOf returns a transaction's first statement, and the id of the connection that ran it.
-func StatementOf(transaction []byte) (thread uint32, statement string) {
-	const schemaLengthAt, statusLengthAt, statusAt = 8, 11, 13
-	for e := range Events(transaction) {
-		if body := e.body(); e.Type() == query && len(body) > statusAt {
-			textAt := statusAt + int(binary.LittleEndian.Uint16(body[statusLengthAt:])) + int(body[schemaLengthAt]) + 1
-			return binary.LittleEndian.Uint32(body), string(body[min(textAt, len(body)):])
-		}
-	}
-	return 0, ""
-}
-
 // ChangesRows reports whether a transaction has any row events.
 func ChangesRows(transaction []byte) bool {
 	for e := range Events(transaction) {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"strings"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -24,14 +25,19 @@ type Table struct{ Schema, Name string }
 
 func (t Table) String() string { return t.Schema + "." + t.Name }
 
+// Quoted is its name in SQL.
+func (t Table) Quoted() string {
+	return "`" + strings.ReplaceAll(t.Schema, "`", "``") + "`.`" + strings.ReplaceAll(t.Name, "`", "``") + "`"
+}
+
 // Change is one kind of change to a table's rows: Insert, Update or Delete.
 type Change struct {
 	Table Table
 	Kind  Type
 }
 
-// Contents yields the type and the body of each event of a transaction.
-type Contents iter.Seq2[Type, []byte]
+// Contents yields the header and the body of each event of a transaction.
+type Contents iter.Seq2[Event, []byte]
 
 // Open returns a transaction's contents, whether it is compressed or not.
 func Open(transaction []byte) (Contents, error) {
@@ -48,10 +54,10 @@ func Open(transaction []byte) (Contents, error) {
 			break
 		}
 	}
-	return func(yield func(Type, []byte) bool) {
+	return func(yield func(Event, []byte) bool) {
 		for rest := events; len(rest) >= headerBytes; {
 			length := int(binary.LittleEndian.Uint32(rest[lengthAt:]))
-			if length < headerBytes+trailer || length > len(rest) || !yield(Type(rest[typeAt]), rest[headerBytes:length-trailer]) {
+			if length < headerBytes+trailer || length > len(rest) || !yield(rest[:headerBytes], rest[headerBytes:length-trailer]) {
 				return
 			}
 			rest = rest[length:]
@@ -72,7 +78,8 @@ func (c Contents) Changes() iter.Seq2[Change, bool] {
 	const idBytes, schemaAt, endsStatement = 6, 9, 0x01
 	return func(yield func(Change, bool) bool) {
 		tables := map[[idBytes]byte]Table{}
-		for kind, body := range c {
+		for header, body := range c {
+			kind := header.Type()
 			if len(body) < schemaAt {
 				continue
 			}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"cellmend/internal/mysql/screen"
 	"cellmend/internal/mysql/wire"
 	"cellmend/internal/readgate"
 )
@@ -43,13 +42,8 @@ type Tracker struct {
 	// inTransaction is as the last status said. Failed says that an error has come since, and spoke that the server has spoken last,
 	// with no word of more results.
 	inTransaction, failed, spoke bool
-	// screening says that the screen reads the present command.
-	screen    screen.Screen
-	screening bool
 	// several says that the present command may have more than one statement.
 	several bool
-	// alone says that the last request was one whole command, which came when no answer was due.
-	alone bool
 
 	// These describe the command that is being answered. Left counts the packets of definitions that are still to come.
 	stage stage
@@ -59,8 +53,8 @@ type Tracker struct {
 }
 
 // NewTracker returns one for a session that has just logged in with some capabilities.
-func NewTracker(chosen wire.Capabilities, follower bool) *Tracker {
-	t := &Tracker{chosen: chosen, classes: map[uint32]class{}, screen: screen.Screen{Follower: follower}}
+func NewTracker(chosen wire.Capabilities) *Tracker {
+	t := &Tracker{chosen: chosen, classes: map[uint32]class{}}
 	if chosen&wire.OptionalMetadata != 0 || chosen&wire.Protocol41 == 0 {
 		t.lose()
 	}
@@ -70,41 +64,18 @@ func NewTracker(chosen wire.Capabilities, follower bool) *Tracker {
 func (t *Tracker) lose() { t.stage, t.need = lost, readgate.Commit }
 
 // Request takes the client's next bytes, and reports whether their answer is sure to be a read.
-// If it returns a refusal, the server must not get those bytes, and the session must end unless Withdraw allows otherwise.
-func (t *Tracker) Request(p []byte) (read bool, refusal error) {
-	t.alone, t.spoke = t.stage == nothing && t.requests.isWhole(p), false
-	t.requests.take(p, t.command, func(rest []byte) {
-		if t.screening {
-			t.screen.Read(rest)
-		}
-	})
-	return t.stage != nothing && t.need == readgate.Read, t.screen.Refusal
-}
-
-// Withdraw forgets a request that was refused, if the server has had no part of it and owes no other answer. It reports whether it has.
-func (t *Tracker) Withdraw() bool {
-	if t.alone {
-		t.stage, t.screen.Refusal = nothing, nil
-	}
-	return t.alone
-}
-
-// beginScreening passes over a command that is sure to be one read or write, since those are nearly all of the bytes.
-func (t *Tracker) beginScreening(command byte, text []byte) {
-	if command == wire.ComSetOption {
-		t.chosen |= wire.MultiStatements
-	}
-	t.several = command == wire.ComQuery && t.chosen&wire.MultiStatements != 0
-	hasText := command == wire.ComQuery || command == wire.ComPrepare
-	t.screening = t.several || hasText && classOf(bytes.TrimPrefix(text, []byte(noAttributes))) == other
-	if t.screen.Begin(); t.screening {
-		t.screen.Read(text)
-	}
+func (t *Tracker) Request(p []byte) (read bool) {
+	t.spoke = false
+	t.requests.take(p, t.command)
+	return t.stage != nothing && t.need == readgate.Read
 }
 
 func (t *Tracker) command(head []byte, _ bool) {
 	if len(head) > 0 {
-		t.beginScreening(head[0], head[1:])
+		if head[0] == wire.ComSetOption {
+			t.chosen |= wire.MultiStatements
+		}
+		t.several = head[0] == wire.ComQuery && t.chosen&wire.MultiStatements != 0
 	}
 	if t.stage != nothing || len(head) == 0 {
 		t.lose()
@@ -148,7 +119,7 @@ func (t *Tracker) expect(next stage, of class) {
 // Answer takes the server's next bytes, and returns what they need.
 func (t *Tracker) Answer(p []byte) readgate.Need {
 	t.spoke = true
-	t.answers.take(p, t.message, func([]byte) {})
+	t.answers.take(p, t.message)
 	return t.need
 }
 

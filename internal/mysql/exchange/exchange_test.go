@@ -80,12 +80,10 @@ func TestWhatAnswersNeed(t *testing.T) {
 		"a change of user":                 {{"\x11u", []string{ok(0, 0)}, commit}, selectOne(commit)},
 	} {
 		for chosen, piece := range map[wire.Capabilities]int{wire.Protocol41: 3, wire.Protocol41 | wire.DeprecateEOF: 4096} {
-			tracker := NewTracker(chosen, false)
+			tracker := NewTracker(chosen)
 			for _, s := range steps {
 				for part := range slices.Chunk(packets(chosen, s.request), piece) {
-					if _, err := tracker.Request(part); err != nil {
-						t.Fatal(err)
-					}
+					tracker.Request(part)
 				}
 				var need readgate.Need
 				for part := range slices.Chunk(packets(chosen, s.answers...), piece) {
@@ -115,11 +113,9 @@ func TestWhichCommandsMayCommit(t *testing.T) {
 			wire.MultiStatements, []step{changeUser, query("begin; commit", 0, ok(0, inTransaction|moreResults))}, true,
 		},
 	} {
-		tracker := NewTracker(wire.Protocol41|test.chosen, false)
+		tracker := NewTracker(wire.Protocol41 | test.chosen)
 		for _, s := range test.steps {
-			if _, err := tracker.Request(packets(0, s.request)); err != nil {
-				t.Fatal(err)
-			}
+			tracker.Request(packets(0, s.request))
 			for _, answer := range s.answers {
 				tracker.Answer(packets(0, answer))
 			}
@@ -130,27 +126,13 @@ func TestWhichCommandsMayCommit(t *testing.T) {
 	}
 }
 
-func TestAnAlterThatFollowersWouldRunDifferentlyIsRefused(t *testing.T) {
-	long := strings.Repeat(" ", 2*headBytes)
-	// A | ends a command.
-	for commands, refused := range map[string]bool{
-		"SET SESSION div_precision_increment=12|select 1/3|ALTER TABLE t FORCE":                                                 true,
-		"select 1;" + long + "set @@`Default_Week_Format` = 3; alter table t force":                                             true,
-		"/*!80000 set block_encryption_mode = 'x' */|-- why\n/**/alter table t x":                                               true,
-		"alter table t" + long + "add c int default (CONNECTION_ID())":                                                          true,
-		"alter table t add connection_id int comment 'connection_id()'":                                                         false,
-		"select @@div_precision_increment, connection_id(); alter table t force":                                                false,
-		"set div_precision_increment = 12|alter user u account lock":                                                            false,
-		"set div_precision_increment = 12|insert into t values ('\\'; alter table t') /*/ ; alter table t */ # ; alter table t": false,
-	} {
-		tracker, refusal := NewTracker(wire.Protocol41|wire.MultiStatements, false), error(nil)
-		for command := range strings.SplitSeq(commands, "|") {
-			for part := range slices.Chunk(packets(0, "\x03"+command), 7) {
-				_, refusal = tracker.Request(part)
-			}
-		}
-		if (refusal != nil) != refused {
-			t.Errorf("%q gives %v", commands, refusal)
+func TestAQuerysTextComesAfterItsAttributes(t *testing.T) {
+	// They are a string, a NULL and a number.
+	const attributes = "\x03\x01\x02\x01" + "\xfe\x00\x01a" + "\x06\x00\x01b" + "\x03\x00\x01c" + "\x02';" + "\x01\x00\x00\x00"
+	tracker, command := NewTracker(wire.Protocol41|wire.QueryAttributes), []byte("\x03"+attributes+"do 1")
+	for length := 1; length <= len(command); length++ {
+		if got, want := tracker.Text(command[:length]), command[min(length, 1+len(attributes)):length]; !bytes.Equal(got, want) {
+			t.Errorf("%q has the text %q, want %q", command[:length], got, want)
 		}
 	}
 }

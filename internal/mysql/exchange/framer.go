@@ -15,11 +15,9 @@ type framer struct {
 }
 
 // take calls visit with the first bytes of each message, as soon as it has them. Long says that the message fills more than a packet.
-// It then gives rest all that follows in the message.
-func (f *framer) take(p []byte, visit func(head []byte, long bool), rest func([]byte)) {
+func (f *framer) take(p []byte, visit func(head []byte, long bool)) {
 	for len(p) > 0 {
 		skipped := min(f.skip, len(p))
-		rest(p[:skipped])
 		f.skip, p = f.skip-skipped, p[skipped:]
 		taken := min(f.wanted()-len(f.head), len(p))
 		f.head, p = append(f.head, p[:taken]...), p[taken:]
@@ -27,9 +25,7 @@ func (f *framer) take(p []byte, visit func(head []byte, long bool), rest func([]
 			continue
 		}
 		head, length := f.head[wire.HeaderBytes:], wire.PayloadBytes(f.head)
-		if f.continued {
-			rest(head)
-		} else {
+		if !f.continued {
 			visit(head, length == wire.MaxPacket)
 		}
 		f.head, f.skip, f.continued = f.head[:0], length-len(head), length == wire.MaxPacket
@@ -37,11 +33,6 @@ func (f *framer) take(p []byte, visit func(head []byte, long bool), rest func([]
 }
 
 func (f *framer) between() bool { return f.skip == 0 && len(f.head) == 0 && !f.continued }
-
-// isWhole reports whether the next bytes are exactly one message.
-func (f *framer) isWhole(p []byte) bool {
-	return f.between() && len(p) > wire.HeaderBytes && len(p) == wire.HeaderBytes+wire.PayloadBytes(p)
-}
 
 func (f *framer) wanted() int {
 	if len(f.head) < wire.HeaderBytes {

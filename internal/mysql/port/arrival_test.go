@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"cellmend/internal/arrival"
+	"cellmend/internal/mysql/screen"
 	"cellmend/internal/mysql/wire"
 )
 
@@ -21,6 +22,8 @@ type standIn struct {
 }
 
 func (s standIn) MaxClients() int { return s.room }
+
+func (standIn) Screen() *screen.Screen { return new(screen.Screen) }
 
 func (s standIn) Dial(ctx context.Context) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", s.listener.Addr().String())

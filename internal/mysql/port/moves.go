@@ -95,7 +95,7 @@ func (s *heldSession) giveWaiting() error {
 
 func (s *heldSession) Stepped() error {
 	answered, inTransaction := s.tracker.Standing()
-	switch heard := answered && len(s.held) == 0 && !s.pump.AnswersQueued(); {
+	switch heard := answered && len(s.unsent) == 0 && len(s.held) == 0 && !s.pump.AnswersQueued(); {
 	case heard && s.overdue:
 		return errOverdue
 	case heard && !inTransaction:

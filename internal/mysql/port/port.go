@@ -16,6 +16,7 @@ import (
 	"cellmend/internal/arrival"
 	"cellmend/internal/freshness"
 	"cellmend/internal/mysql/exchange"
+	"cellmend/internal/mysql/screen"
 	"cellmend/internal/mysql/wire"
 	"cellmend/internal/quiesce"
 	"cellmend/internal/readgate"
@@ -29,9 +30,6 @@ const (
 	loginTimeout = 10 * time.Second
 	keyBits      = 2048
 )
-
-// errUnsafeStatement is the error with which the port refuses a statement.
-const errUnsafeStatement = 1592
 
 // Backend is one run of a server in one role.
 type Backend interface {
@@ -47,6 +45,8 @@ type Backend interface {
 	RefusedWrite()
 	// Interrupt ends the present statement of one of the server's sessions. A commit that has begun goes on.
 	Interrupt(ctx context.Context, id uint32) error
+	// Screen judges its clients' statements.
+	Screen() *screen.Screen
 	// SendLog answers a command that asks for the binlog.
 	SendLog(ctx context.Context, command []byte, to *wire.Conn) error
 }
@@ -162,6 +162,7 @@ func (p *Port) serve(ctx context.Context, arrivals *arrival.Meter, conn net.Conn
 	}
 	s := &session{pump: pump, service: service}
 	defer s.endSpan()
+	defer s.endScreening()
 	defer pump.Finish()
 	defer context.AfterFunc(ctx, pump.Close)()
 	socket, err := service.backend.Dial(pump.Context())
@@ -178,7 +179,7 @@ func (p *Port) serve(ctx context.Context, arrivals *arrival.Meter, conn net.Conn
 	}
 	arrived.Admit()
 	lobby.Trust(conn)
-	s.tracker = exchange.NewTracker(in.chosen, service.gate == nil)
+	s.tracker, s.screen = exchange.NewTracker(in.chosen), service.backend.Screen().NewSession(in.id, service.gate == nil)
 	policy := &heldSession{session: s, id: in.id, from: conn.RemoteAddr()}
 	defer service.holder.add(policy)()
 	pump.Run(proxy.End{Socket: client, Conn: in.conn}, proxy.End{Socket: server, Conn: server}, policy, nil)

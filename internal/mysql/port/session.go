@@ -20,6 +20,7 @@ type session struct {
 	pump    *proxy.Pump
 	service *Service
 	tracker *exchange.Tracker
+	screening
 	// ticket is that of the latest request.
 	ticket readgate.Ticket
 	// held is what the server has said and the client has not heard. Checked is being checked, and later has come since.
@@ -42,7 +43,8 @@ type stretch struct {
 	ticket readgate.Ticket
 }
 
-func (s *session) Request(p []byte) error {
+// pass gives the server some of one packet.
+func (s *session) pass(p []byte) error {
 	if s.consumer != nil {
 		return s.consumer.takeRequest(p)
 	}
@@ -55,10 +57,7 @@ func (s *session) Request(p []byte) error {
 	case command == wire.ComRegisterReplica && whole(p):
 		return s.pump.ToClient(wire.Reply(wire.Success()))
 	}
-	read, refusal := s.tracker.Request(p)
-	if refusal != nil {
-		return s.refuse(refusal)
-	}
+	read := s.tracker.Request(p)
 	if gate := s.service.gate; gate != nil {
 		if s.ticket = gate.Ticket(); read {
 			gate.Want(s.ticket, readgate.Read)
@@ -70,23 +69,12 @@ func (s *session) Request(p []byte) error {
 	return s.pump.ToServer(p)
 }
 
-// refuse answers a request in the server's stead.
-func (s *session) refuse(why error) error {
-	if len(s.held) > 0 {
-		return why
-	}
-	err := s.pump.ToClient(wire.Reply(wire.Failure(errUnsafeStatement, "HY000", "cellmend: "+why.Error())))
-	if !s.tracker.Withdraw() {
-		return why
-	}
-	return err
-}
-
 func (s *session) Answer(p []byte) error {
 	if s.consumer != nil {
 		return s.consumer.takeAnswer(p)
 	}
 	need := s.tracker.Answer(p)
+	s.notePrepared(p)
 	if s.service.gate != nil && bytes.HasPrefix(p[min(len(p), wire.HeaderBytes):], []byte(readOnlyRefusal)) {
 		s.service.backend.RefusedWrite()
 	}

@@ -31,6 +31,9 @@ type Feeder struct {
 // Send gives the next stretch. The server must have committed all that comes before the first.
 func (f *Feeder) Send(ctx context.Context, stretch Stretch) error {
 	return stretch.each(f.Feed, f.Log, func(gtid binlog.GTID, transaction []byte) error {
+		if err := f.renew(ctx); err != nil {
+			return err
+		}
 		excused, err := f.deletedTwice(ctx, transaction)
 		if err != nil {
 			return err
@@ -49,6 +52,17 @@ func (f *Feeder) Send(ctx context.Context, stretch Stretch) error {
 			return f.drain(ctx)
 		})
 	})
+}
+
+// renew gives the applier the settings that a new session of the primary's has.
+func (f *Feeder) renew(ctx context.Context) error {
+	if !f.Server.ApplierOutdated() {
+		return nil
+	}
+	if err := f.drain(ctx); err != nil {
+		return err
+	}
+	return f.Server.RenewApplier(ctx)
 }
 
 // drain waits until the server has committed all that it has been given.

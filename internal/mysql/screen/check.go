@@ -1,53 +1,90 @@
 package screen
 
 import (
+	"cmp"
 	"context"
-	"fmt"
+	"errors"
+	"slices"
 	"strings"
+	"time"
 
 	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/server"
-	"cellmend/internal/mysql/stream"
+	"cellmend/internal/mysql/syntax"
 )
 
-// variable is one of a session's that the binlog does not carry. No setting can change its usual value, which appliers have.
-type variable struct {
-	name, usual string
-	// usedBy is in the text of any expression that depends on it.
-	usedBy string
-}
-
-func variables() [3]variable {
-	return [...]variable{{"div_precision_increment", "4", "/"}, {"default_week_format", "0", "week"}, {"block_encryption_mode", "aes-128-ecb", "aes_"}}
-}
-
-// Check returns stream.ErrUnfit if followers would run a transaction differently. Its session must still be waiting for the commit.
-func Check(ctx context.Context, session *server.Session, transaction []byte) error {
-	thread, statement := binlog.StatementOf(transaction)
-	var screen Screen
-	if screen.Read([]byte(statement)); screen.Refusal != nil {
-		return fmt.Errorf("%w: %w", stream.ErrUnfit, screen.Refusal)
-	}
-	if !screen.altersTable {
+// Check says why followers might run a statement of the binlog differently. Its session must still be waiting for the commit.
+//
+// A statement on accounts that commits behind this one holds a lock which every question needs. Check never waits for that. It then goes
+// by what the port had learned, and fails if that is too little.
+func (s *Screen) Check(ctx context.Context, logged binlog.Statement) error {
+	statement := syntax.Phrase(slices.Collect(syntax.Dialect{}.Tokens(logged.Text)))
+	defer func() { s.forgetShapes(statement.Names()) }()
+	// Its first words read the same in every dialect.
+	if _, builds := buildOf(statement); !builds {
 		return nil
 	}
-	// A table that is copied has its stored columns computed again.
-	stored, err := session.StoredExpressions(ctx, statement)
+	client, err := s.clientAtCommit(ctx, logged.Thread)
 	if err != nil {
-		return err
+		return unchecked(err)
 	}
-	computed := strings.ToLower(strings.NewReplacer("/*", "", "*/", "").Replace(statement) + strings.Join(stored, " "))
-	for _, v := range variables() {
-		if !strings.Contains(computed, v.usedBy) {
-			continue
-		}
-		value, err := session.ShowInThread(ctx, thread, v.name)
-		if err != nil {
+	dialect := dialectOf(client)
+	client.Schema, statement = logged.Schema, slices.Collect(dialect.Tokens(dialect.Decode(logged.Text)))
+	switch rewritten := strings.HasPrefix(logged.Text, "CREATE TABLE "); {
+	case rewritten && strings.HasSuffix(logged.Text, " START TRANSACTION"):
+		if err := judgeRewritten(logged.Text, client); err != nil {
 			return err
 		}
-		if value != v.usual {
-			return fmt.Errorf("%w: followers would run an ALTER TABLE without its session's %s of %q", stream.ErrUnfit, v.name, value)
+	case rewritten && logged.UsesSession && strings.Contains(logged.Text, "\n) ENGINE=") && !statement.Has("charset"):
+		return errLikeTemporary
+	}
+	b, _ := buildOf(statement)
+	return b.judge(client, func(table binlog.Table) (server.Shape, error) { return s.shapeAtCommit(ctx, table) })
+}
+
+func (s *Screen) clientAtCommit(ctx context.Context, id uint32) (server.Client, error) {
+	client, err := askUnlessLocked(ctx, s, func(ctx context.Context) (server.Client, error) { return s.forCheck.Client(ctx, id) })
+	s.locked(func() {
+		if foreseen, known := s.foreseen[id]; known && errors.Is(err, errLocked) {
+			client, err = foreseen, nil
+		}
+	})
+	return client, err
+}
+
+func (s *Screen) shapeAtCommit(ctx context.Context, table binlog.Table) (server.Shape, error) {
+	var known *server.Shape
+	s.locked(func() {
+		if asked := s.shapes[table]; asked != nil {
+			known = asked.known
+		}
+	})
+	if known != nil {
+		return *known, nil
+	}
+	return askUnlessLocked(ctx, s, func(ctx context.Context) (server.Shape, error) { return s.forCheck.Shape(ctx, table) })
+}
+
+var errLocked = errors.New("a statement on accounts commits behind it")
+
+// askUnlessLocked leaves a question that it gives up to end by itself, since a cancelled one would cost its connection.
+func askUnlessLocked[V any](ctx context.Context, s *Screen, question func(context.Context) (V, error)) (none V, _ error) {
+	const lookEvery = 3 * time.Millisecond
+	var value V
+	answered := make(chan error, 1)
+	s.questions.Go(func() {
+		var err error
+		value, err = question(context.WithoutCancel(ctx))
+		answered <- err
+	})
+	for {
+		select {
+		case err := <-answered:
+			return value, err
+		case <-time.After(lookEvery):
+		}
+		if waits, err := s.lookout.KeptWaiting(ctx); waits || err != nil {
+			return none, cmp.Or(context.Cause(ctx), err, errLocked)
 		}
 	}
-	return nil
 }

@@ -1,12 +1,14 @@
 // Package screen refuses the statements that would make a shard's servers differ, and that no privilege can withhold.
 //
-// The binlog has an ALTER TABLE as a statement, so each follower computes by itself any values that it fills in. The binlog lacks a few
-// things that such values can depend on: three variables of the session, and its CONNECTION_ID().
+// The binlog has DDL as text, so each follower computes by itself whatever that fills in. It has only some of the session's variables,
+// and none of a table's counter. So a statement that builds or rebuilds a table is accepted only if all that it reads is known to be
+// the same everywhere. build.go reads such a statement, rules.go judges it, and variables.go and functions.go list what is known.
 //
-// A [Screen] lets the port refuse such a statement with a plain error. It sees only what a client sends as a statement, and not what
-// PREPARE or a stored procedure runs. So [Check] also looks at each statement in the binlog, while its commit waits. The only way
-// to undo one then is to kill the server.
+// The rules are applied twice. A [Session] applies them at the port, where a refusal costs nothing. It follows PREPARE, EXECUTE and
+// CALL (walk.go), but can't foresee text that a procedure computes. So [Screen.Check] applies them to each statement in the binlog,
+// while its commit waits. The only way to undo one then is to kill the server.
 //
-// A read-only server gives a GTID to some statements that it refuses, such as an ANALYZE TABLE of a table that does not exist. That
-// would cost a follower a whole copy, so the Screen of a follower's session refuses those kinds.
+// The port has two more rules. An applier computes a row's generated columns and checks again, so a session may not use a table whose
+// expressions read a variable that it has changed (readers.go). And a read-only server gives a GTID to some statements that it refuses,
+// such as an ANALYZE TABLE of a table that does not exist, so a follower's port refuses those kinds.
 package screen

@@ -1,147 +1,91 @@
 package screen
 
 import (
-	"bytes"
-	"errors"
-	"fmt"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"cellmend/internal/mysql/binlog"
+	"cellmend/internal/mysql/server"
 )
 
-// lexical is what kind of text a screen is in.
-type lexical uint8
+// maxKept bounds each collection of what is remembered.
+const maxKept = 1024
 
-const (
-	code lexical = iota
-	quoted
-	escaped
-	lineComment
-	commentStart
-	blockComment
-)
-
-const maxWord = 32
-
-// Screen reads the words of a session's statements, outside their strings and comments.
+// Screen is that of one run of a server. It is safe for concurrent use.
 type Screen struct {
-	// Follower says that the session is one of a follower's.
-	Follower bool
-	// changed is a variable that the session has set and the binlog does not carry, or "".
-	changed string
-	// Refusal is why the server must not get the present command, or nil.
-	Refusal error
+	// The port's questions may wait, so Check has a connection apart, and one from which it watches that.
+	forPort, forCheck, lookout *server.Catalog
+	// questions are those of Check, which may outlast it.
+	questions  sync.WaitGroup
+	procedures memo[[]procedure]
+	readers    memo[map[string]bool]
 
-	// The rest is about the present command. First is the first word of its present statement, and before are its last two bytes.
-	in          lexical
-	quote       byte
-	before      [2]byte
-	word, first []byte
-	altersTable bool
-	// call is what must still follow for the last word to be a call of CONNECTION_ID.
-	call string
+	mu sync.Mutex
+	// shapes has those that the port has asked for, until the binlog has a statement that names the table.
+	shapes map[binlog.Table]*askedShape
+	// foreseen has each session as the port expected it to be at the latest statement that this mattered for.
+	foreseen map[uint32]server.Client
 }
 
-// Begin is called before each command.
-func (s *Screen) Begin() {
-	*s = Screen{Follower: s.Follower, changed: s.changed, Refusal: s.Refusal, word: s.word[:0], first: s.first[:0]}
-}
+// askedShape has nil until the answer has come.
+type askedShape struct{ known *server.Shape }
 
-// Read takes the command's next bytes.
-func (s *Screen) Read(text []byte) {
-	for _, b := range text {
-		if s.in = s.after(b); s.in == commentStart {
-			b = 0 // The star that opens a comment can't also close it.
-		}
-		s.before = [2]byte{s.before[1], b}
-	}
-}
-
-func (s *Screen) after(b byte) lexical {
-	switch {
-	case s.in == code:
-		return s.afterCode(b)
-	case s.in == escaped:
-		return quoted
-	case s.in == quoted && b == '\\':
-		return escaped
-	case s.in == commentStart && b != '!':
-		return blockComment
-	case s.in == commentStart, s.in == quoted && b == s.quote, s.in == lineComment && b == '\n':
-		return code
-	case s.in == blockComment && s.before[1] == '*' && b == '/':
-		return code
-	}
-	return s.in
-}
-
-func (s *Screen) afterCode(b byte) lexical {
-	if letter := b | 0x20; b == '_' || 'a' <= letter && letter <= 'z' {
-		if b != '_' {
-			b = letter
-		}
-		if len(s.word) < maxWord {
-			s.word = append(s.word, b)
-		}
-		return code
-	}
-	s.endWord()
-	s.followCall(b)
-	switch {
-	case b == ';':
-		s.first, s.altersTable = s.first[:0], false
-	case b == '\'' || b == '"':
-		s.quote = b
-		return quoted
-	case b == '#', b == ' ' && s.before == [2]byte{'-', '-'}:
-		return lineComment
-	case b == '*' && s.before[1] == '/':
-		return commentStart
-	}
-	return code
-}
-
-func (s *Screen) endWord() {
-	word := s.word
-	if s.word = s.word[:0]; len(word) == 0 {
-		return
-	}
-	switch s.call = ""; {
-	case len(s.first) == 0:
-		s.first = append(s.first, word...)
-	case s.Follower:
-		s.refuseOnFollower(word)
-	case string(s.first) == "set":
-		for _, v := range variables() {
-			if string(word) == v.name {
-				s.changed = v.name
-			}
-		}
-	case string(s.first) == "alter" && string(word) == "table":
-		if s.altersTable = true; s.changed != "" {
-			s.Refusal = fmt.Errorf("this session has set %s, which followers would run ALTER TABLE without: use a new session", s.changed)
-		}
-	case s.altersTable && string(word) == "connection_id":
-		s.call = "()"
-	}
-}
-
-// refuseOnFollower is given a statement's second word.
-func (s *Screen) refuseOnFollower(word []byte) {
-	switch string(s.first) {
-	case "analyze", "optimize", "repair", "xa":
-		if string(word) != "recover" {
-			s.Refusal = fmt.Errorf("a read-only server may log %s as a transaction of its own: send it to the primary", bytes.ToUpper(s.first))
+// Open connects to a server. The caller must Close it.
+func Open(ctx context.Context, session *server.Session) (s *Screen, err error) {
+	s = &Screen{shapes: map[binlog.Table]*askedShape{}, foreseen: map[uint32]server.Client{}}
+	for _, catalog := range []**server.Catalog{&s.forPort, &s.forCheck, &s.lookout} {
+		if *catalog, err = session.OpenCatalog(ctx); err != nil {
+			s.Close()
+			return nil, err
 		}
 	}
-	s.first = append(s.first[:0], ' ') // No later word matters.
+	return s, nil
 }
 
-func (s *Screen) followCall(b byte) {
-	if '0' <= b && b <= '9' {
-		s.call = "" // It is a column's name, and this is the length of a key's part.
+// Close ends its connections. It waits for any question, so the server must have gone.
+func (s *Screen) Close() {
+	s.questions.Wait()
+	for _, catalog := range []*server.Catalog{s.forPort, s.forCheck, s.lookout} {
+		if catalog != nil {
+			catalog.Close()
+		}
 	}
-	if s.call == "" || b != s.call[0] {
-		return
+}
+
+func (s *Screen) locked(work func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	work()
+}
+
+// keep stores a value in a map, which it first empties if that is full.
+func keep[K comparable, V any](kept map[K]V, key K, value V) {
+	if len(kept) >= maxKept {
+		clear(kept)
 	}
-	if s.call = s.call[1:]; s.call == "" {
-		s.Refusal = errors.New("followers would run this ALTER TABLE with another CONNECTION_ID(): fill the column with UPDATE")
+	kept[key] = value
+}
+
+// askShape asks before a statement runs, and keeps the answer for Check, which may not be able to ask.
+func (s *Screen) askShape(ctx context.Context, table binlog.Table) (server.Shape, error) {
+	asked := new(askedShape)
+	s.locked(func() {
+		keep(s.shapes, binlog.Table{Schema: strings.Clone(table.Schema), Name: strings.Clone(table.Name)}, asked)
+	})
+	steady := s.forPort.Steady(ctx, table)
+	shape, err := s.forPort.Shape(ctx, table)
+	if err == nil && steady {
+		s.locked(func() { asked.known = &shape })
 	}
+	return shape, err
+}
+
+func (s *Screen) forgetShapes(names []string) {
+	named := func(table binlog.Table, _ *askedShape) bool {
+		return slices.Contains(names, strings.ToLower(table.Name))
+	}
+	s.locked(func() { maps.DeleteFunc(s.shapes, named) })
 }

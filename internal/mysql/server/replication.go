@@ -22,6 +22,7 @@ type Channel struct {
 
 // Channel asks the server.
 func (s *Session) Channel(ctx context.Context) (c Channel, err error) {
+	renewing := s.renewing.since()
 	names, channels, err := Table(ctx, s.db, "show replica status")
 	for _, row := range channels {
 		field := func(name string) string { return row[slices.Index(names, name)] }
@@ -30,6 +31,7 @@ func (s *Session) Channel(ctx context.Context) (c Channel, err error) {
 		if !c.Applying && field("Channel_Name") == "" && field("Last_SQL_Errno") != "0" {
 			c.Failure = fmt.Sprintf("error %s: %s", field("Last_SQL_Errno"), field("Last_SQL_Error"))
 		}
+		c.Applying = c.Applying || c.Failure == "" && renewing()
 	}
 	return c, err
 }
@@ -45,6 +47,7 @@ func (s *Session) Follow(ctx context.Context, addr, password string) error {
 	if err != nil {
 		return err
 	}
+	s.changed.Store(false)
 	// A source that sends no heartbeat costs an idle server nothing. Its connection ends only with one of the two processes.
 	return s.Exec(ctx, "set global replica_net_timeout = 2000000",
 		fmt.Sprintf(`change replication source to source_host = '%s', source_port = %s, source_user = '%s', source_password = '%s',

@@ -30,9 +30,10 @@ type Session struct {
 	config *mysql.Config
 	// run is the run directory. The socket is reached through it, since the whole path may be too long.
 	run *os.File
-	// lenient is held during ApplyLeniently, and leniences counts its beginnings and ends.
-	lenient   sync.Mutex
-	leniences atomic.Uint64
+	// lenient and renewing are the guard's own doings to the applier, which a probe must not take for faults.
+	lenient, renewing spell
+	// changed says that a variable has been set since the applier started.
+	changed atomic.Bool
 }
 
 // Connect returns a Session with the server that has a run directory. It connects when it is first used.
@@ -50,7 +51,7 @@ func Connect(run string) (*Session, error) {
 	c.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) { return s.Dial(ctx) }
 	c.Params = map[string]string{
 		"sql_log_bin": "0", "autocommit": "1", "sql_mode": "''", "max_execution_time": "0", "wait_timeout": "31536000",
-		"lock_wait_timeout": "31536000", "sql_select_limit": "18446744073709551615",
+		"lock_wait_timeout": "31536000", "sql_select_limit": "18446744073709551615", "sql_big_selects": "1",
 	}
 	connector, err := mysql.NewConnector(c)
 	if err != nil {
@@ -161,14 +162,13 @@ func (s *Session) Compare(ctx context.Context, settings []string) (c Comparison,
 	for _, setting := range settings {
 		names = append(names, NameOf(setting))
 	}
-	leniences := s.leniences.Load()
+	lenient := s.lenient.since()
 	row, err := s.row(ctx, "select @@global."+strings.Join(names, ", @@global."))
 	if err != nil {
 		return c, err
 	}
-	lenient := leniences%2 == 1 || leniences != s.leniences.Load()
 	for i, value := range row[2:] {
-		if settings[i] != NameOf(settings[i])+"="+value && (!lenient || settings[i] != strictApplying) {
+		if settings[i] != NameOf(settings[i])+"="+value && (settings[i] != strictApplying || !lenient()) {
 			c.Lacking = append(c.Lacking, settings[i])
 		}
 	}
@@ -192,19 +192,6 @@ func (s *Session) Show(ctx context.Context, name string) (string, error) {
 	return row[0], nil
 }
 
-// ShowInThread returns a variable's value in another session, or "" if that has ended.
-func (s *Session) ShowInThread(ctx context.Context, thread uint32, name string) (string, error) {
-	values, err := s.column(ctx, `select variable_value from performance_schema.threads join performance_schema.variables_by_thread
-		using (thread_id) where processlist_id = ? and variable_name = ?`, thread, name)
-	return strings.Join(values, ""), err
-}
-
-// StoredExpressions returns those of the stored generated columns of every table whose name is in a statement.
-func (s *Session) StoredExpressions(ctx context.Context, statement string) ([]string, error) {
-	return s.column(ctx, `select generation_expression from information_schema.columns
-		where extra like 'STORED GENERATED%' and instr(?, convert(lower(table_name) using binary))`, []byte(strings.ToLower(statement)))
-}
-
 // Set gives a global variable a value as the command line would take it. The setting is name=value, or only a name for the default.
 func (s *Session) Set(ctx context.Context, setting string) error {
 	for _, usual := range defaultSettings() {
@@ -221,6 +208,7 @@ func (s *Session) Set(ctx context.Context, setting string) error {
 	} else if !given {
 		expression, args = "default", nil
 	}
+	defer s.changed.Store(true)
 	_, err := s.db.ExecContext(ctx, "set global "+name+" = "+expression, args...)
 	return err
 }

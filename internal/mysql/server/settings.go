@@ -48,7 +48,7 @@ func guardedSettings() []string {
 		"disabled_storage_engines=MyISAM,MRG_MYISAM,MEMORY,CSV,ARCHIVE,BLACKHOLE,FEDERATED,NDBCLUSTER",
 		// From 9.6 a primary would run cascades in its SQL layer, which leaves out some that its followers run.
 		"loose-innodb_native_foreign_keys=1",
-		// It shows the variables of a session whose ALTER TABLE waits for its commit.
+		// It shows the variables of a session whose statement is screened.
 		"performance_schema=1",
 		// The notes say at once when replication is stopped.
 		"log_error_verbosity=3",

@@ -89,14 +89,14 @@ func (d *Dump) event() (binlog.Event, error) {
 	return binlog.First(message[prefixBytes:])
 }
 
-// Next waits for a whole transaction. At the beginning of a file it returns one that has only an End.
-func (d *Dump) Next() (t Transaction, err error) {
+// Next waits for a whole transaction. At the beginning of a file it returns one that has only an End. It calls moved after each event.
+func (d *Dump) Next(moved func()) (t Transaction, err error) {
 	for {
 		event, err := d.event()
 		if err != nil {
 			return t, err
 		}
-		switch event.Type() {
+		switch moved(); event.Type() {
 		case binlog.Rotate:
 			d.at = binlog.Position{File: event.NextFile()}
 			continue

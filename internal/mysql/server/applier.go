@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 
 	"cellmend/internal/mysql/binlog"
 )
@@ -40,16 +42,45 @@ func (s *Session) AwaitExecuted(ctx context.Context, gtid binlog.GTID) error {
 // ApplyLeniently lets the applier pass over rows that it does not find, during some work.
 // It logs each, and any but a deletion from an excused table then shows as Damage.
 func (p *Process) ApplyLeniently(ctx context.Context, excused []binlog.Table, work func() error) error {
-	p.lenient.Lock()
-	defer p.lenient.Unlock()
-	p.leniences.Add(1)
-	defer p.leniences.Add(1)
+	defer p.lenient.begin()()
 	p.said.excuse(excused)
 	// The server could run a statement that was given up after the one that undoes it. Its end still ends these.
 	lasting := context.WithoutCancel(ctx)
-	err := p.Set(lasting, NameOf(strictApplying)+"=IDEMPOTENT")
+	err := p.Exec(lasting, "set global replica_exec_mode = IDEMPOTENT")
 	if err == nil {
 		err = work()
 	}
-	return errors.Join(err, p.Set(lasting, strictApplying))
+	return errors.Join(err, p.Exec(lasting, "set global "+strictApplying))
+}
+
+// ApplierOutdated reports whether the applier may lack a setting, since its threads keep the values with which they started.
+func (s *Session) ApplierOutdated() bool { return s.changed.Load() }
+
+// RenewApplier starts an idle applier's threads again.
+func (s *Session) RenewApplier(ctx context.Context) error {
+	defer s.renewing.begin()()
+	s.changed.Store(false)
+	return s.Exec(context.WithoutCancel(ctx), "stop replica sql_thread", "start replica sql_thread")
+}
+
+// spell is a state that lasts for a while, for one caller at a time.
+type spell struct {
+	held sync.Mutex
+	// turns counts its beginnings and its ends.
+	turns atomic.Uint64
+}
+
+func (s *spell) begin() (end func()) {
+	s.held.Lock()
+	s.turns.Add(1)
+	return func() {
+		s.turns.Add(1)
+		s.held.Unlock()
+	}
+}
+
+// since returns a test of whether the state has held at any time since this call.
+func (s *spell) since() func() bool {
+	turns := s.turns.Load()
+	return func() bool { return turns%2 == 1 || turns != s.turns.Load() }
 }
