@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sort"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -152,7 +151,7 @@ func (in *intake) check(transaction []byte) error {
 		return err
 	}
 	statement, found := contents.Statement()
-	if !found || strings.HasPrefix(statement.Text, "XA ") {
+	if !found || statement.XID() != "" {
 		return nil
 	}
 	in.auditDue.ring()

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"iter"
+	"slices"
 
 	"cellmend/internal/mysql/wire"
 )
@@ -180,6 +181,17 @@ func HeadOf(transaction []byte) (head Head, err error) {
 		return head, fmt.Errorf("the transaction %s claims a length of %d bytes", head.GTID, head.Bytes)
 	}
 	return head, nil
+}
+
+// After returns a transaction's first event, changed so that no applier begins it until all up to a sequence number have committed.
+func (e Event) After(sequence uint64) Event {
+	const dependsAt = 26
+	if binary.LittleEndian.Uint64(e.body()[dependsAt:]) >= sequence {
+		return e
+	}
+	e = slices.Clone(e)
+	binary.LittleEndian.PutUint64(e.body()[dependsAt:], sequence)
+	return e.seal()
 }
 
 // ChangesRows reports whether a transaction has any row events.

@@ -3,6 +3,9 @@ package binlog
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
 )
 
 // Statement is one that the binlog has as text.
@@ -14,7 +17,7 @@ type Statement struct {
 	UsesSession bool
 }
 
-// Statement returns the first that is no BEGIN, or false if rows come before any.
+// Statement returns the first that does more than frame a transaction, or false if rows come before any.
 func (c Contents) Statement() (Statement, bool) {
 	const statusLengthAt, statusAt, threadSpecific = 11, 13, 0x04
 	for header, body := range c {
@@ -25,9 +28,41 @@ func (c Contents) Statement() (Statement, bool) {
 			continue
 		}
 		schemaAt := min(statusAt+int(binary.LittleEndian.Uint16(body[statusLengthAt:])), len(body))
-		if schema, text, _ := bytes.Cut(body[schemaAt:], []byte{0}); string(text) != "BEGIN" {
+		if schema, text, _ := bytes.Cut(body[schemaAt:], []byte{0}); !onlyFrames(text) {
 			return Statement{binary.LittleEndian.Uint32(body), string(schema), string(text), header[flagsAt]&threadSpecific != 0}, true
 		}
 	}
 	return Statement{}, false
+}
+
+func onlyFrames(text []byte) bool {
+	verb, _, _ := bytes.Cut(text, []byte(" "))
+	return slices.Contains([]string{"BEGIN", "SAVEPOINT", "ROLLBACK", "COMMIT"}, string(verb))
+}
+
+// XID is that of an XA transaction, as the binlog writes it.
+type XID string
+
+// NewXID takes its parts.
+func NewXID(global, branch, format string) XID {
+	return XID(fmt.Sprintf("X'%x',X'%x',%s", global, branch, format))
+}
+
+// XID returns that of an XA statement, or "" for any other.
+func (s Statement) XID() XID {
+	if !strings.HasPrefix(s.Text, "XA ") {
+		return ""
+	}
+	return XID(s.Text[strings.LastIndexByte(s.Text, ' ')+1:])
+}
+
+// Prepares reports whether the transaction ends with an XA PREPARE.
+func (c Contents) Prepares() bool {
+	const xaPrepare = 38
+	for header, body := range c {
+		if header.Type() == xaPrepare {
+			return bytes.HasPrefix(body, []byte{0}) // Otherwise it commits in one phase.
+		}
+	}
+	return false
 }

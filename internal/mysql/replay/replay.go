@@ -16,53 +16,33 @@ var ErrErrant = fmt.Errorf("%w: it has committed a transaction that is not in th
 
 // Attach returns the index of the server's last transaction, and the source that it now tries to fetch from. The caller must Serve that.
 func Attach(ctx context.Context, process *server.Process, log *txlog.Log) (reached uint64, source *stream.Source, err error) {
-	if reached, err = locate(ctx, process.Session, log); err != nil {
-		return 0, nil, err
+	reached, undone, err := locate(ctx, process.Session, log)
+	if err == nil {
+		err = process.RemoveStraySchemas(ctx)
 	}
+	for i := 0; err == nil && i < len(undone); i++ {
+		err = applyAgain(ctx, process, log, undone[i])
+	}
+	if err == nil {
+		source, err = follow(ctx, process)
+	}
+	return reached, source, err
+}
+
+func follow(ctx context.Context, process *server.Process) (*stream.Source, error) {
 	format, err := process.Format(ctx)
-	if err = errors.Join(err, process.RemoveStraySchemas(ctx), process.Unfollow(ctx)); err != nil {
-		return 0, nil, err
+	if err = errors.Join(err, process.Unfollow(ctx)); err != nil {
+		return nil, err
 	}
-	if source, err = stream.NewSource(format); err != nil {
-		return 0, nil, err
+	source, err := stream.NewSource(format)
+	if err != nil {
+		return nil, err
 	}
 	if err := process.Follow(ctx, source.Addr(), source.Password); err != nil {
 		source.Close()
-		return 0, nil, err
+		return nil, err
 	}
-	return reached, source, nil
-}
-
-// locate also fills the holes in the server's GTIDs. InnoDB commits in the log's order, but does not record the GTIDs of some
-// statements, such as a DROP TABLE IF EXISTS that found no table. To apply that again could destroy a later table.
-func locate(ctx context.Context, session *server.Session, log *txlog.Log) (reached uint64, err error) {
-	executed, err := session.Executed(ctx)
-	if errors.Is(err, binlog.ErrTagged) {
-		err = ErrErrant
-	}
-	if err != nil {
-		return 0, err
-	}
-	history := log.State().History
-	reached, known := history.Reach(executed)
-	if !known {
-		return 0, ErrErrant
-	}
-	var holes []binlog.GTID
-	for index := range history.Missing(executed) {
-		_, entry, err := log.Read(index-1, index, 0)
-		if errors.Is(err, txlog.ErrTrimmed) || index < reached && binlog.ChangesRows(entry.Transaction) {
-			return 0, fmt.Errorf("%w: it has lost the transaction %s", server.ErrDamaged, history.GTIDAt(index))
-		}
-		if err != nil {
-			return 0, err
-		}
-		if index > reached {
-			break
-		}
-		holes = append(holes, history.GTIDAt(index))
-	}
-	return reached, session.CountAsExecuted(ctx, holes)
+	return source, nil
 }
 
 // ErrHungUp means that the server has stopped fetching.

@@ -99,6 +99,16 @@ func (s *Session) CountAsExecuted(ctx context.Context, gtids []binlog.GTID) erro
 	return s.Exec(ctx, "set global gtid_purged = '+"+strings.Join(texts, ",")+"'")
 }
 
+// Prepared returns the XA transactions that wait for their outcome.
+func (s *Session) Prepared(ctx context.Context) (xids []binlog.XID, err error) {
+	_, rows, err := Table(ctx, s.db, "xa recover")
+	for _, row := range rows {
+		length, _ := strconv.Atoi(row[1]) // It is a number.
+		xids = append(xids, binlog.NewXID(row[3][:length], row[3][length:], row[0]))
+	}
+	return xids, err
+}
+
 // BinlogEnd is where the server's next transaction will begin.
 func (s *Session) BinlogEnd(ctx context.Context) (binlog.Position, error) {
 	row, err := s.row(ctx, "show binary log status")

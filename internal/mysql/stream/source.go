@@ -144,6 +144,8 @@ type Feed struct {
 	files    int
 	sequence uint64
 	source   binlog.UUID
+	// alone is the sequence number of the last in this file that is to be applied with none beside it.
+	alone uint64
 	// offset is where the last event ended in its file.
 	offset uint32
 }
@@ -161,7 +163,18 @@ func (f *Feed) Send(transaction []byte, moved func(bytes int)) error {
 		}
 	}
 	f.sequence, f.source = head.Sequence, head.Source
+	contents, err := binlog.Open(transaction)
+	if err != nil {
+		return err
+	}
+	// Appliers keep the log's order only for plain changes of rows. DDL and XA can pass each other, or deadlock with a clone.
+	if _, hasText := contents.Statement(); hasText {
+		f.alone = head.Sequence
+	}
 	for event := range binlog.Events(transaction) {
+		if event.Type() == binlog.Begin {
+			event = event.After(min(f.alone, head.Sequence-1))
+		}
 		if err := f.put(event); err != nil {
 			return err
 		}
@@ -174,7 +187,7 @@ func (f *Feed) Send(transaction []byte, moved func(bytes int)) error {
 func (f *Feed) file() string { return fmt.Sprintf("guard.%06d", f.files) }
 
 func (f *Feed) beginFile() error {
-	f.files, f.offset = f.files+1, uint32(f.format.End(0))
+	f.files, f.alone, f.offset = f.files+1, 0, uint32(f.format.End(0))
 	return errors.Join(f.put(binlog.NewRotate(GuardID, f.file())), f.put(f.format))
 }
 
