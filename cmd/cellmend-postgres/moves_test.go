@@ -37,7 +37,7 @@ func TestMoves(t *testing.T) {
 		create table visits(at text default set_config('app.default', 'd', false));
 		alter table visits enable row level security; create policy p on visits using (set_config('app.policy', 'p', false) = 'p');
 		grant all on enter, visits to public;
-		create sequence tickets; create function seed() returns void language sql as 'select setseed(0.5)';
+		create extension dblink; create sequence tickets; create function seed() returns void language sql as 'select setseed(0.5)';
 		create function shuffle() returns void language plpgsql as $$begin perform seed(); end$$;
 		create function grab() returns void language plpgsql as $$begin perform pg_advisory_lock(7); end$$`)
 	for _, part := range []struct {
@@ -46,6 +46,9 @@ func TestMoves(t *testing.T) {
 	}{
 		{"busy clients", door.testBusyClients},
 		{"state", door.testSessionState},
+		{"doubtful sessions", door.testDoubtfulSessions},
+		{"the same session", door.testSameSession},
+		{"login trigger", door.testLoginTrigger},
 		{"tickets", door.testTickets},
 		{"long transactions", door.testLongTransactions},
 		{"pipelined calls", door.testPipelinedCalls},
@@ -255,7 +258,8 @@ func (d door) testSessionState(t *testing.T) {
 		"its time zone":      "prepare p as select '2020-01-01'::timestamptz",
 		"a LISTEN":           "listen news",
 		"seeded random":      "select Shuffle()",
-		"has loaded dblink":  "load 'dblink'",
+		"has loaded dblink":  "select dblink_get_connections()",
+		"has run LOAD":       "load 'auto_explain'",
 		"currval or lastval": "do $$begin perform lastval(); exception when others then null; end$$",
 		"a temporary object": "create function pg_temp.f() returns int return 1",
 		"a cursor":           "declare c cursor with hold for select 1",

@@ -44,8 +44,8 @@ type Rejection func(context.Context) []byte
 // Read takes what the client sends before a Carrier has its session.
 func (g Greeting) Read(p []byte) (int, error) {
 	n, err := g.Conn.Read(p)
+	g.tracker.take(p[:n], g.requests)
 	g.requests.take(p[:n])
-	g.tracker.take(p[:n])
 	return n, err
 }
 

@@ -39,13 +39,11 @@ type Moved struct {
 	Port       *tls.Conn
 	Superseded context.Context
 	// News is what the client has yet to hear.
-	News []byte
+	News  []byte
+	Marks sessionstate.Marks
 }
 
-var (
-	errStateUnknown = errors.New("it was in use too lately for its state to be known")
-	errMayHaveLost  = errors.New("it may have commits that did not wait for a write quorum, and that the failover lost")
-)
+var errStateUnknown = errors.New("it was in use too lately for its state to be known")
 
 // tracker shows a sessionstate.Tracker all that a client sends after its startup packet.
 type tracker struct {
@@ -53,13 +51,15 @@ type tracker struct {
 	frames
 }
 
-func (t *tracker) take(request []byte) {
+// take comes before the pipeline's own, and tells that which message's fate a survey will need.
+func (t *tracker) take(request []byte, requests *pipeline) {
 	for len(request) > 0 {
 		body, rest, known := t.next(request)
 		if request = rest; known {
 			t.Take(t.header[0], body, t.have == 0)
 		}
 	}
+	requests.watched = t.UnnamedAt()
 }
 
 // movingSession is the policy of a gateway's session that may outlast its primary. It moves only between transactions, and only
@@ -75,6 +75,8 @@ type movingSession struct {
 	surveyed bool
 	state    *sessionstate.State
 	stays    error
+	// marked says that the session's marks have been asked for, or can no longer be, and marking that the survey is for those alone.
+	marked, marking bool
 	// library is nil once the port has said, during the latest survey, that the backend has none which keeps the session from moving.
 	library error
 	// arrived says that the session has moved, and missesDraw that it has since asked for a draw which stayed behind.
@@ -112,7 +114,7 @@ func (s *movingSession) ending() bool { return s.lost() || s.missesDraw }
 
 // Request implements proxy.Policy.
 func (s *movingSession) Request(request []byte) error {
-	if len(s.waiting) > 0 || s.hold != nil || s.survey != nil || s.ending() {
+	if !s.marked || len(s.waiting) > 0 || s.hold != nil || s.survey != nil || s.ending() {
 		s.waiting = append(s.waiting, request...)
 		return nil
 	}
@@ -122,7 +124,7 @@ func (s *movingSession) Request(request []byte) error {
 func (s *movingSession) give(request []byte) error {
 	s.used, s.surveyed, s.state, s.stays = true, false, nil, errStateUnknown
 	s.idleFor = 0
-	if s.tracker.take(request); s.arrived && s.tracker.HidesMissedDraws() {
+	if s.tracker.take(request, &s.requests); s.arrived && s.tracker.HidesMissedDraws() {
 		s.missesDraw = true
 		return nil
 	}
@@ -222,9 +224,16 @@ func (s *movingSession) takeAside(body []byte) {
 // beginSurvey sends requests of the gateway's own, of which neither the pipeline nor the client hears.
 func (s *movingSession) beginSurvey() error {
 	var questions []byte
-	s.survey, questions = s.tracker.Survey()
+	s.survey, questions = s.tracker.Survey(s.requests.fate)
 	s.library = errStateUnknown
 	return errors.Join(s.pump.ToServer(aside(libraryAside)), s.pump.ToServer(questions))
+}
+
+func (s *movingSession) beginMarking() error {
+	var questions []byte
+	s.survey, questions = s.tracker.Mark()
+	s.marking = true
+	return s.pump.ToServer(questions)
 }
 
 func (s *movingSession) takeFinding(kind byte, body []byte) error {
@@ -236,7 +245,9 @@ func (s *movingSession) takeFinding(kind byte, body []byte) error {
 		return nil
 	}
 	questions, done := s.survey.Take(kind, body)
-	if done {
+	if done && s.marking {
+		s.survey, s.marking = nil, false
+	} else if done {
 		s.state, s.stays = s.survey.Result()
 		if s.stays = cmp.Or(s.stays, s.library); s.stays != nil {
 			s.state = nil
@@ -294,6 +305,12 @@ func (s *movingSession) Stepped() (err error) {
 
 // goOn gives the server what it may have, and then sees to a session that is between transactions.
 func (s *movingSession) goOn() error {
+	if !s.marked {
+		// A client that has sent requests along with its login gets no marks, and never moves.
+		if s.marked = true; s.requests.asked == 0 && between(&s.requests, &s.answers) {
+			return s.beginMarking()
+		}
+	}
 	n := len(s.waiting)
 	if s.hold != nil {
 		n = givable(s.waiting, s.requests, &s.answers, openTransaction)
@@ -321,9 +338,6 @@ func (s *movingSession) goOn() error {
 
 // leave moves a session that has lost its primary, if it can. One that is amid a transaction is left to close.
 func (s *movingSession) leave() {
-	if s.state != nil && s.state.Asynchronous && (s.hold == nil || !s.holdHeeded) {
-		s.state, s.stays = nil, errMayHaveLost
-	}
 	if s.state == nil {
 		if s.betweenTransactions() {
 			s.stay(s.stays)
@@ -366,6 +380,7 @@ func (s *movingSession) arrive(moved Moved) error {
 	}
 	s.superseded, s.portLeft, s.hold = moved.Superseded, false, nil
 	s.sifted, s.gathered, s.arrived = frames{}, nil, true
+	s.tracker.Arrive(moved.Marks)
 	context.AfterFunc(s.superseded, func() { wake(s.pump) })
 	return errors.Join(s.Answer(moved.News), s.pump.ReplaceServer(proxy.End{Socket: socket, Conn: moved.Port}))
 }

@@ -1,6 +1,10 @@
 package front
 
-import "errors"
+import (
+	"errors"
+
+	"cellmend/internal/postgres/sessionstate"
+)
 
 // ProtocolViolation is the SQLSTATE for messages that make no sense where they come.
 const ProtocolViolation = "08P01"
@@ -40,6 +44,9 @@ type pipeline struct {
 	// doubtful counts the Sync messages among the data of a COPY that has failed. The server does not say how far it had read, so it
 	// may yet answer any of them. They run nothing, and the doubt ends with its first word about a later command.
 	doubtful int
+	// texts counts the Parse and Query messages that the server has reached. fate is what became of the one with the number watched.
+	texts, watched int
+	fate           sessionstate.Fate
 	// lost says that the session is out of step, and must end.
 	lost bool
 }
@@ -93,12 +100,23 @@ func (q *pipeline) advance() {
 			if q.lost = q.lost || q.doubtful > 0; simple {
 				q.asked--
 			}
+			q.noteFate(kind, sessionstate.Skipped)
 		default:
+			q.noteFate(kind, sessionstate.Ran)
 			q.running, q.skipping, q.batch = kind, false, q.batch || !simple && kind != 'S'
 		}
 	}
 	if q.asked == q.readies {
 		q.unsynced = q.batch
+	}
+}
+
+func (q *pipeline) noteFate(kind byte, fate sessionstate.Fate) {
+	if kind != 'P' && kind != 'Q' {
+		return
+	}
+	if q.texts++; q.texts == q.watched {
+		q.fate = fate
 	}
 }
 
@@ -153,7 +171,9 @@ func (q *pipeline) complete(command byte, ofQuery bool) {
 }
 
 func (q *pipeline) fail() {
-	q.copying, q.doubtful = false, 0
+	if q.copying, q.doubtful = false, 0; q.running == 'P' && q.texts == q.watched {
+		q.fate = sessionstate.Failed
+	}
 	if q.batch && q.running != 'Q' && q.running != 'F' && q.running != 'S' {
 		q.running, q.skipping, q.doubtful, q.ignored = 0, true, q.ignored, 0
 	}

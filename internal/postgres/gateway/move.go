@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,7 +31,7 @@ func (s *session) Stays(why error) {
 	s.meters.moves.WithLabelValues("ended").Inc()
 }
 
-// Move implements front.Mover. Nothing that it sends changes the database, so it tries again if the next primary fails too.
+// Move implements front.Mover. It runs none of the client's statements, so it tries again if the next primary fails too.
 func (s *session) Move(ctx context.Context, ticket []byte, state *sessionstate.State, planned <-chan struct{}) (front.Moved, error) {
 	// Each try at the old primary would cost both ends a handshake, only to be refused.
 	if planned != nil {
@@ -50,10 +51,10 @@ func (s *session) Move(ctx context.Context, ticket []byte, state *sessionstate.S
 			return front.Moved{}, err
 		}
 		superseded := s.watch(at)
-		news, err := s.settleIn(limited, superseded, state)
+		moved, err := s.settleIn(limited, superseded, state)
 		if err == nil {
 			s.meters.moves.WithLabelValues("moved").Inc()
-			return front.Moved{Port: s.link.conn, Superseded: superseded, News: news}, nil
+			return moved, nil
 		}
 		s.unwatch()
 		_, refused := errors.AsType[refusal](err)
@@ -63,15 +64,15 @@ func (s *session) Move(ctx context.Context, ticket []byte, state *sessionstate.S
 	}
 }
 
-// settleIn finishes the login on a new link, and restores the state. It returns what the client has yet to hear, or closes the link.
-func (s *session) settleIn(ctx, superseded context.Context, state *sessionstate.State) (news []byte, err error) {
+// settleIn finishes the login on a new link, and restores the state. If that fails, it closes the link.
+func (s *session) settleIn(ctx, superseded context.Context, state *sessionstate.State) (moved front.Moved, err error) {
 	a := &arrival{link: s.link, reported: map[string]string{}}
 	defer a.sending.Wait()
 	inTime, inPlace := context.AfterFunc(ctx, a.close), context.AfterFunc(superseded, a.close)
 	var atLogin map[string]string
 	if err = a.logIn(); err == nil {
 		atLogin = maps.Clone(a.reported)
-		err = state.Restore(a)
+		moved.Marks, err = state.Restore(a)
 	}
 	if timely, placed := inTime(), inPlace(); err == nil && (!timely || !placed) {
 		err = errors.New("its new primary did not answer in time")
@@ -81,18 +82,19 @@ func (s *session) settleIn(ctx, superseded context.Context, state *sessionstate.
 	}
 	if err != nil {
 		a.close()
-		return nil, err
+		return front.Moved{}, err
 	}
 	s.log.Info("session moved", "replica", a.member.GetId(), "pid", binary.BigEndian.Uint32(a.key))
 	// The client knows what it has set itself, but not what differs between the servers, such as their versions.
 	for name, value := range atLogin {
 		if s.reported[name] != value {
-			news, _ = (&pgproto3.ParameterStatus{Name: name, Value: a.reported[name]}).Encode(news) // it came in such a message
+			moved.News, _ = (&pgproto3.ParameterStatus{Name: name, Value: a.reported[name]}).Encode(moved.News) // it came in such a message
 		}
 	}
 	s.reported = atLogin
 	read, _ := a.in.Peek(a.in.Buffered())
-	return append(append(news, a.asides...), read...), nil
+	moved.Port, moved.Superseded, moved.News = a.conn, superseded, slices.Concat(moved.News, a.asides, read)
+	return moved, nil
 }
 
 // noteBackend sends the cancel requests that come with the session's first key to its link's backend.

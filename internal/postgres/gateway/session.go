@@ -109,12 +109,17 @@ func (s *session) run(ctx context.Context) {
 		_ = s.link.conn.SetDeadline(time.Now())
 		_ = s.socket.SetWriteDeadline(time.Now().Add(farewellTimeout))
 	})
-	if s.carryLogin() != nil {
+	ready, err := s.carryLogin()
+	if err != nil {
 		end()
 	}
 	// Nothing reads the answers until the requests have stopped, so a replica that takes no more must not be waited for.
 	_ = s.link.conn.SetWriteDeadline(time.Now().Add(farewellTimeout))
-	if stopRequests(); !keep() {
+	// The client hears that it may begin only now, so that its first request is the Carrier's.
+	if stopRequests(); err == nil {
+		_, _ = s.greeting.Conn.Write(ready) // if the client has left, the Carrier finds that
+	}
+	if !keep() {
 		return
 	}
 	s.meters.logins.Inc()
@@ -209,12 +214,17 @@ func (s *session) follow(ctx context.Context, at *client.Location, replica *api.
 	}
 }
 
-// carryLogin passes on the server's messages up to its first ReadyForQuery, and notes how the login went.
-func (s *session) carryLogin() error {
+// carryLogin passes on the server's messages before its first ReadyForQuery, which it returns. It notes how the login went.
+func (s *session) carryLogin() (ready []byte, _ error) {
 	log := s.log.With("replica", s.link.member.GetId())
 	out := bufio.NewWriter(s.greeting.Conn)
 	for {
 		kind, size, err := s.link.peek()
+		if err == nil && kind == 'Z' {
+			ready = make([]byte, headBytes+1)
+			_, err = io.ReadFull(s.link.in, ready)
+			return ready, errors.Join(err, out.Flush())
+		}
 		if err == nil && (kind == 'K' || kind == 'E' || kind == 'S') {
 			err = s.note(log, kind, size)
 		}
@@ -222,11 +232,11 @@ func (s *session) carryLogin() error {
 			_, err = io.CopyN(out, s.link.in, int64(size))
 		}
 		// Messages that came together go on together.
-		if err != nil || kind == 'Z' || kind == 'E' || s.link.in.Buffered() == 0 {
+		if err != nil || kind == 'E' || s.link.in.Buffered() == 0 {
 			err = errors.Join(err, out.Flush())
 		}
-		if err != nil || kind == 'Z' {
-			return err
+		if err != nil {
+			return nil, err
 		}
 	}
 }

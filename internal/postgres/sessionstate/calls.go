@@ -2,7 +2,9 @@ package sessionstate
 
 import (
 	"bytes"
+	"maps"
 	"slices"
+	"strings"
 )
 
 // maxCalls bounds the names that are kept for a session, and longestName is where the server cuts one short.
@@ -50,8 +52,10 @@ func (c *calls) add(name []byte) {
 	}
 }
 
-// mayHave reports whether a function, whose name is in lower case, may have been called. That is so if the name is not one plain word.
-func (c *calls) mayHave(name string) bool {
-	plain := name != "" && name[0] > '9' && !slices.ContainsFunc([]byte(name), func(b byte) bool { return !inWord(b) })
-	return !plain || c.many || c.found[name]
+// list is a parameter of codeQuery.
+func (c *calls) list() string {
+	if c.many {
+		return "*"
+	}
+	return strings.Join(slices.Sorted(maps.Keys(c.found)), " ")
 }

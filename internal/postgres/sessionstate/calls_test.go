@@ -2,6 +2,8 @@ package sessionstate
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 )
 
@@ -11,8 +13,8 @@ func TestValuesDoNotPassForCalls(t *testing.T) {
 	for n := range 100_000 {
 		c.take(fmt.Appendf(nil, "insert into payments values ('a%x-b%[1]d', %[1]d.%[1]d)", n))
 	}
-	for name, want := range map[string]bool{"one": true, "two": true, "three": true, "": true, "a b": true, "seed": false} {
-		if c.mayHave(name) != want {
+	for name, want := range map[string]bool{"one": true, "two": true, "three": true, "seed": false} {
+		if slices.Contains(strings.Fields(c.list()), name) != want {
 			t.Errorf("%q gave %v", name, !want)
 		}
 	}

@@ -3,6 +3,7 @@ package sessionstate
 import (
 	"bytes"
 	"path"
+	"regexp"
 	"strings"
 )
 
@@ -13,6 +14,14 @@ const forgetful = ` plpgsql llvmjit dict_snowball dict_int dict_xsyn unaccent eu
  pg_stat_statements pg_trgm pg_visibility pg_walinspect pgcrypto pgoutput pgrowlocks pgstattuple postgres_fdw refint seg sslinfo
  tablefunc tcn test_decoding tsm_system_rows tsm_system_time uuid
  pg_cron pg_partman_bgw pg_repack pg_stat_kcache pg_wait_sampling pgaudit postgis vector wal2json `
+
+var (
+	// systemLibrary matches the path of one that the server is linked with. That has a version after its suffix, or is in one of the
+	// system's own directories. A module has neither, though its name may begin in the same way.
+	systemLibrary = regexp.MustCompile(`/lib[^/]*\.so\.\d[^/]*$|^(?:/usr)?/lib(?:64|/\w+-linux-\w+)?/lib[^/]*$`)
+	// conversion matches the name of a module of the server's that converts between encodings.
+	conversion = regexp.MustCompile(`^(?:utf8|euc_\w+|latin2?|cyrillic)_and_\w+$`)
+)
 
 // KeepingLibrary takes a backend's /proc/PID/maps. It names a library there that may keep something of the session, as dblink keeps
 // connections and PL/Python variables, or returns "". No query shows what a backend has loaded, or what that holds.
@@ -25,8 +34,8 @@ func KeepingLibrary(maps []byte) string {
 		dir, file := path.Split(string(line[at:]))
 		name, _, shared := strings.Cut(file, ".so")
 		name, _, _ = strings.Cut(name, "-") // a version may follow
-		ofSystem := strings.HasPrefix(name, "lib") || name == "ld" || strings.HasSuffix(dir, "/gconv/") || strings.Contains(dir, "/ossl-")
-		converts := strings.Contains(name, "_and_")
+		ofSystem := systemLibrary.MatchString(dir+file) || name == "ld" || strings.HasSuffix(dir, "/gconv/") || strings.Contains(dir, "/ossl-")
+		converts := conversion.MatchString(name)
 		known := strings.Contains(forgetful, " "+name+" ") || strings.Contains(forgetful, " "+name+"\n")
 		if shared && !ofSystem && !converts && !known {
 			return name

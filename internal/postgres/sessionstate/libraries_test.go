@@ -11,6 +11,10 @@ func TestOnlyAnUnknownLibraryKeepsASession(t *testing.T) {
 		"/usr/lib/postgresql/15/lib/utf8_and_iso8859_1.so":  "",
 		"/usr/lib/postgresql/15/lib/plpgsql.so (deleted)":   "",
 		"/usr/lib/postgresql/15/lib/plpython3.so (deleted)": "plpython3",
+		"/usr/lib/postgresql/15/lib/libpgrouting-3.4.so":    "libpgrouting",
+		"/usr/lib/postgresql/15/lib/bits_and_bobs.so":       "bits_and_bobs",
+		"/usr/lib64/libc-2.28.so (deleted)":                 "",
+		"/opt/pg/lib/libicuuc.so.75.1":                      "",
 		"/opt/our own/pg.so":                                "pg",
 	} {
 		if got := KeepingLibrary([]byte("7f00-7f01 r-xp 00001000 08:01 42    " + file + "\n")); got != want {

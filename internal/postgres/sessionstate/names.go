@@ -3,7 +3,11 @@ package sessionstate
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"regexp"
+	"slices"
+	"strconv"
+	"strings"
 )
 
 // maxNames bounds the custom settings of one session.
@@ -12,8 +16,6 @@ const maxNames = 256
 var (
 	errComputedName = errors.New("it may have a setting whose name is computed, by itself or by a function of its database")
 	errManyNames    = errors.New("it may have too many custom settings")
-	errOrigin       = errors.New("it has set up a replication origin")
-	errSeeded       = errors.New("it has seeded random()")
 )
 
 const (
@@ -21,71 +23,89 @@ const (
 	identifier = `[a-z_[:^ascii:]][\w$[:^ascii:]]*`
 )
 
-// The patterns are for text in lower case, and all but customName begin after the word "set".
+// The patterns are for text in lower case.
 var (
 	customName = regexp.MustCompile(`^` + identifier + `(?:\.` + identifier + `)+$`)
-	setName    = regexp.MustCompile(`^` + blank + `*(?:session` + blank + `+)?((?:[\w$"&[:^ascii:]]|\s*\.\s*)*)(.?)`)
-	// setConfig gives the first argument if that is a literal, or else if it is a parameter.
-	setConfig = regexp.MustCompile(`^_config"?` + blank + `*\(` + blank + `*(?:(?:'([^']*)'|(\$\d+))(?:\s*::\s*\w+)?\s*,)?`)
+	// setName begins after the word "set". It gives any word for the scope, the name, and the character after that.
+	setName = regexp.MustCompile(`^` + blank + `*(?:(session|local)` + blank + `+)?((?:[\w$"&[:^ascii:]]|\s*\.\s*)*)(.?)`)
+	// setConfig begins there too. It gives the first argument if that is a literal, or else the number of the parameter that it is.
+	setConfig = regexp.MustCompile(`^_config"?` + blank + `*\(` + blank + `*(?:(?:'([^']*)'|\$(\d+))(?:\s*::\s*\w+)?\s*,)?`)
 	// lastIsTrue matches arguments whose last makes the setting end with its transaction.
 	lastIsTrue = regexp.MustCompile(`,\s*(?:true|'t'|'true')\s*$`)
+	// endsInUpdate matches what comes before the SET of an UPDATE, if that is not in a comment.
+	endsInUpdate = regexp.MustCompile(`(?:^|\n)(?:[^\n-]|-[^\n-])*\bupdate(?:\s+[\w."]+){0,4}\s*$`)
 )
+
+// scope is how long a custom setting's value may last. Even one for a transaction leaves the name defined, with an empty value.
+type scope int
+
+const (
+	forTransaction scope = iota + 1
+	forSession
+)
+
+// parameter is one that gives a setting's name. Its number counts from 1.
+type parameter struct {
+	number int
+	scope  scope
+}
 
 // names has what may be the custom settings of a session.
 type names struct {
-	found map[string]bool
-	// unknowable is why there may be others, or nil.
+	found map[string]scope
+	// unknowable is why the session may have something that no survey would find, or nil.
 	unknowable error
 }
 
-func (n *names) add(name []byte) {
-	switch {
-	case n.found[string(name)] || !customName.Match(name):
-	case len(n.found) >= maxNames:
+func (n *names) add(name []byte, lasts scope) {
+	switch known := n.found[string(name)]; {
+	case string(name) == "seed":
+		n.unknowable = errSeeded
+	case known >= lasts || !customName.Match(name):
+	case known == 0 && len(n.found) >= maxNames:
 		n.unknowable = errManyNames
 	case n.found == nil:
-		n.found = map[string]bool{string(name): true}
+		n.found = map[string]scope{string(name): lasts}
 	default:
-		n.found[string(name)] = true
+		n.found[string(name)] = lasts
 	}
 }
 
-// scan finds the names in SQL that is in lower case. It reports whether one is left to a parameter.
+// list is a parameter of sessionQuery.
+func (n *names) list() string { return strings.Join(slices.Sorted(maps.Keys(n.found)), " ") }
+
+// scan finds the names in SQL that is in lower case. It returns the parameters to which any are left.
 // The text is not parsed, so what is found may be only a value or a comment. That costs one question more.
-func (n *names) scan(text []byte) (byParameter bool) {
+func (n *names) scan(text []byte) (naming []parameter) {
 	unfinished := false
 	for at := 0; ; {
 		i := bytes.Index(text[at:], []byte("set"))
 		if i < 0 {
 			break
 		}
-		before := text[:at+i]
+		before, resets := bytes.CutSuffix(text[:at+i], []byte("re"))
 		at += i + len("set")
 		switch rest := text[at:]; {
-		case bytes.HasSuffix(before, []byte("origin_session_")):
-			n.unknowable = errOrigin
 		case len(rest) == 0 || len(before) > 0 && inWord(before[len(before)-1]):
-		case bytes.HasPrefix(rest, []byte("seed")):
-			n.unknowable = errSeeded
-		case rest[0] == '_':
-			byParameter = n.scanCall(rest) || byParameter
+		case rest[0] == '_' && !resets:
+			naming = append(naming, n.scanCall(rest)...)
 		case !inWord(rest[0]) && !assignsPlainly(rest):
-			unfinished = n.scanSet(before, rest) || unfinished
+			unfinished = n.scanSet(before, rest, resets) || unfinished
 		}
 	}
 	// Only code that executes text can finish a name, and the parameters of a PREPARE come in no Bind.
-	if unfinished && bytes.Contains(text, []byte("exec")) || byParameter && bytes.Contains(text, []byte("prepare")) {
+	if unfinished && bytes.Contains(text, []byte("exec")) || naming != nil && bytes.Contains(text, []byte("prepare")) {
 		n.unknowable = errComputedName
 	}
-	return byParameter
+	return naming
 }
 
 func inWord(c byte) bool { return 'a' <= c && c <= 'z' || c == '_' || c-'0' <= 9 }
 
 // assignsPlainly spares every UPDATE the patterns.
 func assignsPlainly(rest []byte) bool {
-	if bytes.HasPrefix(bytes.TrimLeft(rest, " \t\r\n"), []byte("se")) {
-		return false // it may be SESSION or SEED
+	if first := bytes.TrimLeft(rest, " \t\r\n\""); bytes.HasPrefix(first, []byte("se")) || bytes.HasPrefix(first, []byte("local")) {
+		return false // It may be SESSION, LOCAL or SEED.
 	}
 	for _, c := range rest[:min(len(rest), overlap)] {
 		if !inWord(c) && c > ' ' && c != '"' {
@@ -95,36 +115,41 @@ func assignsPlainly(rest []byte) bool {
 	return true
 }
 
-// scanSet takes the text on both sides of a SET. It reports whether a string ends, or has a placeholder, within the name.
-func (n *names) scanSet(before, rest []byte) (unfinished bool) {
+// scanSet takes the text on both sides of a SET or a RESET. It reports whether a string ends, or has a placeholder, within the name.
+func (n *names) scanSet(before, rest []byte, resets bool) (unfinished bool) {
 	match := setName.FindSubmatch(rest[:min(len(rest), overlap)])
-	name := bytes.Join(bytes.Fields(bytes.ReplaceAll(match[1], []byte(`"`), nil)), nil)
+	name, lasts := bytes.Join(bytes.Fields(bytes.ReplaceAll(match[2], []byte(`"`), nil)), nil), forSession
+	if resets || string(match[1]) == "local" {
+		lasts = forTransaction
+	}
+	if bytes.Contains(name, []byte("u&")) {
+		n.unknowable = errComputedName
+	}
+	if string(name) != "seed" || !endsInUpdate.Match(before[max(0, len(before)-overlap):]) {
+		n.add(name, lasts)
+	}
 	// An UPDATE has a table before its SET.
 	before = bytes.TrimRight(before, " \t\r\n")
 	isCommand := len(before) == 0 || bytes.ContainsAny(before[len(before)-1:], "'$;/\x00")
-	switch {
-	case bytes.Contains(name, []byte("u&")):
-		n.unknowable = errComputedName
-	case string(name) == "seed" && isCommand:
-		n.unknowable = errSeeded
-	}
-	n.add(name)
-	return (bytes.ContainsAny(match[2], `%'`) || bytes.ContainsRune(name, '$')) && (isCommand || bytes.ContainsRune(name, '.'))
+	return (bytes.ContainsAny(match[3], `%'`) || bytes.ContainsRune(name, '$')) && (isCommand || bytes.ContainsRune(name, '.'))
 }
 
-func (n *names) scanCall(rest []byte) (byParameter bool) {
-	match := setConfig.FindSubmatch(rest[:min(len(rest), overlap)])
+func (n *names) scanCall(rest []byte) []parameter {
+	match, lasts := setConfig.FindSubmatch(rest[:min(len(rest), overlap)]), forSession
+	if match != nil && lastIsTrue.Match(arguments(rest)) {
+		lasts = forTransaction
+	}
 	switch {
 	case match == nil:
 	case match[1] != nil:
-		n.add(match[1])
-	case lastIsTrue.Match(arguments(rest)):
+		n.add(match[1], lasts)
 	case match[2] != nil:
-		return true
+		number, _ := strconv.Atoi(string(match[2])) // The server refuses one that is too large.
+		return []parameter{{number, lasts}}
 	default:
 		n.unknowable = errComputedName
 	}
-	return false
+	return nil
 }
 
 // arguments returns a call up to its closing parenthesis, or nothing if that is not near.

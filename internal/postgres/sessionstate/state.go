@@ -2,10 +2,14 @@ package sessionstate
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
+	"strconv"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -16,14 +20,25 @@ var beginsWithPrepare = regexp.MustCompile(`(?i)^` + blank + `*prepare\b`)
 
 // State is all that a session has. It does not change.
 type State struct {
-	// Asynchronous says that the session may have commits that did not wait for a standby.
-	Asynchronous bool
-
-	settings   []setting
+	settings []setting
+	// defined has the custom settings that exist with no value of the session's own, and asked all that may exist.
+	defined []string
+	asked   string
+	// roles has the numbers of its two roles, since another role may take the name of either.
+	roles      string
+	marks      Marks
 	statements []statement
 	// shapes is a digest of the columns that the statements return. A client may remember those, and would misread any others.
 	shapes  []byte
 	unnamed []byte
+}
+
+// Marks show whether something has changed since a backend's login, where a survey could not tell what it was before.
+type Marks struct {
+	// code stands for the database's functions, views, policies and triggers. What has been replaced may have set anything.
+	code string
+	// defaults stands for the role that logged in, the database, and the settings that those give.
+	defaults string
 }
 
 type setting struct{ name, value string }
@@ -41,28 +56,62 @@ type Server interface {
 	Receive() (kind byte, body []byte, err error)
 }
 
-// Restore gives a backend the state. If it fails, the backend must not be used.
-func (s *State) Restore(server Server) error {
-	server.Send(s.requests())
-	shapes := sha256.New()
+// Restore gives a backend the state, and then reads that back, since a login may run code of the database's too.
+// It returns the backend's marks. If it fails, the backend must not be used.
+func (s *State) Restore(server Server) (Marks, error) {
+	check := &Survey{tracker: new(Tracker), shapes: sha256.New()}
+	requests := encode(s.appendDescribe(appendQuery(s.requests(), sessionQuery, s.asked, strconv.Itoa(maxState))), &pgproto3.Sync{})
+	if unnamed := new(pgproto3.Parse); len(s.unnamed) > 0 && unnamed.Decode(s.unnamed) == nil {
+		requests = encode(requests, unnamed)
+	}
+	server.Send(encode(requests, &pgproto3.Sync{}))
 	for readies := 0; readies < 2; {
 		switch kind, body, err := server.Receive(); {
 		case err != nil:
-			return err
+			return Marks{}, err
 		case kind == 'Z':
 			readies++
 		case readies > 0:
-			// The client's own Parse of the unnamed statement may have failed too, and left none.
+			// The unnamed statement is mostly done with. If it can no longer be prepared, it could no longer have been run either.
 		case kind == 'E':
-			return Refusal{decodeError(body)}
-		case kind == 'T':
-			shapes.Write(body)
+			return Marks{}, Refusal{decodeError(body)}
+		default:
+			check.Take(kind, body)
 		}
 	}
-	if len(s.statements) > 0 && !bytes.Equal(shapes.Sum(nil), s.shapes) {
-		return Refusal{errors.New("a prepared statement would now return other columns")}
+	check.state.shapes = check.shapes.Sum(nil)
+	if err := cmp.Or(check.stays, s.differenceFrom(&check.state)); err != nil {
+		return Marks{}, Refusal{err}
+	}
+	return check.state.marks, nil
+}
+
+func (s *State) differenceFrom(found *State) error {
+	same := func(a, b statement) bool {
+		return a.name == b.name && a.text == b.text && slices.Equal(a.types, b.types)
+	}
+	switch {
+	case found.roles != s.roles:
+		return errors.New("another role has taken the name of its own")
+	case found.marks.defaults != s.marks.defaults:
+		return errOtherDefaults
+	case !maps.Equal(found.values(), s.values()):
+		return errors.New("it would now have other settings")
+	case !slices.EqualFunc(found.statements, s.statements, same):
+		return errors.New("it would now have other prepared statements")
+	case !bytes.Equal(found.shapes, s.shapes):
+		return errors.New("a prepared statement would now return other columns")
 	}
 	return nil
+}
+
+// values has no order, since a library's setting comes among the custom ones in a backend that has not loaded it.
+func (s *State) values() map[string]string {
+	values := map[string]string{}
+	for _, set := range s.settings {
+		values[string(appendLower(nil, []byte(set.name)))] = set.value
+	}
+	return values
 }
 
 // Refusal is the error of a server that works, and can't take a state.
@@ -74,6 +123,9 @@ func (s *State) requests() (out []byte) {
 	for _, set := range s.settings {
 		out = appendQuery(out, "select pg_catalog.set_config($1, $2, false)", set.name, set.value)
 	}
+	for _, name := range s.defined {
+		out = appendQuery(out, "select pg_catalog.set_config($1, null, true)", name)
+	}
 	for _, st := range s.statements {
 		if st.inSQL {
 			out = appendQuery(out, st.text)
@@ -81,11 +133,7 @@ func (s *State) requests() (out []byte) {
 			out = encode(out, &pgproto3.Parse{Name: st.name, Query: st.text, ParameterOIDs: st.types})
 		}
 	}
-	out = encode(s.appendDescribe(out), &pgproto3.Sync{})
-	if unnamed := new(pgproto3.Parse); len(s.unnamed) > 0 && unnamed.Decode(s.unnamed) == nil {
-		out = encode(out, unnamed)
-	}
-	return encode(out, &pgproto3.Sync{})
+	return appendQuery(out, "discard sequences") // A login trigger may have drawn from one.
 }
 
 func (s *State) appendDescribe(out []byte) []byte {

@@ -7,8 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
-	"maps"
-	"slices"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -21,80 +20,40 @@ const maxState = 2 << 20
 // ownStatement has a name, so that the client's unnamed statement stays as it is.
 const ownStatement = "cellmend gateway"
 
-// callsSetConfig matches a stored expression by the number of that function or of setseed, which is the same in every version.
-const callsSetConfig = "like any (array['%:funcid 2078 %', '%:funcid 1599 %'])"
-
-// callersQuery finds the functions that seed random() or ask for a draw, and those that name one of them, and so on.
-// One that seeds is given with no name if a trigger, a view or the like can call it. Languages up to 13 are compiled, and 14 is SQL.
-const callersQuery = `with recursive code (id, name, language, source) as (
-		select oid, pg_catalog.lower(proname), prolang,
-			pg_catalog.lower(case when prosqlbody is null then prosrc else pg_catalog.pg_get_function_sqlbody(oid) end)
-		from pg_catalog.pg_proc where oid >= 16384 and prolang > 13
-	), callers (kind, id, name, language, source) as (
-		select kind, code.* from code, (values ('seeds', 'setseed'), ('asks', 'currval'), ('asks', 'lastval')) v (kind, word)
-			where pg_catalog.strpos(source, word) > 0
-		union select kind, code.* from callers join code on case when pg_catalog.strpos(code.source, callers.name) > 0 then code.source ~
-			('(^|[^[:alnum:]_])' || pg_catalog.regexp_replace(callers.name, '[^[:alnum:]_]', '.+', 'g') || '[^[:alnum:]_]') end
-	)`
-
-// surveyQuery takes the possible names of custom settings, and maxState. The encoding comes first, since the rest is in it,
-// and the role last, since it may lack the right to the others.
-const surveyQuery = `/* cellmend's gateway reads this session's state, so that it can outlast its primary */
-` + callersQuery + `
-select kind, name, pg_catalog.left(value, $2::pg_catalog.int4), types from (
-	select 'setting', name, setting, '', case name when 'client_encoding' then 0 else 1 end from pg_catalog.pg_settings
-		where source = 'session' and name not in ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')
-	union all select 'setting', n, pg_catalog.current_setting(n, true), '', 2
-		from pg_catalog.unnest(pg_catalog.string_to_array($1, ' ')) n
-		where case when n in (select pg_catalog.lower(name) from pg_catalog.pg_settings) then false
-			else pg_catalog.current_setting(n, true) is not null end
-	union all select 'setting', 'session_authorization', pg_catalog.current_setting('session_authorization'), '', 3
-	union all select 'setting', 'role', pg_catalog.current_setting('role'), '', 4
-	union all select case when from_sql then 'prepare' else 'parse' end, name, statement,
-		pg_catalog.array_to_string(parameter_types::pg_catalog.oid[], ' '), 5 from pg_catalog.pg_prepared_statements
-	union all select 'has', 'an advisory lock', '', '', 6 where exists (select from pg_catalog.pg_locks
-		where locktype = 'advisory' and pid = pg_catalog.pg_backend_pid())
-	union all select 'has', 'a LISTEN', '', '', 6 where exists (select from pg_catalog.pg_listening_channels())
-	union all select 'has', 'a cursor', '', '', 6 where exists (select from pg_catalog.pg_cursors where is_holdable)
-	union all select 'has', 'a temporary object', '', '', 6 where exists (select from pg_catalog.pg_depend
-		where refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass and refobjid = pg_catalog.pg_my_temp_schema())
-	union all select 'asynchronous', '', '', '', 6 where pg_catalog.current_setting('synchronous_commit') in ('off', 'local')
-	union all select case when kind = 'asks' and language <> 14 and source ~ '` + catchesMiss + `|except[^i]|catch|eval'
-			then 'catches' else kind end,
-		case when exists (select from pg_catalog.pg_depend where refclassid = 1255 and refobjid = id)
-			then '' else name end, '', '', 7 from callers
-	union all select 'function', '', source, '', 7 from code
-		where source ~ 'set_config|synchronous_commit|set[[:space:]][^;=]*[.]|[''$;][[:space:]]*set[[:space:]]'
-	union all select 'function', '', pg_catalog.pg_get_ruledef(oid), '', 7 from pg_catalog.pg_rewrite
-		where oid >= 16384 and ev_action::pg_catalog.text ` + callsSetConfig + `
-	union all select 'function', '', pg_catalog.pg_get_triggerdef(oid), '', 7 from pg_catalog.pg_trigger
-		where tgqual::pg_catalog.text ` + callsSetConfig + `
-	union all select 'function', '', pg_catalog.pg_get_expr(tree, relation), '', 7 from (
-		select polqual, polrelid from pg_catalog.pg_policy
-		union all select polwithcheck, polrelid from pg_catalog.pg_policy
-		union all select adbin, adrelid from pg_catalog.pg_attrdef
-		union all select conbin, conrelid from pg_catalog.pg_constraint
-		union all select typdefaultbin, 0 from pg_catalog.pg_type where oid >= 16384
-		union all select proargdefaults, 0 from pg_catalog.pg_proc where oid >= 16384
-	) e (tree, relation) where tree::pg_catalog.text ` + callsSetConfig + `
-) found (kind, name, value, types, rank) order by rank`
-
-// patience keeps a survey, and so its client, from waiting behind a lock on a table.
-const patience = "/* cellmend's gateway reads this session's state */ select pg_catalog.set_config('lock_timeout', '100', true)"
-
 var (
 	errLarge          = errors.New("its settings and prepared statements are too large")
 	errReadsOtherwise = errors.New("its time zone or a like setting has changed since it prepared a statement with a literal")
+	errOfItsMoment    = errors.New("it has prepared a statement with a literal such as 'now', which would stand for another time")
 	errLongUnnamed    = errors.New("it is about to use a long unnamed statement")
+	errUnnamedSkipped = errors.New("an error in its last pipeline has left it unknown what its unnamed statement is")
 	errManyCommands   = errors.New("it has a statement that was prepared together with other commands")
+	errAsynchronous   = errors.New("it may have commits that did not wait for a write quorum, and that the next primary lacks")
+	errUnmarked       = errors.New("its database could not be read at its login")
+	errOtherCode      = errors.New("a function, view, policy or trigger of its database has changed since it logged in, and may have set anything")
+	errOtherDefaults  = errors.New("the default settings of its role or database have changed since it logged in")
+)
+
+// hasMoment matches SQL with a literal that may become a time when the statement is prepared.
+var hasMoment = regexp.MustCompile(`(?i)'\s*(?:now|today|tomorrow|yesterday)[\s\d:]*'`)
+
+// Fate is what a server did with a message.
+type Fate int
+
+// A Parse that fails leaves no unnamed statement. A message that is skipped, after an earlier one's error, leaves the one from before.
+const (
+	Ran Fate = iota
+	Failed
+	Skipped
 )
 
 // Survey is one reading of a session's state. The server must be sent nothing else while it lasts.
 type Survey struct {
 	tracker *Tracker
 	state   State
-	// asked is how many names of custom settings were asked about, and size counts toward maxState.
-	asked, size int
+	// next returns the questions that follow the present ones, if any.
+	next func() []byte
+	// size counts toward maxState.
+	size int
 	// begun says that the server has begun to answer.
 	begun bool
 	// shapes is set once the statements are being described.
@@ -102,16 +61,69 @@ type Survey struct {
 	stays  error
 }
 
-// Survey begins one, in a session that is between transactions. It returns what to send the server.
-func (t *Tracker) Survey() (*Survey, []byte) {
+// Mark begins a survey that reads only a session's Marks, before its first request. It has no Result.
+// It returns what to send the server.
+func (t *Tracker) Mark() (*Survey, []byte) {
 	s := &Survey{tracker: t}
-	return s, s.list()
+	s.next = func() []byte {
+		t.marks = s.state.marks
+		return nil
+	}
+	return s, encode(appendQuery(nil, marksQuery), &pgproto3.Sync{})
 }
 
-func (s *Survey) list() []byte {
-	names := slices.Sorted(maps.Keys(s.tracker.names.found))
-	s.state, s.asked, s.size = State{unnamed: bytes.Clone(s.tracker.unnamed)}, len(names), 0
-	return encode(appendQuery(nil, surveyQuery, strings.Join(names, " "), strconv.Itoa(maxState)), &pgproto3.Sync{})
+// Survey begins one, in a session that is between transactions. It takes the fate of the message that UnnamedAt gives,
+// and returns what to send the server. The database's code is read first, since that may name settings.
+func (t *Tracker) Survey(unnamed Fate) (*Survey, []byte) {
+	s := &Survey{tracker: t}
+	switch s.next = s.askSession; {
+	case unnamed == Skipped:
+		s.stays = errUnnamedSkipped
+	case unnamed == Failed:
+	case t.unnamedLost:
+		s.stays = errLongUnnamed
+	default:
+		s.state.unnamed = bytes.Clone(t.unnamed)
+	}
+	return s, encode(appendQuery(appendQuery(nil, uncompiled), codeQuery, t.calls.list(), strconv.Itoa(maxState)), &pgproto3.Sync{})
+}
+
+func (s *Survey) askSession() []byte {
+	s.next = s.askShapes
+	return encode(appendQuery(nil, sessionQuery, s.tracker.names.list(), strconv.Itoa(maxState)), &pgproto3.Sync{})
+}
+
+func (s *Survey) askShapes() []byte {
+	s.state.asked, s.shapes, s.next = s.tracker.names.list(), sha256.New(), func() []byte { return nil }
+	if s.stays = s.doubt(); s.stays != nil || len(s.state.statements) == 0 {
+		return nil
+	}
+	return encode(s.state.appendDescribe(appendQuery(nil, patience)), &pgproto3.Sync{})
+}
+
+// doubt returns why the session may have more than has been read, or nil.
+func (s *Survey) doubt() error {
+	switch t, now := s.tracker, s.state.marks; {
+	case t.names.unknowable != nil:
+		return t.names.unknowable
+	case t.HidesMissedDraws():
+		return ErrDrawsLost
+	case t.asynchronous:
+		return errAsynchronous
+	case t.marks == Marks{}:
+		return errUnmarked
+	case t.marks.defaults != now.defaults:
+		return errOtherDefaults
+	case t.marks != now:
+		return errOtherCode
+	}
+	return nil
+}
+
+// Expects reports whether a message of some kind can be the next of the answer. The first question is a Close.
+func (s *Survey) Expects(kind byte) bool {
+	among := func(kinds string) bool { return strings.IndexByte(kinds, kind) >= 0 }
+	return among("3EN") || s.begun && among("12DCZ") || s.shapes != nil && among("tTn")
 }
 
 // Take is given each message that it expects. It returns what to send next, if anything, and whether the survey has ended.
@@ -128,52 +140,83 @@ func (s *Survey) Take(kind byte, body []byte) (questions []byte, done bool) {
 	case 'E':
 		s.stays = fmt.Errorf("its state could not be read (%w)", decodeError(body))
 	case 'Z':
-		questions = s.next()
+		if s.stays == nil {
+			questions = s.next()
+		}
 		return questions, questions == nil
 	}
 	return nil, false
-}
-
-// Expects reports whether a message of some kind can be the next of the answer. The first question is a Close.
-func (s *Survey) Expects(kind byte) bool {
-	among := func(kinds string) bool { return strings.IndexByte(kinds, kind) >= 0 }
-	return among("3EN") || s.begun && among("12DCZ") || s.shapes != nil && among("tTn")
 }
 
 func (s *Survey) takeRow(kind, name, value, types string) error {
 	if s.size += len(name) + len(value); s.size >= maxState {
 		return errLarge
 	}
-	if (kind == "prepare" || kind == "parse") && s.tracker.readsOtherwise && hasSensitiveLiteral.MatchString(value) {
-		return errReadsOtherwise
-	}
 	switch kind {
 	case "has":
 		return errors.New("it has " + name)
 	case "asynchronous":
-		s.state.Asynchronous = true
-	case "function":
-		if s.tracker.scanSettings(appendLower(nil, []byte(value))) {
-			return errComputedName
-		}
-	case "seeds":
-		if s.tracker.calls.mayHave(name) {
-			return errSeeded
-		}
+		return errAsynchronous
+	case "code":
+		s.state.marks.code = value
+	case "defaults":
+		s.state.marks.defaults = value
+	case "roles":
+		s.state.roles = value
+	case "setting", "defined", "configured":
+		return s.takeSetting(kind, name, value)
+	case "prepare", "parse":
+		return s.takeStatement(statement{name: name, text: value, types: parseTypes(types), inSQL: kind == "prepare"})
+	default:
+		return s.takeCode(kind, appendLower(nil, []byte(value)))
+	}
+	return nil
+}
+
+func (s *Survey) takeSetting(kind, name, value string) error {
+	switch names := &s.tracker.names; {
+	case kind == "setting":
+		// A library's setting is listed here, but not in a backend that has yet to load the library.
+		names.add(appendLower(nil, []byte(name)), forSession)
+		s.state.settings = append(s.state.settings, setting{name, value})
+	case kind == "configured" && names.found[name] == forSession:
+		return fmt.Errorf("it has the server's value of %s, and may or may not have set that itself", name)
+	default:
+		s.state.defined = append(s.state.defined, name)
+	}
+	return nil
+}
+
+func (s *Survey) takeStatement(st statement) error {
+	switch {
+	case s.tracker.readsOtherwise && hasSensitiveLiteral.MatchString(st.text):
+		return errReadsOtherwise
+	case hasMoment.MatchString(st.text):
+		return errOfItsMoment
+	case st.inSQL && !beginsWithPrepare.MatchString(st.text):
+		return errManyCommands
+	}
+	s.state.statements = append(s.state.statements, st)
+	return nil
+}
+
+// takeCode takes a row of codeQuery.
+func (s *Survey) takeCode(kind string, source []byte) error {
+	switch t := s.tracker; kind {
 	case "asks":
-		s.tracker.draws.asks = true
+		t.draws.asks = true
 	case "catches":
 		return ErrDrawsLost
-	case "setting":
-		s.state.settings = append(s.state.settings, setting{name, value})
-	case "prepare":
-		if !beginsWithPrepare.MatchString(value) {
-			return errManyCommands
+	case "clause":
+		t.names.add(source, forTransaction)
+	case "reached":
+		return unlistedInCode(source)
+	case "expression", "function":
+		if kind == "expression" {
+			t.names.unknowable = cmp.Or(t.names.unknowable, unlistedCall(source))
 		}
-		s.state.statements = append(s.state.statements, statement{name: name, text: value, inSQL: true})
-	case "parse":
-		if name != ownStatement {
-			s.state.statements = append(s.state.statements, statement{name: name, text: value, types: parseTypes(types)})
+		if t.scanSettings(source) != nil {
+			return errComputedName
 		}
 	}
 	return nil
@@ -187,30 +230,11 @@ func parseTypes(list string) (types []uint32) {
 	return types
 }
 
-func (s *Survey) next() []byte {
-	switch s.stays = cmp.Or(s.stays, s.tracker.names.unknowable); {
-	case s.stays != nil || s.shapes != nil:
-	case s.tracker.HidesMissedDraws():
-		s.stays = ErrDrawsLost
-	case s.tracker.unnamedLost:
-		s.stays = errLongUnnamed
-	case len(s.tracker.names.found) > s.asked:
-		return s.list() // a function has named more
-	case len(s.state.statements) > 0:
-		s.shapes = sha256.New()
-		return encode(s.state.appendDescribe(appendQuery(nil, patience)), &pgproto3.Sync{})
-	}
-	return nil
-}
-
 // Result returns the state of a survey that has ended, or why the session can't move.
 func (s *Survey) Result() (*State, error) {
 	if s.stays != nil {
 		return nil, s.stays
 	}
-	if s.shapes != nil {
-		s.state.shapes = s.shapes.Sum(nil)
-	}
-	s.state.Asynchronous = s.state.Asynchronous || s.tracker.asynchronous
+	s.state.shapes = s.shapes.Sum(nil)
 	return &s.state, nil
 }

@@ -2,7 +2,10 @@ package sessionstate
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"regexp"
+	"slices"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -19,7 +22,9 @@ type Tracker struct {
 	calls calls
 	draws draws
 	// naming has the prepared statements that take a setting's name as a parameter.
-	naming map[string]bool
+	naming map[string][]parameter
+	// marks are those of its backend's login, or zero if they are not known.
+	marks Marks
 	// asynchronous says that it has spoken of synchronous_commit.
 	asynchronous bool
 	// literals says that it has prepared a statement with a sensitive literal, and readsOtherwise that a setting has changed since.
@@ -28,6 +33,8 @@ type Tracker struct {
 	unnamed []byte
 	// unnamedLost says that it was too long to keep, and has yet to be used.
 	unnamedLost bool
+	// texts counts the Parse and Query messages that have begun, and unnamedAt is the number of the last that was to change that statement.
+	texts, unnamedAt int
 
 	// part is what has come of the present message, and long says that its start has been let go of.
 	part []byte
@@ -47,7 +54,7 @@ func (t *Tracker) Reported(name string) {
 
 // Take follows the next part of a message's body.
 func (t *Tracker) Take(kind byte, body []byte, last bool) {
-	if kind != 'Q' && kind != 'P' && kind != 'B' {
+	if kind != 'Q' && kind != 'P' && kind != 'B' && kind != 'F' {
 		return
 	}
 	if len(t.part) > 0 || !last {
@@ -56,9 +63,16 @@ func (t *Tracker) Take(kind byte, body []byte, last bool) {
 		}
 		body = t.part
 	}
+	if !t.long && (kind == 'Q' || kind == 'P') {
+		t.texts++
+	}
 	switch kind {
+	case 'F':
+		if !t.long {
+			t.takeFunctionCall(body)
+		}
 	case 'Q':
-		if t.unnamed, t.unnamedLost = t.unnamed[:0], false; t.scan(body) {
+		if t.unnamed, t.unnamedLost, t.unnamedAt = t.unnamed[:0], false, t.texts; t.scan(body) != nil {
 			t.names.unknowable = errComputedName
 		}
 	case 'P':
@@ -71,18 +85,42 @@ func (t *Tracker) Take(kind byte, body []byte, last bool) {
 	}
 }
 
-func (t *Tracker) scan(text []byte) (byParameter bool) {
+// UnnamedAt says which of the session's Parse and Query messages, counted from 1, was the last to make or drop the unnamed statement.
+// A Survey must be told its Fate.
+func (t *Tracker) UnnamedAt() int { return t.unnamedAt }
+
+// Arrive is told the marks of the backend to which the session has moved.
+func (t *Tracker) Arrive(marks Marks) { t.marks = marks }
+
+// takeFunctionCall takes the start of a message that calls a function by its number.
+func (t *Tracker) takeFunctionCall(body []byte) {
+	const setSeed, setConfig, firstOfUsers = 1599, 2078, 16384
+	if len(body) < 4 {
+		return
+	}
+	switch function := binary.BigEndian.Uint32(body); {
+	case function == setSeed:
+		t.names.unknowable = errSeeded
+	case function == setConfig:
+		t.names.unknowable = errComputedName
+	case function >= firstOfUsers:
+		t.calls = calls{many: true}
+	}
+}
+
+func (t *Tracker) scan(text []byte) []parameter {
 	lower := appendLower(t.lower[:0], text)
 	if len(lower) <= 4*overlap {
 		t.lower = lower
 	}
 	t.calls.take(lower)
 	t.draws.scan(lower)
+	t.names.unknowable = cmp.Or(t.names.unknowable, unlistedInRequest(lower))
 	return t.scanSettings(lower)
 }
 
 // scanSettings takes a request, or the source of a function, in lower case.
-func (t *Tracker) scanSettings(lower []byte) (byParameter bool) {
+func (t *Tracker) scanSettings(lower []byte) []parameter {
 	t.asynchronous = t.asynchronous || bytes.Contains(lower, []byte("synchronous_commit"))
 	t.literals = t.literals || bytes.Contains(lower, []byte("prepare")) && hasSensitiveLiteral.Match(lower)
 	return t.names.scan(lower)
@@ -93,20 +131,20 @@ func (t *Tracker) takeParse(body []byte, last bool) {
 		name, _, _ := bytes.Cut(body, []byte{0})
 		if t.statement = string(name); t.statement == "" {
 			delete(t.naming, "")
-			if t.unnamed, t.unnamedLost = t.unnamed[:0], !last; last {
+			if t.unnamed, t.unnamedLost, t.unnamedAt = t.unnamed[:0], !last, t.texts; last {
 				t.unnamed = append(t.unnamed, body...)
 			}
 		}
 	}
 	t.literals = t.literals || t.statement != "" && (!last || hasSensitiveLiteral.Match(body))
-	switch {
-	case !t.scan(body):
-	case len(t.naming) >= maxNames:
+	switch naming := t.scan(body); {
+	case naming == nil:
+	case len(t.naming) >= maxNames || len(naming)+len(t.naming[t.statement]) > maxNames:
 		t.names.unknowable = errManyNames
 	case t.naming == nil:
-		t.naming = map[string]bool{t.statement: true}
-	default:
-		t.naming[t.statement] = true
+		t.naming = map[string][]parameter{t.statement: naming}
+	case !slices.Equal(naming, t.naming[t.statement]):
+		t.naming[t.statement] = append(t.naming[t.statement], naming...)
 	}
 }
 
@@ -116,16 +154,20 @@ func (t *Tracker) takeBind(body []byte, last bool) {
 	}
 	_, rest, _ := bytes.Cut(body, []byte{0})
 	statement, _, _ := bytes.Cut(rest, []byte{0})
-	if t.unnamedLost = t.unnamedLost && len(statement) > 0; !t.naming[string(statement)] {
+	if t.unnamedLost = t.unnamedLost && len(statement) > 0; t.naming[string(statement)] == nil {
 		return
 	}
 	var bind pgproto3.Bind
 	if !last || bind.Decode(body) != nil {
 		t.names.unknowable = errComputedName
 	}
-	for _, parameter := range bind.Parameters {
-		if len(parameter) <= overlap {
-			t.names.add(appendLower(nil, parameter))
+	for _, naming := range t.naming[string(statement)] {
+		switch at := naming.number - 1; {
+		case at < 0 || at >= len(bind.Parameters):
+		case len(bind.Parameters[at]) > overlap:
+			t.names.unknowable = errComputedName
+		default:
+			t.names.add(appendLower(nil, bind.Parameters[at]), naming.scope)
 		}
 	}
 }

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// testDoubtfulSessions has sessions with state that no query lists, each of which must be ended.
+func (d door) testDoubtfulSessions(t *testing.T) {
+	d.psql(t, "s0001", `create function perform(text) returns void language plpgsql as $$begin execute $1; end$$;
+		create function relay(text) returns void language sql as 'select perform($1)'`)
+	d.psql(t, "s0001", "create database migrated")
+	const enter = "create or replace function enter() returns text return set_config('app.%s', '5', false)"
+	d.psql(t, "s0001.migrated", fmt.Sprintf(enter, "tenant"))
+	stay := map[string]*pgx.Conn{
+		"has changed since it logged in": execute(t, d.connect(t, "s0001.migrated"), "select enter()"),
+		"unnamed statement":              d.connect(t, "s0001"),
+	}
+	d.psql(t, "s0001.migrated", fmt.Sprintf(enter, "customer"))
+	for reason, statement := range map[string]string{
+		"put together in the server": "select relay(reverse('5 = tnanet.ppa tes'))",
+		"a temporary slot":           "select pg_create_physical_replication_slot('mine', temporary => true)",
+		"seeded random":              "-- a sample\nset seed to 0.5",
+		"did not wait":               "set synchronous_commit = off",
+		"another time":               "prepare p as select 'now'::timestamptz",
+	} {
+		stay[reason] = execute(t, d.connect(t, "s0001"), statement)
+	}
+	var failing pgconn.Batch
+	failing.ExecParams("select 1 / (random() * 0)::int", nil, nil, nil, nil)
+	failing.ExecParams("delete from payments", nil, nil, nil, nil)
+	expectCode(t, stay["unnamed statement"].PgConn().ExecBatch(t.Context(), &failing).Close(), "22012")
+	bystander := d.connect(t, "s0001")
+
+	d.switchOver(t)
+	for reason, conn := range stay {
+		expectFarewell(t, conn, reason)
+	}
+	execute(t, bystander, "select")
+}
+
+// testSameSession has state that is easily changed on the way, and moves it twice.
+func (d door) testSameSession(t *testing.T) {
+	d.psql(t, "s0001", `create extension pg_trgm; create role lodger;
+		create function thaw() returns text return set_config('app.frozen', 'no', true);
+		create function claused() returns int set app.claused = 1 return 1`)
+	configure := func(value string) {
+		execute(t, d.connect(t, "s0001"), "set app.frozen = ''", "alter system set app.frozen = "+value, "select pg_reload_conf()").Close(t.Context())
+		awaitText(t, func() string { return d.psql(t, "s0001", "select current_setting('app.frozen', true)") }, value)
+	}
+	configure("no")
+	conn := execute(t, d.connect(t, "s0001"), "select set_limit(0.9), claused()", "begin; set local app.local = 5; commit", "set role lodger")
+	d.psql(t, "s0001", "alter role lodger rename to former; create role lodger")
+	for range 2 {
+		d.switchOver(t)
+		execute(t, conn, "select")
+	}
+	expectValue(t, conn, "select format('%s %s %L %L', current_user, show_limit(), current_setting('app.local', true), "+
+		"current_setting('app.claused', true))", "former 0.9 '' ''")
+	configure("yes")
+	awaitText(t, func() (value string) {
+		must(t, conn.QueryRow(t.Context(), "select current_setting('app.frozen')").Scan(&value))
+		return value
+	}, "yes")
+}
+
+// testLoginTrigger has code that runs in a moved session's new backend before the gateway can speak.
+func (d door) testLoginTrigger(t *testing.T) {
+	if d.psql(t, "s0001", "select current_setting('server_version_num')::int < 170000") == "t" {
+		t.Skip("login triggers came with PostgreSQL 17")
+	}
+	d.psql(t, "s0001", "create database greeted")
+	d.psql(t, "s0001.greeted", `create sequence logins; create function greet() returns event_trigger language plpgsql as
+		$$begin if not pg_is_in_recovery() then perform nextval('logins'); set work_mem = 777; end if; end$$;
+		create event trigger greet on login execute function greet()`)
+	asks, undid := d.connect(t, "s0001.greeted"), execute(t, d.connect(t, "s0001.greeted"), "reset work_mem")
+	d.switchOver(t)
+	if _, err := execute(t, asks, "select").Exec(t.Context(), "select lastval()"); !strings.Contains(fmt.Sprint(err), "stay behind") {
+		t.Errorf("lastval gave %v", err)
+	}
+	expectFarewell(t, undid, "other settings")
+}
