@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path"
 	"time"
 
 	"cellmend/api"
@@ -14,6 +15,7 @@ import (
 	"cellmend/internal/mysql/port"
 	"cellmend/internal/mysql/screen"
 	"cellmend/internal/mysql/server"
+	"cellmend/internal/mysql/wire"
 	"cellmend/internal/readgate"
 	"cellmend/internal/sched"
 )
@@ -62,6 +64,7 @@ func (r *run) openService() *port.Service {
 			gate = r.e.reads
 		}
 		r.service, r.stopService = port.NewService(ctx, backend{r}, gate, r.e.opts.Log), stop
+		r.service.Role = wire.RoleIn(path.Base(r.e.opts.Shard), !r.writable)
 		if bound := r.e.opts.MaxStaleness; bound > 0 && !r.writable {
 			judge := freshness.NewJudge(backend{r})
 			r.service.Bound = port.Bound{Judge: judge, MaxStaleness: bound}

@@ -17,6 +17,7 @@ import (
 	"cellmend/internal/mysql/wire"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
+	"cellmend/internal/transport/proxy"
 )
 
 const (
@@ -61,7 +62,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener, route Route)
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for ctx.Err() == nil {
 		if conn, err := listener.Accept(); err == nil {
-			running.Go(func() { g.serve(ctx, conn, route) })
+			running.Go(proxy.Contained(func() { g.serve(ctx, conn, route) }, func() { conn.Close() }))
 		} else {
 			sched.Rest(ctx, retryPause) // It is out of descriptors until some session ends.
 		}
@@ -166,7 +167,7 @@ func (g *Gateway) try(ctx context.Context, route Route, at *client.Location) (_ 
 	for again := true; again; again = sched.Rest(ctx, retryPause) {
 		for _, member := range members {
 			to := &link{at: at, replica: member.GetId()}
-			if err := to.open(ctx, member.GetDbAddr()); err == nil {
+			if err := to.open(ctx, member.GetDbAddr(), wire.RoleIn(route.Shard, route.Follower)); err == nil {
 				return to, nil
 			} else if ctx.Err() == nil {
 				trouble = fmt.Errorf("%s: %w", member.GetId(), err)
@@ -177,7 +178,7 @@ func (g *Gateway) try(ctx context.Context, route Route, at *client.Location) (_ 
 }
 
 // open takes a replica's word that it is full for a greeting, since that is for the client to hear.
-func (l *link) open(ctx context.Context, addr string) (err error) {
+func (l *link) open(ctx context.Context, addr string, wanted wire.Role) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	if l.conn, err = new(net.Dialer).DialContext(ctx, "tcp", addr); err != nil {
@@ -187,6 +188,11 @@ func (l *link) open(ctx context.Context, addr string) (err error) {
 	l.greeting, err = (&wire.Conn{R: l.conn, Limit: maxGreeting}).Read()
 	if err == nil && !wire.IsFailure(l.greeting, wire.TooManyConnections) {
 		err = wire.ErrorIn(l.greeting)
+	}
+	// The record may be stale. A replica that states no role is full, or has yet to be upgraded.
+	var role wire.Role
+	if l.greeting, role = wire.CutRole(l.greeting); err == nil && role != "" && role != wanted {
+		err = fmt.Errorf("it is %s, and not %s", role, wanted)
 	}
 	if err == nil && !keep() {
 		err = ctx.Err()

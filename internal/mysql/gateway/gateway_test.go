@@ -17,11 +17,12 @@ import (
 
 var must = mysqltest.Must
 
-// fleet is a shard whose replicas greet with their names, and are then silent. The one named mute never greets.
+// fleet is a shard whose replicas greet with their names and roles, and are then silent. The one named mute never greets.
 type fleet struct {
-	t      *testing.T
-	cohort []*api.Member
-	at     atomic.Pointer[client.Location]
+	t       *testing.T
+	cohort  []*api.Member
+	at      atomic.Pointer[client.Location]
+	primary atomic.Value
 }
 
 func listen(t *testing.T) net.Listener {
@@ -40,7 +41,7 @@ func newFleet(t *testing.T, primary string) *fleet {
 		go func() {
 			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 				if context.AfterFunc(t.Context(), func() { conn.Close() }); name != "mute" {
-					_ = (&wire.Conn{W: conn}).Begin([]byte(name))
+					_ = (&wire.Conn{W: conn}).Begin(wire.Greeting(name + "\x00").As(wire.RoleIn("", name != f.primary.Load())))
 				}
 			}
 		}()
@@ -50,6 +51,7 @@ func newFleet(t *testing.T, primary string) *fleet {
 }
 
 func (f *fleet) promote(id string) {
+	f.primary.Store(id)
 	if old := f.at.Swap(&client.Location{Record: &api.Record{Primary: id, Cohort: f.cohort}, Superseded: make(chan struct{})}); old != nil {
 		close(old.Superseded)
 	}
@@ -69,7 +71,7 @@ func (f *fleet) connect(route Route, wait time.Duration) *wire.Conn {
 
 func (f *fleet) expect(conn *wire.Conn, end string) {
 	f.t.Helper()
-	if said, err := conn.Read(); !strings.HasSuffix(string(said), end) {
+	if said, err := conn.Read(); !strings.HasSuffix(strings.TrimSuffix(string(said), "\x00"), end) {
 		f.t.Fatalf("the client heard %q, %v", said, err)
 	}
 }
@@ -83,6 +85,16 @@ func TestANewSessionWaitsThroughAFailoverAndEndsAtTheNext(t *testing.T) {
 	f.promote("b")
 	if said, err := conn.Read(); err == nil {
 		t.Fatalf("the client heard %q", said)
+	}
+}
+
+func TestAStaleRouteGivesNoReplicaInAnotherRole(t *testing.T) {
+	f := newFleet(t, "a")
+	f.primary.Store("b")
+	for _, route := range []Route{{}, {Follower: true}} {
+		if said, err := f.connect(route, doubtAfter).Read(); !wire.IsFailure(said, wire.Unavailable) {
+			t.Errorf("the client of %+v heard %q, %v", route, said, err)
+		}
 	}
 }
 

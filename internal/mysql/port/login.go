@@ -39,14 +39,14 @@ type login struct {
 }
 
 // logIn relays a login. It calls proving before the server gets the credentials.
-func (p *Port) logIn(client, server net.Conn, proving func()) (*login, error) {
+func (p *Port) logIn(client, server net.Conn, role wire.Role, proving func()) (*login, error) {
 	deadline := time.Now().Add(loginTimeout)
 	if err := errors.Join(client.SetDeadline(deadline), server.SetDeadline(deadline)); err != nil {
 		return nil, err
 	}
 	l := &login{port: p, client: wire.Conn{R: client, W: client, Limit: maxLoginMessage}}
 	l.server = wire.Conn{R: server, W: server, Limit: maxLoginMessage}
-	if err := l.greet(); err != nil {
+	if err := l.greet(role); err != nil {
 		return nil, err
 	}
 	reply, chosen, err := l.readReply()
@@ -70,7 +70,7 @@ func (p *Port) logIn(client, server net.Conn, proving func()) (*login, error) {
 	return l, l.authenticate()
 }
 
-func (l *login) greet() error {
+func (l *login) greet(role wire.Role) error {
 	message, err := l.server.Read()
 	if err != nil {
 		return err
@@ -81,7 +81,7 @@ func (l *login) greet() error {
 	}
 	greeting.Offer(wire.TLS, withdrawn)
 	l.nonce, l.id = greeting.Nonce(), greeting.Session()
-	return l.client.Begin(greeting)
+	return l.client.Begin(greeting.As(role))
 }
 
 func (l *login) readReply() ([]byte, wire.Capabilities, error) {

@@ -66,6 +66,8 @@ type Service struct {
 	holder   holder
 	// Moves lets its transactions end before a planned move.
 	Moves quiesce.Quiescer
+	// Role is what its clients are told, and must be set before any comes.
+	Role wire.Role
 	// Bound may be set before it runs.
 	Bound   Bound
 	clients atomic.Int64
@@ -173,7 +175,7 @@ func (p *Port) serve(ctx context.Context, arrivals *arrival.Meter, conn net.Conn
 	defer socket.Close()
 	defer context.AfterFunc(pump.Context(), func() { _, _ = conn.Close(), socket.Close() })()
 	server := proxy.NewSocket(socket)
-	in, err := p.logIn(client, server, arrived.Proving)
+	in, err := p.logIn(client, server, service.Role, arrived.Proving)
 	if err != nil {
 		return
 	}
