@@ -1,10 +1,12 @@
 package main
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"cellmend/internal/lab"
@@ -14,7 +16,8 @@ import (
 func TestShardsThatAreAlike(t *testing.T) {
 	t.Parallel()
 	d := startFleet(t).startGateway(t)
-	_ = t.Run("declared", d.testDeclaredObjects) && t.Run("exec", d.testExec)
+	_ = t.Run("declared", d.testDeclaredObjects) && t.Run("exec", d.testExec) && t.Run("exec of text", d.testExecOfText) &&
+		t.Run("exec beside an index", d.testExecBesideAnIndex) && t.Run("interrupted exec", d.testExecInterrupted)
 }
 
 func expectWords(t *testing.T, said string, wanted ...string) {
@@ -57,17 +60,22 @@ func (d door) testDeclaredObjects(t *testing.T) {
 	expectWords(t, said, "no shard of the group")
 }
 
-func (d door) testExec(t *testing.T) {
-	command := func(args ...string) []string {
-		return append([]string{"exec", "cohort-of-3", "--config", d.configPath, "--database", "shop"}, args...)
-	}
-	run := func(succeeds bool, args ...string) string {
-		said, err := exec.CommandContext(t.Context(), filepath.Join(d.Programs(), "cellmend-postgres"), command(args...)...).CombinedOutput()
+// executor returns what runs exec on some shards, and gives its output.
+func (d door) executor(t *testing.T, shards string) func(succeeds bool, args ...string) string {
+	return func(succeeds bool, args ...string) string {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		command := append([]string{"exec", shards, "--config", d.configPath, "--database", "shop"}, args...)
+		said, err := exec.CommandContext(ctx, filepath.Join(d.Programs(), "cellmend-postgres"), command...).CombinedOutput()
 		if (err == nil) != succeeds {
 			t.Errorf("%v ended with %v: %s", args, err, said)
 		}
 		return string(said)
 	}
+}
+
+func (d door) testExec(t *testing.T) {
+	run := d.executor(t, "cohort-of-3")
 	expectWords(t, run(false, "--command", "create table paid (n int)"), "read-only")
 
 	d.psql(t, "s0002.shop", "create table paid ()")
@@ -93,4 +101,53 @@ func (d door) testExec(t *testing.T) {
 	d.inject(t, lab.Kill, d.record(t, "s0001").GetPrimary())
 	<-ended
 	expectWords(t, run(true, "--role", "app", "--command", "select sum(n), null from paid"), "s0001\t11\t\\N", "s0002\t11", "s0003\t11")
+}
+
+func (d door) testExecOfText(t *testing.T) {
+	run := d.executor(t, "s0001")
+	expectWords(t, run(true, "--command", "select length('a\r\nb')"), "s0001\t4")
+
+	// It fails before it has left its transaction, so it can simply be repeated.
+	early := []string{"--name", "early", "--command", "select 1/0; rollback"}
+	expectWords(t, run(false, early...), "division by zero")
+	expectWords(t, run(false, early...), "division by zero")
+}
+
+// testExecInterrupted has scripts wait for a lock that only a failover takes away.
+func (d door) testExecInterrupted(t *testing.T) {
+	run := d.executor(t, "s0001")
+	interrupted := func(fault lab.Action, succeeds bool, args ...string) string {
+		execute(t, d.connect(t, "s0001.shop"), "select pg_advisory_lock(7)")
+		ended := make(chan string, 1)
+		go func() { ended <- run(succeeds, args...) }()
+		awaitText(t, func() string { return d.psql(t, "s0001", "select wait_event from pg_stat_activity") }, "advisory")
+		defer d.awaitHealth(t)
+		defer d.awaitServers(t, "s0001")
+		defer d.inject(t, fault, d.record(t, "s0001").GetPrimary())()
+		return <-ended
+	}
+	const credit, waits = "insert into credits values (1);", "select pg_advisory_lock(7)"
+	d.psql(t, "s0001.shop", "create table credits (n int)")
+	d.awaitServers(t, "s0001")
+	expectWords(t, interrupted(lab.Kill, false, "--name", "credit", "--command", "rollback; begin;"+credit+"commit;"+waits), "--again")
+	expectWords(t, interrupted(lab.Kill, false, "--name", "credit", "--again", "--command", credit+"commit;"+waits), "--again")
+	interrupted(lab.Freeze, true, "--name", "credit", "--again", "--command", credit+waits)
+	expectWords(t, run(true, "--command", "select count(*) from credits"), "s0001\t3")
+}
+
+func (d door) testExecBesideAnIndex(t *testing.T) {
+	run := d.executor(t, "s0001")
+	activity := func() string {
+		return d.psql(t, "s0001", "select wait_event, query from pg_stat_activity where application_name = 'cellmend_exec'")
+	}
+	writer := execute(t, d.connect(t, "s0001.shop"), "begin", "insert into paid values (0)")
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() {
+		run(true, "--name", "index", "--no-transaction", "--command", "create index concurrently on paid (n)")
+	})
+	awaitText(t, activity, "virtualxid")
+	running.Go(func() { run(true, "--name", "second", "--command", "select") })
+	awaitText(t, activity, "advisory_lock")
+	execute(t, writer, "commit")
 }

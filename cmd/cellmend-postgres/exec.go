@@ -108,7 +108,7 @@ func (f *execFlags) prepare(input io.Reader) error {
 		input = file
 	}
 	content, err := io.ReadAll(io.LimitReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), maxScriptBytes+1))
-	switch f.SQL = strings.ReplaceAll(string(content), "\r\n", "\n"); {
+	switch f.SQL = string(content); {
 	case err != nil:
 		return err
 	case len(content) > maxScriptBytes:
@@ -129,12 +129,12 @@ func (f *execFlags) run(cmd *cobra.Command, agents *operator.Client, cfg *config
 	if f.Shards, err = chooseShards(cmd.Context(), agents, cfg, names); err != nil {
 		return err
 	}
-	f.Connect = func(ctx context.Context, name string) (*pgconn.PgConn, error) {
+	f.Record = func(ctx context.Context, name string) (*api.Record, error) {
 		report, err := agents.Shard(ctx, name)
-		if err != nil {
-			return nil, err
-		}
-		return f.logIn(ctx, cfg, report.GetInspection().GetRecord(), password)
+		return report.GetInspection().GetRecord(), err
+	}
+	f.Connect = func(ctx context.Context, record *api.Record) (*pgconn.PgConn, error) {
+		return f.logIn(ctx, cfg, record, password)
 	}
 	lines := cmd.OutOrStdout()
 	if f.asJSON {

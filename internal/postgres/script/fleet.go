@@ -10,11 +10,14 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
+	"cellmend/api"
 	"cellmend/internal/sched"
 )
 
 const (
 	retryEvery = 200 * time.Millisecond
+	// watchEvery is how often a session's shard is asked whether it has another primary.
+	watchEvery = time.Second
 	// maxSessions bounds the times that a script is begun on a shard, since it may be what brings the primary down.
 	maxSessions = 3
 )
@@ -22,8 +25,9 @@ const (
 // Fleet says where and how widely a script runs.
 type Fleet struct {
 	Shards []string
-	// Connect logs in at a shard's present primary.
-	Connect func(ctx context.Context, shard string) (*pgconn.PgConn, error)
+	// Record returns a shard's present one, and Connect logs in at a record's primary.
+	Record  func(ctx context.Context, shard string) (*api.Record, error)
+	Connect func(context.Context, *api.Record) (*pgconn.PgConn, error)
 	// Patience is how long a shard may take no session.
 	Patience time.Duration
 	AtOnce   int
@@ -68,20 +72,48 @@ func (f *Fleet) Run(ctx context.Context, s *Script) []Result {
 
 // runOnShard follows the shard's primary through a move or a failover.
 func (f *Fleet) runOnShard(ctx context.Context, s *Script, shard string) (result Result) {
+	run := &shardRun{Script: s}
 	for sessions, reached := 0, time.Now(); ; {
-		conn, err := f.Connect(ctx, shard)
+		var conn *pgconn.PgConn
+		record, err := f.Record(ctx, shard)
 		if err == nil {
-			result, err = s.runOn(ctx, conn)
-			_ = conn.Close(ctx) // its outcome is known, or is found by the next session
+			conn, err = f.Connect(ctx, record)
+		}
+		if err == nil {
+			result, err = f.runAtPrimary(ctx, run, record, conn)
 			sessions, reached = sessions+1, time.Now()
 		}
 		if result.Shard = shard; err == nil {
 			return result
 		}
 		if spent := sessions >= maxSessions || time.Since(reached) > f.Patience; spent || lasting(err) || !sched.Rest(ctx, retryEvery) {
-			return Result{Shard: shard, Outcome: Failed, Error: err.Error()}
+			return Result{Shard: shard, Outcome: Failed, Error: err.Error() + run.caveat}
 		}
 	}
+}
+
+var errDeposed = errors.New("its primary was replaced")
+
+// runAtPrimary gives the session up once the shard has another primary, since one that has frozen would never end it.
+func (f *Fleet) runAtPrimary(ctx context.Context, run *shardRun, record *api.Record, conn *pgconn.PgConn) (Result, error) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watching.Go(func() {
+		for sched.Rest(ctx, watchEvery) {
+			now, err := f.Record(ctx, record.GetShard())
+			if err == nil && now.GetTerm() > record.GetTerm() && now.GetPrimary() != record.GetPrimary() {
+				cancel(errDeposed)
+			}
+		}
+	})
+	result, err := run.runOn(ctx, conn)
+	_ = conn.Close(ctx) // its outcome is known, or is found by the next session
+	if errors.Is(err, context.Canceled) {
+		err = context.Cause(ctx)
+	}
+	return result, err
 }
 
 // lasting reports whether an error is anything but the loss of a session or of a primary.

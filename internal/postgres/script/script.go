@@ -2,14 +2,15 @@
 //
 // A script with a name runs once on each. Its name is recorded in the shard's own database, in the transaction that runs it. So
 // whatever is killed or fails over meanwhile, a later run finds either the record and the script's effects, or neither.
+// A script that ends that transaction itself is recorded as begun before any of it can take effect. That is in ledger.go.
 package script
 
 import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -25,8 +26,10 @@ type Script struct {
 	Name string
 	// Role, if set, is the one that runs it and owns what it makes.
 	Role string
-	// NoTransaction is for a statement that can't run in one. Again runs a script of which only a part may have taken effect.
-	NoTransaction, Again bool
+	// NoTransaction is for a statement that can't run in one.
+	NoTransaction bool
+	// Again runs it once more where an earlier run was cut short, and only a part may have taken effect.
+	Again bool
 }
 
 // Outcome is how a script went on one shard.
@@ -53,16 +56,6 @@ type Result struct {
 // refusal is a failure that another try would only repeat.
 type refusal struct{ error }
 
-const (
-	// openLedger takes a lock that lasts as long as the session, so it also waits for a backend that a killed run has left at work.
-	openLedger = "select pg_catalog.pg_advisory_lock(pg_catalog.hashtext('cellmend'), pg_catalog.hashtext('scripts'))"
-	makeLedger = `create schema if not exists cellmend;
-		create table if not exists cellmend.scripts (name text primary key, digest text not null, finished timestamptz)`
-	findEntry = "select digest, finished is not null from cellmend.scripts where name = $1"
-	putEntry  = `insert into cellmend.scripts values ($1, $2, case when $3 then pg_catalog.now() end)
-		on conflict (name) do update set digest = excluded.digest, finished = excluded.finished`
-)
-
 // digest is the same however the file's lines end.
 func (s *Script) digest() string {
 	return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.TrimSpace(strings.ReplaceAll(s.SQL, "\r\n", "\n")))))
@@ -73,6 +66,8 @@ type session struct {
 	ctx  context.Context
 	conn *pgconn.PgConn
 	err  error
+	// left says that the script has been heard to end a transaction, or to go back to a savepoint.
+	left bool
 }
 
 func (s *session) do(statements string) {
@@ -95,36 +90,13 @@ func (s *session) ask(statement string, parameters ...string) [][][]byte {
 }
 
 // runOn leaves any transaction that has failed to the caller, who closes the connection.
-func (s *Script) runOn(ctx context.Context, conn *pgconn.PgConn) (Result, error) {
+func (r *shardRun) runOn(ctx context.Context, conn *pgconn.PgConn) (Result, error) {
 	in := &session{ctx: ctx, conn: conn}
-	if s.Name == "" {
-		in.do("set default_transaction_read_only = on")
-		result := s.execute(in)
-		return result, in.err
+	if r.Name != "" {
+		return r.runOnce(in)
 	}
-	in.do(openLedger)
-	in.do(makeLedger)
-	if entry := in.ask(findEntry, s.Name); len(entry) > 0 {
-		switch same, finished := string(entry[0][0]) == s.digest(), string(entry[0][1]) == "t"; {
-		case finished && same:
-			return Result{Outcome: DoneBefore}, nil
-		case finished:
-			return Result{}, refusal{errors.New("other SQL has run here under this name: give this script a name of its own")}
-		case !s.Again:
-			const why = "it was cut short outside a transaction, so some of it may have taken effect: look, and add --again"
-			return Result{}, refusal{errors.New(why)}
-		}
-	}
-	if !s.NoTransaction {
-		in.do("begin")
-	}
-	// This entry is seen only if there is no transaction, or the script itself commits.
-	in.ask(putEntry, s.Name, s.digest(), "false")
-	result := s.execute(in)
-	in.do("reset role")
-	if in.ask(putEntry, s.Name, s.digest(), "true"); conn.TxStatus() != 'I' {
-		in.do("commit")
-	}
+	in.do("set default_transaction_read_only = on")
+	result := r.execute(in)
 	return result, in.err
 }
 
@@ -136,6 +108,7 @@ func (s *Script) execute(in *session) Result {
 	answers := in.conn.Exec(in.ctx, s.SQL)
 	for answers.NextResult() {
 		result = read(answers.ResultReader())
+		in.left = in.left || slices.Contains([]string{"COMMIT", "ROLLBACK", "PREPARE TRANSACTION"}, result.Tag)
 	}
 	in.err = answers.Close()
 	return result

@@ -1,0 +1,117 @@
+package script
+
+import (
+	"errors"
+	"regexp"
+
+	"cellmend/internal/sched"
+)
+
+const (
+	// lockLedger takes a lock that lasts as long as the session, so it also fails while a backend of a killed run is still at work.
+	lockLedger = "select pg_catalog.pg_try_advisory_lock(pg_catalog.hashtext('cellmend'), pg_catalog.hashtext('scripts'))"
+	makeLedger = `create schema if not exists cellmend;
+		create table if not exists cellmend.scripts (name text primary key, digest text not null, finished timestamptz)`
+	findEntry = "select digest, finished is not null, xmin from cellmend.scripts where name = $1"
+	// beginEntry replaces only the version of the entry that was found, since a script that is running may have given up the lock.
+	beginEntry = `insert into cellmend.scripts values ($1, $2) on conflict (name)
+		do update set digest = excluded.digest where scripts.xmin::pg_catalog.text = $3 returning name`
+	finishEntry = `insert into cellmend.scripts values ($1, $2, pg_catalog.now())
+		on conflict (name) do update set digest = excluded.digest, finished = excluded.finished`
+	dropEntry = "delete from cellmend.scripts where name = $1"
+)
+
+const (
+	partly    = "some of it may have taken effect: look, and add --again"
+	uncertain = "it may have taken effect: the same command finds out, and does not repeat it"
+)
+
+// rollsBack matches each command that ends a transaction with no commit.
+// The text is not parsed, so a match may be only in a string or a comment.
+var rollsBack = regexp.MustCompile(`(?is)(?:^|;)` + blank + `*(?:abort|rollback|prepare` + blank + `+transaction)\b`)
+
+// toSavepoint matches the start of a ROLLBACK that ends no transaction.
+var toSavepoint = regexp.MustCompile(`(?i)rollback[ \t]+to\b`)
+
+const blank = `(?:[\s\v]|--[^\r\n]*[\r\n]|/\*.*\*/)`
+
+// mayUndoEntry reports whether an entry in the script's own transaction could be gone while some of the script has taken effect.
+func (s *Script) mayUndoEntry() bool {
+	return rollsBack.MatchString(toSavepoint.ReplaceAllString(s.SQL, "to"))
+}
+
+// shardRun is one command's work on one shard, which may take several sessions.
+type shardRun struct {
+	*Script
+	// looked says that a session has read the ledger, and earlier is the version of the entry that the first one found, if any.
+	// Again covers only that, and not an entry that this command has left.
+	looked  bool
+	earlier string
+	// caveat is what to add to an error, about what may have taken effect in spite of it.
+	caveat string
+}
+
+func (r *shardRun) runOnce(in *session) (Result, error) {
+	in.lock()
+	in.do(makeLedger)
+	var digest, finished, version string
+	if entry := in.ask(findEntry, r.Name); in.err != nil {
+		return Result{}, in.err
+	} else if len(entry) > 0 {
+		digest, finished, version = string(entry[0][0]), string(entry[0][1]), string(entry[0][2])
+	}
+	if r.caveat = ""; !r.looked {
+		r.looked, r.earlier = true, version
+	}
+	switch {
+	case finished == "t" && digest == r.digest():
+		return Result{Outcome: DoneBefore}, nil
+	case finished == "t":
+		return Result{}, refusal{errors.New("other SQL has run here under this name: give this script a name of its own")}
+	case version != "" && (!r.Again || version != r.earlier):
+		return Result{}, refusal{errors.New("it was cut short outside a transaction, so " + partly)}
+	}
+	return r.runRecorded(in, version)
+}
+
+// lock holds no snapshot while it waits, since a CREATE INDEX CONCURRENTLY of the lock's holder would wait for that in turn.
+func (s *session) lock() {
+	for taken := s.ask(lockLedger); s.err == nil && string(taken[0][0]) != "t"; taken = s.ask(lockLedger) {
+		sched.Rest(s.ctx, retryEvery)
+	}
+}
+
+// runRecorded takes the version of the unfinished entry that it is to replace, if there is one.
+func (r *shardRun) runRecorded(in *session, version string) (Result, error) {
+	// An entry in the transaction is seen unfinished only if the script itself commits. One before it is seen whatever happens.
+	apart := r.NoTransaction || r.mayUndoEntry()
+	if !apart {
+		in.do("begin")
+	}
+	if begun := in.ask(beginEntry, r.Name, r.digest(), version); in.err != nil {
+		return Result{}, in.err
+	} else if len(begun) == 0 {
+		return Result{}, errors.New("another command has run it meanwhile")
+	}
+	if apart && !r.NoTransaction {
+		in.do("begin")
+	}
+	result := r.execute(in)
+	in.do("reset session authorization; reset role; reset synchronous_commit")
+	in.ask(finishEntry, r.Name, r.digest())
+	if in.conn.TxStatus() != 'I' {
+		in.do("commit")
+	}
+	switch {
+	case apart && !r.NoTransaction && !in.left && in.conn.TxStatus() == 'E' && version == "":
+		// It has failed in its first transaction, so none of it has taken effect. An entry that can't be dropped only asks for --again.
+		tidy := &session{ctx: in.ctx, conn: in.conn}
+		tidy.do("rollback")
+		tidy.ask(dropEntry, r.Name)
+	case apart || in.left:
+		r.caveat = "; " + partly
+	case !lasting(in.err):
+		r.caveat = "; " + uncertain
+	}
+	return result, in.err
+}
