@@ -7,7 +7,7 @@ func (s *Spec) DeclarationFor(replica string) *Declaration {
 	if trial := s.GetTrial(); trial != nil && trial.GetTrialOn() == replica {
 		return trial
 	}
-	return s.GetDeclaration().ForReport(ReportOf(replica))
+	return s.GetDeclaration()
 }
 
 // Same reports whether two declarations ask for the same, whatever their revisions. Nil asks for nothing.
@@ -17,9 +17,6 @@ func (d *Declaration) Same(other *Declaration) bool {
 
 // NeedsLevel4 names a key of the fleet file that no program of 0.3 can honour, if the declaration has one.
 func (d *Declaration) NeedsLevel4() string {
-	if len(d.GetReports()) > 0 {
-		return "reports"
-	}
 	if d.GetClientAuthority() != nil {
 		return "client-certificates"
 	}

@@ -36,10 +36,6 @@ type Declaration struct {
 	TrialOn string `protobuf:"bytes,5,opt,name=trial_on,json=trialOn,proto3" json:"trial_on,omitempty"`
 	// What the primary makes inside the database. It needs no trial.
 	Objects *Objects `protobuf:"bytes,40,opt,name=objects,proto3" json:"objects,omitempty"`
-	// The shard's kinds of replica for reports, sorted by name. They need no trial, since no member is affected.
-	Reports []*Report `protobuf:"bytes,60,rep,name=reports,proto3" json:"reports,omitempty"`
-	// How long the replica waits before it applies a commit. Only Spec.DeclarationFor sets it, from the replica's own Report.
-	DelayMs uint32 `protobuf:"varint,61,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
 	// Absent unless the access rules may ask clients for certificates.
 	ClientAuthority *ClientAuthority `protobuf:"bytes,62,opt,name=client_authority,json=clientAuthority,proto3" json:"client_authority,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -118,87 +114,11 @@ func (x *Declaration) GetObjects() *Objects {
 	return nil
 }
 
-func (x *Declaration) GetReports() []*Report {
-	if x != nil {
-		return x.Reports
-	}
-	return nil
-}
-
-func (x *Declaration) GetDelayMs() uint32 {
-	if x != nil {
-		return x.DelayMs
-	}
-	return 0
-}
-
 func (x *Declaration) GetClientAuthority() *ClientAuthority {
 	if x != nil {
 		return x.ClientAuthority
 	}
 	return nil
-}
-
-// Report is how one kind of replica for reports differs from the shard's others.
-type Report struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Each is name=value, and takes the place of the shard's setting of that name.
-	Settings      []string `protobuf:"bytes,2,rep,name=settings,proto3" json:"settings,omitempty"`
-	DelayMs       uint32   `protobuf:"varint,3,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Report) Reset() {
-	*x = Report{}
-	mi := &file_declaration_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Report) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Report) ProtoMessage() {}
-
-func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_declaration_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Report.ProtoReflect.Descriptor instead.
-func (*Report) Descriptor() ([]byte, []int) {
-	return file_declaration_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Report) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Report) GetSettings() []string {
-	if x != nil {
-		return x.Settings
-	}
-	return nil
-}
-
-func (x *Report) GetDelayMs() uint32 {
-	if x != nil {
-		return x.DelayMs
-	}
-	return 0
 }
 
 // ClientAuthority is who vouches for the certificates of a database's clients. All is in DER.
@@ -212,7 +132,7 @@ type ClientAuthority struct {
 
 func (x *ClientAuthority) Reset() {
 	*x = ClientAuthority{}
-	mi := &file_declaration_proto_msgTypes[2]
+	mi := &file_declaration_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +144,7 @@ func (x *ClientAuthority) String() string {
 func (*ClientAuthority) ProtoMessage() {}
 
 func (x *ClientAuthority) ProtoReflect() protoreflect.Message {
-	mi := &file_declaration_proto_msgTypes[2]
+	mi := &file_declaration_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +157,7 @@ func (x *ClientAuthority) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientAuthority.ProtoReflect.Descriptor instead.
 func (*ClientAuthority) Descriptor() ([]byte, []int) {
-	return file_declaration_proto_rawDescGZIP(), []int{2}
+	return file_declaration_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ClientAuthority) GetCertificates() [][]byte {
@@ -268,17 +188,14 @@ type Declared struct {
 	// This run has compared a running database with this revision, so the lists are whole.
 	Checked bool `protobuf:"varint,5,opt,name=checked,proto3" json:"checked,omitempty"`
 	// From a primary: its data may depend on something that the declaration allows, so a change is best tried on this shard.
-	ReliedOn bool `protobuf:"varint,6,opt,name=relied_on,json=reliedOn,proto3" json:"relied_on,omitempty"`
-	// The names of the declaration's reports, and its delay_ms.
-	Reports       []string `protobuf:"bytes,60,rep,name=reports,proto3" json:"reports,omitempty"`
-	DelayMs       uint32   `protobuf:"varint,61,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	ReliedOn      bool `protobuf:"varint,6,opt,name=relied_on,json=reliedOn,proto3" json:"relied_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Declared) Reset() {
 	*x = Declared{}
-	mi := &file_declaration_proto_msgTypes[3]
+	mi := &file_declaration_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +207,7 @@ func (x *Declared) String() string {
 func (*Declared) ProtoMessage() {}
 
 func (x *Declared) ProtoReflect() protoreflect.Message {
-	mi := &file_declaration_proto_msgTypes[3]
+	mi := &file_declaration_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +220,7 @@ func (x *Declared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declared.ProtoReflect.Descriptor instead.
 func (*Declared) Descriptor() ([]byte, []int) {
-	return file_declaration_proto_rawDescGZIP(), []int{3}
+	return file_declaration_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Declared) GetRevision() uint64 {
@@ -348,20 +265,6 @@ func (x *Declared) GetReliedOn() bool {
 	return false
 }
 
-func (x *Declared) GetReports() []string {
-	if x != nil {
-		return x.Reports
-	}
-	return nil
-}
-
-func (x *Declared) GetDelayMs() uint32 {
-	if x != nil {
-		return x.DelayMs
-	}
-	return 0
-}
-
 // Objects are the roles and databases that each shard of a group has. Both lists are sorted by name.
 type Objects struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -373,7 +276,7 @@ type Objects struct {
 
 func (x *Objects) Reset() {
 	*x = Objects{}
-	mi := &file_declaration_proto_msgTypes[4]
+	mi := &file_declaration_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +288,7 @@ func (x *Objects) String() string {
 func (*Objects) ProtoMessage() {}
 
 func (x *Objects) ProtoReflect() protoreflect.Message {
-	mi := &file_declaration_proto_msgTypes[4]
+	mi := &file_declaration_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +301,7 @@ func (x *Objects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Objects.ProtoReflect.Descriptor instead.
 func (*Objects) Descriptor() ([]byte, []int) {
-	return file_declaration_proto_rawDescGZIP(), []int{4}
+	return file_declaration_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Objects) GetRoles() []*DeclaredRole {
@@ -429,7 +332,7 @@ type DeclaredRole struct {
 
 func (x *DeclaredRole) Reset() {
 	*x = DeclaredRole{}
-	mi := &file_declaration_proto_msgTypes[5]
+	mi := &file_declaration_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +344,7 @@ func (x *DeclaredRole) String() string {
 func (*DeclaredRole) ProtoMessage() {}
 
 func (x *DeclaredRole) ProtoReflect() protoreflect.Message {
-	mi := &file_declaration_proto_msgTypes[5]
+	mi := &file_declaration_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +357,7 @@ func (x *DeclaredRole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclaredRole.ProtoReflect.Descriptor instead.
 func (*DeclaredRole) Descriptor() ([]byte, []int) {
-	return file_declaration_proto_rawDescGZIP(), []int{5}
+	return file_declaration_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeclaredRole) GetName() string {
@@ -497,7 +400,7 @@ type DeclaredDatabase struct {
 
 func (x *DeclaredDatabase) Reset() {
 	*x = DeclaredDatabase{}
-	mi := &file_declaration_proto_msgTypes[6]
+	mi := &file_declaration_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +412,7 @@ func (x *DeclaredDatabase) String() string {
 func (*DeclaredDatabase) ProtoMessage() {}
 
 func (x *DeclaredDatabase) ProtoReflect() protoreflect.Message {
-	mi := &file_declaration_proto_msgTypes[6]
+	mi := &file_declaration_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +425,7 @@ func (x *DeclaredDatabase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclaredDatabase.ProtoReflect.Descriptor instead.
 func (*DeclaredDatabase) Descriptor() ([]byte, []int) {
-	return file_declaration_proto_rawDescGZIP(), []int{6}
+	return file_declaration_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeclaredDatabase) GetName() string {
@@ -550,24 +453,18 @@ var File_declaration_proto protoreflect.FileDescriptor
 
 const file_declaration_proto_rawDesc = "" +
 	"\n" +
-	"\x11declaration.proto\x12\vcellmend.v1\"\xd3\x02\n" +
+	"\x11declaration.proto\x12\vcellmend.v1\"\x89\x02\n" +
 	"\vDeclaration\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettings\x12\x16\n" +
 	"\x06access\x18\x03 \x03(\tR\x06access\x12\x16\n" +
 	"\x06locale\x18\x04 \x01(\tR\x06locale\x12\x19\n" +
 	"\btrial_on\x18\x05 \x01(\tR\atrialOn\x12.\n" +
-	"\aobjects\x18( \x01(\v2\x14.cellmend.v1.ObjectsR\aobjects\x12-\n" +
-	"\areports\x18< \x03(\v2\x13.cellmend.v1.ReportR\areports\x12\x19\n" +
-	"\bdelay_ms\x18= \x01(\rR\adelayMs\x12G\n" +
-	"\x10client_authority\x18> \x01(\v2\x1c.cellmend.v1.ClientAuthorityR\x0fclientAuthority\"S\n" +
-	"\x06Report\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsettings\x18\x02 \x03(\tR\bsettings\x12\x19\n" +
-	"\bdelay_ms\x18\x03 \x01(\rR\adelayMs\"`\n" +
+	"\aobjects\x18( \x01(\v2\x14.cellmend.v1.ObjectsR\aobjects\x12G\n" +
+	"\x10client_authority\x18> \x01(\v2\x1c.cellmend.v1.ClientAuthorityR\x0fclientAuthority\"`\n" +
 	"\x0fClientAuthority\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12)\n" +
-	"\x10revocation_lists\x18\x02 \x03(\fR\x0frevocationLists\"\xef\x01\n" +
+	"\x10revocation_lists\x18\x02 \x03(\fR\x0frevocationLists\"\xba\x01\n" +
 	"\bDeclared\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05drift\x18\x02 \x03(\tR\x05drift\x12\x1e\n" +
@@ -576,9 +473,7 @@ const file_declaration_proto_rawDesc = "" +
 	"objections\x12%\n" +
 	"\x0eawaits_restart\x18\x04 \x03(\tR\rawaitsRestart\x12\x18\n" +
 	"\achecked\x18\x05 \x01(\bR\achecked\x12\x1b\n" +
-	"\trelied_on\x18\x06 \x01(\bR\breliedOn\x12\x18\n" +
-	"\areports\x18< \x03(\tR\areports\x12\x19\n" +
-	"\bdelay_ms\x18= \x01(\rR\adelayMs\"w\n" +
+	"\trelied_on\x18\x06 \x01(\bR\breliedOn\"w\n" +
 	"\aObjects\x12/\n" +
 	"\x05roles\x18\x01 \x03(\v2\x19.cellmend.v1.DeclaredRoleR\x05roles\x12;\n" +
 	"\tdatabases\x18\x02 \x03(\v2\x1d.cellmend.v1.DeclaredDatabaseR\tdatabases\"{\n" +
@@ -608,27 +503,25 @@ func file_declaration_proto_rawDescGZIP() []byte {
 	return file_declaration_proto_rawDescData
 }
 
-var file_declaration_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_declaration_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_declaration_proto_goTypes = []any{
 	(*Declaration)(nil),      // 0: cellmend.v1.Declaration
-	(*Report)(nil),           // 1: cellmend.v1.Report
-	(*ClientAuthority)(nil),  // 2: cellmend.v1.ClientAuthority
-	(*Declared)(nil),         // 3: cellmend.v1.Declared
-	(*Objects)(nil),          // 4: cellmend.v1.Objects
-	(*DeclaredRole)(nil),     // 5: cellmend.v1.DeclaredRole
-	(*DeclaredDatabase)(nil), // 6: cellmend.v1.DeclaredDatabase
+	(*ClientAuthority)(nil),  // 1: cellmend.v1.ClientAuthority
+	(*Declared)(nil),         // 2: cellmend.v1.Declared
+	(*Objects)(nil),          // 3: cellmend.v1.Objects
+	(*DeclaredRole)(nil),     // 4: cellmend.v1.DeclaredRole
+	(*DeclaredDatabase)(nil), // 5: cellmend.v1.DeclaredDatabase
 }
 var file_declaration_proto_depIdxs = []int32{
-	4, // 0: cellmend.v1.Declaration.objects:type_name -> cellmend.v1.Objects
-	1, // 1: cellmend.v1.Declaration.reports:type_name -> cellmend.v1.Report
-	2, // 2: cellmend.v1.Declaration.client_authority:type_name -> cellmend.v1.ClientAuthority
-	5, // 3: cellmend.v1.Objects.roles:type_name -> cellmend.v1.DeclaredRole
-	6, // 4: cellmend.v1.Objects.databases:type_name -> cellmend.v1.DeclaredDatabase
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 0: cellmend.v1.Declaration.objects:type_name -> cellmend.v1.Objects
+	1, // 1: cellmend.v1.Declaration.client_authority:type_name -> cellmend.v1.ClientAuthority
+	4, // 2: cellmend.v1.Objects.roles:type_name -> cellmend.v1.DeclaredRole
+	5, // 3: cellmend.v1.Objects.databases:type_name -> cellmend.v1.DeclaredDatabase
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_declaration_proto_init() }
@@ -642,7 +535,7 @@ func file_declaration_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_declaration_proto_rawDesc), len(file_declaration_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

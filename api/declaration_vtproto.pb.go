@@ -28,7 +28,6 @@ func (m *Declaration) CloneVT() *Declaration {
 	r.Locale = m.Locale
 	r.TrialOn = m.TrialOn
 	r.Objects = m.Objects.CloneVT()
-	r.DelayMs = m.DelayMs
 	r.ClientAuthority = m.ClientAuthority.CloneVT()
 	if rhs := m.Settings; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -40,13 +39,6 @@ func (m *Declaration) CloneVT() *Declaration {
 		copy(tmpContainer, rhs)
 		r.Access = tmpContainer
 	}
-	if rhs := m.Reports; rhs != nil {
-		tmpContainer := make([]*Report, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Reports = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -55,29 +47,6 @@ func (m *Declaration) CloneVT() *Declaration {
 }
 
 func (m *Declaration) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *Report) CloneVT() *Report {
-	if m == nil {
-		return (*Report)(nil)
-	}
-	r := new(Report)
-	r.Name = m.Name
-	r.DelayMs = m.DelayMs
-	if rhs := m.Settings; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Settings = tmpContainer
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *Report) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -123,7 +92,6 @@ func (m *Declared) CloneVT() *Declared {
 	r.Revision = m.Revision
 	r.Checked = m.Checked
 	r.ReliedOn = m.ReliedOn
-	r.DelayMs = m.DelayMs
 	if rhs := m.Drift; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -138,11 +106,6 @@ func (m *Declared) CloneVT() *Declared {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.AwaitsRestart = tmpContainer
-	}
-	if rhs := m.Reports; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Reports = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -272,26 +235,6 @@ func (this *Declaration) EqualVT(that *Declaration) bool {
 	if !this.Objects.EqualVT(that.Objects) {
 		return false
 	}
-	if len(this.Reports) != len(that.Reports) {
-		return false
-	}
-	for i, vx := range this.Reports {
-		vy := that.Reports[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Report{}
-			}
-			if q == nil {
-				q = &Report{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.DelayMs != that.DelayMs {
-		return false
-	}
 	if !this.ClientAuthority.EqualVT(that.ClientAuthority) {
 		return false
 	}
@@ -300,37 +243,6 @@ func (this *Declaration) EqualVT(that *Declaration) bool {
 
 func (this *Declaration) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Declaration)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *Report) EqualVT(that *Report) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Name != that.Name {
-		return false
-	}
-	if len(this.Settings) != len(that.Settings) {
-		return false
-	}
-	for i, vx := range this.Settings {
-		vy := that.Settings[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.DelayMs != that.DelayMs {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Report) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Report)
 	if !ok {
 		return false
 	}
@@ -410,18 +322,6 @@ func (this *Declared) EqualVT(that *Declared) bool {
 		return false
 	}
 	if this.ReliedOn != that.ReliedOn {
-		return false
-	}
-	if len(this.Reports) != len(that.Reports) {
-		return false
-	}
-	for i, vx := range this.Reports {
-		vy := that.Reports[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.DelayMs != that.DelayMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -597,27 +497,6 @@ func (m *Declaration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
-	if m.DelayMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayMs))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe8
-	}
-	if len(m.Reports) > 0 {
-		for iNdEx := len(m.Reports) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Reports[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x3
-			i--
-			dAtA[i] = 0xe2
-		}
-	}
 	if m.Objects != nil {
 		size, err := m.Objects.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -666,60 +545,6 @@ func (m *Declaration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
 		i--
 		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *Report) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Report) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.DelayMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayMs))
-		i--
-		dAtA[i] = 0x18
-	}
-	if len(m.Settings) > 0 {
-		for iNdEx := len(m.Settings) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Settings[iNdEx])
-			copy(dAtA[i:], m.Settings[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Settings[iNdEx])))
-			i--
-			dAtA[i] = 0x12
-		}
-	}
-	if len(m.Name) > 0 {
-		i -= len(m.Name)
-		copy(dAtA[i:], m.Name)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
-		i--
-		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -804,24 +629,6 @@ func (m *Declared) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.DelayMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayMs))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe8
-	}
-	if len(m.Reports) > 0 {
-		for iNdEx := len(m.Reports) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Reports[iNdEx])
-			copy(dAtA[i:], m.Reports[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Reports[iNdEx])))
-			i--
-			dAtA[i] = 0x3
-			i--
-			dAtA[i] = 0xe2
-		}
 	}
 	if m.ReliedOn {
 		i--
@@ -1089,41 +896,9 @@ func (m *Declaration) SizeVT() (n int) {
 		l = m.Objects.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Reports) > 0 {
-		for _, e := range m.Reports {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.DelayMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.DelayMs))
-	}
 	if m.ClientAuthority != nil {
 		l = m.ClientAuthority.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *Report) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.Name)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.Settings) > 0 {
-		for _, s := range m.Settings {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.DelayMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1183,15 +958,6 @@ func (m *Declared) SizeVT() (n int) {
 	}
 	if m.ReliedOn {
 		n += 2
-	}
-	if len(m.Reports) > 0 {
-		for _, s := range m.Reports {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.DelayMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.DelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1485,59 +1251,6 @@ func (m *Declaration) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 60:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reports", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Reports = append(m.Reports, &Report{})
-			if err := m.Reports[len(m.Reports)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DelayMs", wireType)
-			}
-			m.DelayMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DelayMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 62:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClientAuthority", wireType)
@@ -1574,140 +1287,6 @@ func (m *Declaration) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *Report) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Report: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Report: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Name = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Settings", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Settings = append(m.Settings, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DelayMs", wireType)
-			}
-			m.DelayMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DelayMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2029,57 +1608,6 @@ func (m *Declared) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReliedOn = bool(v != 0)
-		case 60:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reports", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Reports = append(m.Reports, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DelayMs", wireType)
-			}
-			m.DelayMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DelayMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

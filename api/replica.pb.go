@@ -623,16 +623,12 @@ type Status struct {
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	Token   *Token `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
 	// The newest that it has seen, which may be above its token's term.
-	Record       *Record   `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
-	Position     *Position `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
-	AppliedIndex uint64    `protobuf:"varint,7,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	// From a replica that holds entries back for its delay: the last that it may apply by now. It does not raise the version.
-	DueIndex uint64 `protobuf:"varint,600,opt,name=due_index,json=dueIndex,proto3" json:"due_index,omitempty"`
-	// Its database applies nothing until a user's query has ended. It does not raise the version.
-	ApplyWaits    bool `protobuf:"varint,601,opt,name=apply_waits,json=applyWaits,proto3" json:"apply_waits,omitempty"`
-	Proven        bool `protobuf:"varint,8,opt,name=proven,proto3" json:"proven,omitempty"`
-	LostData      bool `protobuf:"varint,9,opt,name=lost_data,json=lostData,proto3" json:"lost_data,omitempty"`
-	HasClientData bool `protobuf:"varint,10,opt,name=has_client_data,json=hasClientData,proto3" json:"has_client_data,omitempty"`
+	Record        *Record   `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
+	Position      *Position `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
+	AppliedIndex  uint64    `protobuf:"varint,7,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Proven        bool      `protobuf:"varint,8,opt,name=proven,proto3" json:"proven,omitempty"`
+	LostData      bool      `protobuf:"varint,9,opt,name=lost_data,json=lostData,proto3" json:"lost_data,omitempty"`
+	HasClientData bool      `protobuf:"varint,10,opt,name=has_client_data,json=hasClientData,proto3" json:"has_client_data,omitempty"`
 	// It was promoted at its token's term, and has not stopped since.
 	Leading bool `protobuf:"varint,11,opt,name=leading,proto3" json:"leading,omitempty"`
 	// It leads, and its first entry has a write quorum.
@@ -849,20 +845,6 @@ func (x *Status) GetAppliedIndex() uint64 {
 		return x.AppliedIndex
 	}
 	return 0
-}
-
-func (x *Status) GetDueIndex() uint64 {
-	if x != nil {
-		return x.DueIndex
-	}
-	return 0
-}
-
-func (x *Status) GetApplyWaits() bool {
-	if x != nil {
-		return x.ApplyWaits
-	}
-	return false
 }
 
 func (x *Status) GetProven() bool {
@@ -2038,10 +2020,8 @@ type LocateRequest struct {
 	SilentMs uint32 `protobuf:"varint,4,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
 	// Answer also as soon as the Location would say successor.
 	WantsSuccessor bool `protobuf:"varint,5,opt,name=wants_successor,json=wantsSuccessor,proto3" json:"wants_successor,omitempty"`
-	// Say what replicas for reports the shard has.
-	WantsReports  bool `protobuf:"varint,60,opt,name=wants_reports,json=wantsReports,proto3" json:"wants_reports,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LocateRequest) Reset() {
@@ -2109,13 +2089,6 @@ func (x *LocateRequest) GetWantsSuccessor() bool {
 	return false
 }
 
-func (x *LocateRequest) GetWantsReports() bool {
-	if x != nil {
-		return x.WantsReports
-	}
-	return false
-}
-
 // Location is the newest record that a replica has.
 type Location struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2124,10 +2097,8 @@ type Location struct {
 	Successor bool `protobuf:"varint,2,opt,name=successor,proto3" json:"successor,omitempty"`
 	// The shard's failover-after.
 	FailoverAfterMs uint32 `protobuf:"varint,3,opt,name=failover_after_ms,json=failoverAfterMs,proto3" json:"failover_after_ms,omitempty"`
-	// It is given only if asked for.
-	Reports       *Reports `protobuf:"bytes,60,opt,name=reports,proto3" json:"reports,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Location) Reset() {
@@ -2181,68 +2152,6 @@ func (x *Location) GetFailoverAfterMs() uint32 {
 	return 0
 }
 
-func (x *Location) GetReports() *Reports {
-	if x != nil {
-		return x.Reports
-	}
-	return nil
-}
-
-// Reports is what a replica knows of its shard's replicas for reports.
-type Reports struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The names that the fleet file declares.
-	Declared []string `protobuf:"bytes,1,rep,name=declared,proto3" json:"declared,omitempty"`
-	// From a primary: those that follow it now.
-	Replicas      []*Member `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Reports) Reset() {
-	*x = Reports{}
-	mi := &file_replica_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Reports) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Reports) ProtoMessage() {}
-
-func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Reports.ProtoReflect.Descriptor instead.
-func (*Reports) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *Reports) GetDeclared() []string {
-	if x != nil {
-		return x.Declared
-	}
-	return nil
-}
-
-func (x *Reports) GetReplicas() []*Member {
-	if x != nil {
-		return x.Replicas
-	}
-	return nil
-}
-
 // Chunk is a run of log entries, opaque to the guard.
 type Chunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2256,7 +2165,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_replica_proto_msgTypes[16]
+	mi := &file_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2177,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[16]
+	mi := &file_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2190,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{16}
+	return file_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Chunk) GetAfter() uint64 {
@@ -2330,7 +2239,7 @@ type Trace struct {
 
 func (x *Trace) Reset() {
 	*x = Trace{}
-	mi := &file_replica_proto_msgTypes[17]
+	mi := &file_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2251,7 @@ func (x *Trace) String() string {
 func (*Trace) ProtoMessage() {}
 
 func (x *Trace) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[17]
+	mi := &file_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2264,7 @@ func (x *Trace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trace.ProtoReflect.Descriptor instead.
 func (*Trace) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{17}
+	return file_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Trace) GetAct() Act {
@@ -2461,7 +2370,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x17quiet_round_trip_micros\x185 \x01(\rR\x14quietRoundTripMicros\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xbe\x15\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfe\x14\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12,\n" +
 	"\x06member\x18\xe6\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x17\n" +
@@ -2470,10 +2379,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x05token\x18\x04 \x01(\v2\x12.cellmend.v1.TokenR\x05token\x12+\n" +
 	"\x06record\x18\x05 \x01(\v2\x13.cellmend.v1.RecordR\x06record\x121\n" +
 	"\bposition\x18\x06 \x01(\v2\x15.cellmend.v1.PositionR\bposition\x12#\n" +
-	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x1c\n" +
-	"\tdue_index\x18\xd8\x04 \x01(\x04R\bdueIndex\x12 \n" +
-	"\vapply_waits\x18\xd9\x04 \x01(\bR\n" +
-	"applyWaits\x12\x16\n" +
+	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x16\n" +
 	"\x06proven\x18\b \x01(\bR\x06proven\x12\x1b\n" +
 	"\tlost_data\x18\t \x01(\bR\blostData\x12&\n" +
 	"\x0fhas_client_data\x18\n" +
@@ -2605,23 +2511,18 @@ const file_replica_proto_rawDesc = "" +
 	"\x05until\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\x05until\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12%\n" +
 	"\x0ereplace_damage\x18\x14 \x01(\bR\rreplaceDamage\x12#\n" +
-	"\raccept_damage\x18\x15 \x01(\bR\facceptDamage\"\xe1\x01\n" +
+	"\raccept_damage\x18\x15 \x01(\bR\facceptDamage\"\xbc\x01\n" +
 	"\rLocateRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x1d\n" +
 	"\n" +
 	"after_term\x18\x02 \x01(\x04R\tafterTerm\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x1b\n" +
 	"\tsilent_ms\x18\x04 \x01(\rR\bsilentMs\x12'\n" +
-	"\x0fwants_successor\x18\x05 \x01(\bR\x0ewantsSuccessor\x12#\n" +
-	"\rwants_reports\x18< \x01(\bR\fwantsReports\"\xb1\x01\n" +
+	"\x0fwants_successor\x18\x05 \x01(\bR\x0ewantsSuccessor\"\x81\x01\n" +
 	"\bLocation\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.cellmend.v1.RecordR\x06record\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\bR\tsuccessor\x12*\n" +
-	"\x11failover_after_ms\x18\x03 \x01(\rR\x0ffailoverAfterMs\x12.\n" +
-	"\areports\x18< \x01(\v2\x14.cellmend.v1.ReportsR\areports\"V\n" +
-	"\aReports\x12\x1a\n" +
-	"\bdeclared\x18\x01 \x03(\tR\bdeclared\x12/\n" +
-	"\breplicas\x18\x02 \x03(\v2\x13.cellmend.v1.MemberR\breplicas\"\\\n" +
+	"\x11failover_after_ms\x18\x03 \x01(\rR\x0ffailoverAfterMs\"\\\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12)\n" +
 	"\x04last\x18\x02 \x01(\v2\x15.cellmend.v1.PositionR\x04last\x12\x12\n" +
@@ -2686,7 +2587,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_replica_proto_goTypes = []any{
 	(Contact)(0),          // 0: cellmend.v1.Contact
 	(Disk)(0),             // 1: cellmend.v1.Disk
@@ -2707,28 +2608,27 @@ var file_replica_proto_goTypes = []any{
 	(*SyncRequest)(nil),   // 16: cellmend.v1.SyncRequest
 	(*LocateRequest)(nil), // 17: cellmend.v1.LocateRequest
 	(*Location)(nil),      // 18: cellmend.v1.Location
-	(*Reports)(nil),       // 19: cellmend.v1.Reports
-	(*Chunk)(nil),         // 20: cellmend.v1.Chunk
-	(*Trace)(nil),         // 21: cellmend.v1.Trace
-	(*Member)(nil),        // 22: cellmend.v1.Member
-	(*Identity)(nil),      // 23: cellmend.v1.Identity
-	(*Token)(nil),         // 24: cellmend.v1.Token
-	(*Record)(nil),        // 25: cellmend.v1.Record
-	(*Position)(nil),      // 26: cellmend.v1.Position
-	(*Declared)(nil),      // 27: cellmend.v1.Declared
-	(*Backups)(nil),       // 28: cellmend.v1.Backups
-	(*CopyProgress)(nil),  // 29: cellmend.v1.CopyProgress
-	(*Change)(nil),        // 30: cellmend.v1.Change
-	(*Refusal)(nil),       // 31: cellmend.v1.Refusal
+	(*Chunk)(nil),         // 19: cellmend.v1.Chunk
+	(*Trace)(nil),         // 20: cellmend.v1.Trace
+	(*Member)(nil),        // 21: cellmend.v1.Member
+	(*Identity)(nil),      // 22: cellmend.v1.Identity
+	(*Token)(nil),         // 23: cellmend.v1.Token
+	(*Record)(nil),        // 24: cellmend.v1.Record
+	(*Position)(nil),      // 25: cellmend.v1.Position
+	(*Declared)(nil),      // 26: cellmend.v1.Declared
+	(*Backups)(nil),       // 27: cellmend.v1.Backups
+	(*CopyProgress)(nil),  // 28: cellmend.v1.CopyProgress
+	(*Change)(nil),        // 29: cellmend.v1.Change
+	(*Refusal)(nil),       // 30: cellmend.v1.Refusal
 }
 var file_replica_proto_depIdxs = []int32{
 	5,  // 0: cellmend.v1.Vitals.links:type_name -> cellmend.v1.Link
-	22, // 1: cellmend.v1.Follower.member:type_name -> cellmend.v1.Member
-	23, // 2: cellmend.v1.Status.identity:type_name -> cellmend.v1.Identity
-	22, // 3: cellmend.v1.Status.member:type_name -> cellmend.v1.Member
-	24, // 4: cellmend.v1.Status.token:type_name -> cellmend.v1.Token
-	25, // 5: cellmend.v1.Status.record:type_name -> cellmend.v1.Record
-	26, // 6: cellmend.v1.Status.position:type_name -> cellmend.v1.Position
+	21, // 1: cellmend.v1.Follower.member:type_name -> cellmend.v1.Member
+	22, // 2: cellmend.v1.Status.identity:type_name -> cellmend.v1.Identity
+	21, // 3: cellmend.v1.Status.member:type_name -> cellmend.v1.Member
+	23, // 4: cellmend.v1.Status.token:type_name -> cellmend.v1.Token
+	24, // 5: cellmend.v1.Status.record:type_name -> cellmend.v1.Record
+	25, // 6: cellmend.v1.Status.position:type_name -> cellmend.v1.Position
 	4,  // 7: cellmend.v1.Status.settings:type_name -> cellmend.v1.Settings
 	0,  // 8: cellmend.v1.Status.contact:type_name -> cellmend.v1.Contact
 	1,  // 9: cellmend.v1.Status.disk:type_name -> cellmend.v1.Disk
@@ -2737,39 +2637,37 @@ var file_replica_proto_depIdxs = []int32{
 	6,  // 12: cellmend.v1.Status.vitals:type_name -> cellmend.v1.Vitals
 	2,  // 13: cellmend.v1.Status.primary_flow:type_name -> cellmend.v1.Flow
 	12, // 14: cellmend.v1.Status.heard:type_name -> cellmend.v1.Mark
-	27, // 15: cellmend.v1.Status.declared:type_name -> cellmend.v1.Declared
+	26, // 15: cellmend.v1.Status.declared:type_name -> cellmend.v1.Declared
 	10, // 16: cellmend.v1.Status.bench:type_name -> cellmend.v1.Bench
 	11, // 17: cellmend.v1.Status.recall:type_name -> cellmend.v1.Recall
 	9,  // 18: cellmend.v1.Status.unshared:type_name -> cellmend.v1.Unshared
-	28, // 19: cellmend.v1.Status.backups:type_name -> cellmend.v1.Backups
-	29, // 20: cellmend.v1.Status.copy:type_name -> cellmend.v1.CopyProgress
-	24, // 21: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
-	26, // 22: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
-	23, // 23: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
+	27, // 19: cellmend.v1.Status.backups:type_name -> cellmend.v1.Backups
+	28, // 20: cellmend.v1.Status.copy:type_name -> cellmend.v1.CopyProgress
+	23, // 21: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
+	25, // 22: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
+	22, // 23: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
 	12, // 24: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
 	11, // 25: cellmend.v1.StatusRequest.recall:type_name -> cellmend.v1.Recall
-	25, // 26: cellmend.v1.StatusRequest.record:type_name -> cellmend.v1.Record
-	30, // 27: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
-	22, // 28: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
-	30, // 29: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
-	22, // 30: cellmend.v1.FenceRequest.peers:type_name -> cellmend.v1.Member
-	30, // 31: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
-	22, // 32: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
-	26, // 33: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
-	23, // 34: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
-	25, // 35: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
-	19, // 36: cellmend.v1.Location.reports:type_name -> cellmend.v1.Reports
-	22, // 37: cellmend.v1.Reports.replicas:type_name -> cellmend.v1.Member
-	26, // 38: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
-	3,  // 39: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
-	23, // 40: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
-	24, // 41: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
-	31, // 42: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	24, // 26: cellmend.v1.StatusRequest.record:type_name -> cellmend.v1.Record
+	29, // 27: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
+	21, // 28: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
+	29, // 29: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
+	21, // 30: cellmend.v1.FenceRequest.peers:type_name -> cellmend.v1.Member
+	29, // 31: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
+	21, // 32: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
+	25, // 33: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
+	22, // 34: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
+	24, // 35: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
+	25, // 36: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
+	3,  // 37: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
+	22, // 38: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
+	23, // 39: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
+	30, // 40: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -2787,7 +2685,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   18,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

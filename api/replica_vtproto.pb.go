@@ -129,8 +129,6 @@ func (m *Status) CloneVT() *Status {
 	r.Record = m.Record.CloneVT()
 	r.Position = m.Position.CloneVT()
 	r.AppliedIndex = m.AppliedIndex
-	r.DueIndex = m.DueIndex
-	r.ApplyWaits = m.ApplyWaits
 	r.Proven = m.Proven
 	r.LostData = m.LostData
 	r.HasClientData = m.HasClientData
@@ -439,7 +437,6 @@ func (m *LocateRequest) CloneVT() *LocateRequest {
 	r.WaitMs = m.WaitMs
 	r.SilentMs = m.SilentMs
 	r.WantsSuccessor = m.WantsSuccessor
-	r.WantsReports = m.WantsReports
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -459,7 +456,6 @@ func (m *Location) CloneVT() *Location {
 	r.Record = m.Record.CloneVT()
 	r.Successor = m.Successor
 	r.FailoverAfterMs = m.FailoverAfterMs
-	r.Reports = m.Reports.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -468,34 +464,6 @@ func (m *Location) CloneVT() *Location {
 }
 
 func (m *Location) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *Reports) CloneVT() *Reports {
-	if m == nil {
-		return (*Reports)(nil)
-	}
-	r := new(Reports)
-	if rhs := m.Declared; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Declared = tmpContainer
-	}
-	if rhs := m.Replicas; rhs != nil {
-		tmpContainer := make([]*Member, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Replicas = tmpContainer
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *Reports) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -966,12 +934,6 @@ func (this *Status) EqualVT(that *Status) bool {
 	if !this.Backups.EqualVT(that.Backups) {
 		return false
 	}
-	if this.DueIndex != that.DueIndex {
-		return false
-	}
-	if this.ApplyWaits != that.ApplyWaits {
-		return false
-	}
 	if this.ClientsWait != that.ClientsWait {
 		return false
 	}
@@ -1318,9 +1280,6 @@ func (this *LocateRequest) EqualVT(that *LocateRequest) bool {
 	if this.WantsSuccessor != that.WantsSuccessor {
 		return false
 	}
-	if this.WantsReports != that.WantsReports {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1346,56 +1305,11 @@ func (this *Location) EqualVT(that *Location) bool {
 	if this.FailoverAfterMs != that.FailoverAfterMs {
 		return false
 	}
-	if !this.Reports.EqualVT(that.Reports) {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Location) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Location)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *Reports) EqualVT(that *Reports) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if len(this.Declared) != len(that.Declared) {
-		return false
-	}
-	for i, vx := range this.Declared {
-		vy := that.Declared[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.Replicas) != len(that.Replicas) {
-		return false
-	}
-	for i, vx := range this.Replicas {
-		vy := that.Replicas[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Member{}
-			}
-			if q == nil {
-				q = &Member{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Reports) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Reports)
 	if !ok {
 		return false
 	}
@@ -1835,25 +1749,6 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x26
 		i--
 		dAtA[i] = 0x92
-	}
-	if m.ApplyWaits {
-		i--
-		if m.ApplyWaits {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x25
-		i--
-		dAtA[i] = 0xc8
-	}
-	if m.DueIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueIndex))
-		i--
-		dAtA[i] = 0x25
-		i--
-		dAtA[i] = 0xc0
 	}
 	if m.Backups != nil {
 		size, err := m.Backups.MarshalToSizedBufferVT(dAtA[:i])
@@ -3247,18 +3142,6 @@ func (m *LocateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WantsReports {
-		i--
-		if m.WantsReports {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe0
-	}
 	if m.WantsSuccessor {
 		i--
 		if m.WantsSuccessor {
@@ -3327,18 +3210,6 @@ func (m *Location) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Reports != nil {
-		size, err := m.Reports.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe2
-	}
 	if m.FailoverAfterMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverAfterMs))
 		i--
@@ -3363,60 +3234,6 @@ func (m *Location) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *Reports) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Reports) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Reports) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Replicas) > 0 {
-		for iNdEx := len(m.Replicas) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Replicas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x12
-		}
-	}
-	if len(m.Declared) > 0 {
-		for iNdEx := len(m.Declared) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Declared[iNdEx])
-			copy(dAtA[i:], m.Declared[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Declared[iNdEx])))
-			i--
-			dAtA[i] = 0xa
-		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -3961,12 +3778,6 @@ func (m *Status) SizeVT() (n int) {
 		l = m.Backups.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.DueIndex != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueIndex))
-	}
-	if m.ApplyWaits {
-		n += 3
-	}
 	l = len(m.ClientsWait)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4240,9 +4051,6 @@ func (m *LocateRequest) SizeVT() (n int) {
 	if m.WantsSuccessor {
 		n += 2
 	}
-	if m.WantsReports {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4262,32 +4070,6 @@ func (m *Location) SizeVT() (n int) {
 	}
 	if m.FailoverAfterMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailoverAfterMs))
-	}
-	if m.Reports != nil {
-		l = m.Reports.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *Reports) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if len(m.Declared) > 0 {
-		for _, s := range m.Declared {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.Replicas) > 0 {
-		for _, e := range m.Replicas {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6992,45 +6774,6 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 600:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DueIndex", wireType)
-			}
-			m.DueIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DueIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 601:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ApplyWaits", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ApplyWaits = bool(v != 0)
 		case 610:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClientsWait", wireType)
@@ -8767,26 +8510,6 @@ func (m *LocateRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WantsSuccessor = bool(v != 0)
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WantsReports", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WantsReports = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8913,159 +8636,6 @@ func (m *Location) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 60:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reports", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Reports == nil {
-				m.Reports = &Reports{}
-			}
-			if err := m.Reports.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *Reports) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Reports: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Reports: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Declared", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Declared = append(m.Declared, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Replicas", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Replicas = append(m.Replicas, &Member{})
-			if err := m.Replicas[len(m.Replicas)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,7 +11,6 @@ import (
 	"cellmend/api"
 	"cellmend/internal/config"
 	"cellmend/internal/shard"
-	"cellmend/internal/transport"
 )
 
 // ErrNoShard means that an agent knows no shard of that name, or that it has been removed.
@@ -119,15 +118,6 @@ func (r *Router) Locate(ctx context.Context, name string) (*Location, error) {
 	default:
 		return nil, fmt.Errorf("shard %s has no primary yet", name)
 	}
-}
-
-// Reports asks a location's primary what replicas for reports the shard has.
-func (r *Router) Reports(ctx context.Context, at *Location) (*api.Reports, error) {
-	primary, answer := shard.Primary(at.Record), new(api.Location)
-	request := &api.LocateRequest{Target: shard.Identity(r.finder.options.Fleet, at.Record.GetShard(), primary), WantsReports: true}
-	err := r.finder.api.CallContext(ctx, transport.Replica(primary), request, answer, inTouchTimeout)
-	r.learn(answer.GetRecord())
-	return answer.GetReports(), err
 }
 
 // Search asks a location's own replicas for a newer record until stop is called, which finds

@@ -46,3 +46,13 @@ This adds no dependence, since a standby with no primary takes no new client any
 
 `TestReplicasForReports` has a failover, a kill, a replacement, a switchover and changed roles. One more run had a roll, a restore, and a waiver that gave up a row
 which the delayed replica had replayed. It kept its old rows through the roll, and showed the new history after each of the other two.
+
+## Taken out
+
+No release has this feature. Commit `ef7a8928` has all of it, with its manual and tests, and builds. A tester, a model, tried it there under faults, and showed these:
+
+- A delayed replica admitted a role with rights that had been withdrawn, such as `BYPASSRLS`. Its comparison with the primary was a list of attributes, and the list was short.
+- An agent of `92c9a090` dropped a report's delay and settings for good, while `apply` and `status` reported success.
+- A restart could close a delayed replica until it had replayed the very mistake that it was to keep out.
+
+`experiments/reporting` has the tester's scripts, which run against that commit's programs.

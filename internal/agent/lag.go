@@ -26,7 +26,6 @@ type milestone struct {
 
 func (l *lag) note(status *api.Status, now time.Time) {
 	applied, end := status.GetAppliedIndex(), status.GetSourceIndex()
-	end -= min(end, status.Withheld())
 	l.ahead = slices.DeleteFunc(l.ahead, func(m milestone) bool {
 		// A new primary's log may end below the old one's.
 		return m.index <= applied || status.GetStreaming() && m.index > end || status.GetLeading()

@@ -39,13 +39,3 @@ func TestEntriesThatANewPrimaryLacksAreNoLag(t *testing.T) {
 		t.Errorf("it is said to be %v behind", got)
 	}
 }
-
-func TestADelayIsNoLag(t *testing.T) {
-	for applied, lags := range map[uint64]bool{50: false, 40: true} {
-		var l lag
-		l.note(&api.Status{Streaming: true, SourceIndex: 900, Position: &api.Position{Index: 900}, DueIndex: 50, AppliedIndex: applied}, time.Unix(0, 0))
-		if got := l.at(time.Unix(9, 0)); got > 0 != lags {
-			t.Errorf("with %d applied of 50 that are due, the lag is %v", applied, got)
-		}
-	}
-}

@@ -1,11 +1,8 @@
 package config
 
 import (
-	"cmp"
 	"fmt"
 	"hash/crc32"
-
-	"cellmend/api"
 )
 
 // ReplicaPrefix begins the names of a shard's replicas in a cell, and leaves room for five more characters.
@@ -22,12 +19,4 @@ func ReplicaPrefix(shard, cell string) string {
 // ReplacementName names a replica that has no number in its cell.
 func ReplacementName(shard, cell string, random uint32) string {
 	return fmt.Sprintf("%s-%04x", ReplicaPrefix(shard, cell), uint16(random))
-}
-
-// CheckReplicaName is CheckName for a replica, whose name may end with that of a report.
-func CheckReplicaName(name string) error {
-	if plain, report, found := api.CutReport(name); found {
-		return cmp.Or(CheckName(plain), CheckName(report))
-	}
-	return CheckName(name)
 }

@@ -32,21 +32,14 @@ func (c *Console) shardFor(from transport.Peer, request *api.ShardRequest) (*api
 }
 
 func hideValues(d *api.Declaration) {
-	hideSettings(d.GetSettings())
-	for _, report := range d.GetReports() {
-		hideSettings(report.GetSettings())
+	for i, setting := range d.GetSettings() {
+		name, _, _ := strings.Cut(setting, "=")
+		d.Settings[i] = name + "=" + hidden
 	}
 	for _, role := range d.GetObjects().GetRoles() {
 		role.Verifier = hidden
 	}
 	for i := range d.GetAccess() {
 		d.Access[i] = hidden
-	}
-}
-
-func hideSettings(settings []string) {
-	for i, setting := range settings {
-		name, _, _ := strings.Cut(setting, "=")
-		settings[i] = name + "=" + hidden
 	}
 }

@@ -100,8 +100,6 @@ type State struct {
 	Backlogged bool
 	// ApplyWaits says that applying is held up on purpose, as for a user's query, which is no stall.
 	ApplyWaits bool
-	// Due is the last index that a delayed replica may apply by now, or 0 if it holds nothing back.
-	Due uint64
 	// Slots names the readers' positions in the log, such as logical slots, that a primary has, or that a follower would keep if it led.
 	Slots []string
 	// Alerts are for a person. Their text changes only when their cause does.

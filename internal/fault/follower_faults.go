@@ -191,8 +191,7 @@ func followerFaults(p timing.Policy) Faults {
 			Name: "lagging", Scope: report, Remedy: None,
 			Test: fmt.Sprintf("a follower is %v or more behind", p.MaxLag()), Advice: "Check its disk and its network. A failover to it would take longer.",
 			ofReplica: func(r *Replica) string {
-				reporting := api.ReportOf(r.id()) != "" && r.Status.GetApplyWaits() // that is what it is for
-				return when(r.follower() && r.Lag >= p.MaxLag() && !reporting, "it applies entries more slowly than they come")
+				return when(r.follower() && r.Lag >= p.MaxLag(), "it applies entries more slowly than they come")
 			},
 		},
 		{

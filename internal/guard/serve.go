@@ -142,13 +142,7 @@ func (g *Guard) serveLocate(_ transport.Peer, request *api.LocateRequest) (*api.
 	sched.Until(g.Sched, &g.StatusChanged, env.WaitOf(request.GetWaitMs()), func() bool {
 		return g.promise.Record().GetTerm() > request.GetAfterTerm() || request.GetWantsSuccessor() && successor()
 	})
-	location := &api.Location{Record: g.promise.Record(), Successor: successor(), FailoverAfterMs: env.Millis(g.Timing.FailoverAfter())}
-	if request.GetWantsReports() {
-		if location.Reports = (&api.Reports{Declared: g.db.Declared().GetReports()}); g.leader != nil {
-			location.Reports.Replicas = g.leader.ForReports()
-		}
-	}
-	return location, nil
+	return &api.Location{Record: g.promise.Record(), Successor: successor(), FailoverAfterMs: env.Millis(g.Timing.FailoverAfter())}, nil
 }
 
 func (g *Guard) serveConfirm(_ transport.Peer, request *api.ConfirmRequest) (*api.Vote, error) {

@@ -54,12 +54,11 @@ func (r *reporter) status() *api.Status {
 	status, state := r.steadyStatus(), r.db.Engine.State()
 	status.Version = r.version
 	status.Position = r.promise.Position().Proto()
-	status.AppliedIndex, status.DueIndex, status.DataBytes = state.Applied, state.Due, state.DataBytes
+	status.AppliedIndex, status.DataBytes = state.Applied, state.DataBytes
 	status.Recovered, status.Changing = state.Recovered, r.follower.Pauses() > 0
 	status.Vitals, status.HaltedMicros = r.vitals(state), uint64(r.haltedFor().Microseconds())
 	status.SourceIndex, status.Bench = r.follower.SourceIndex(), r.notes.List()
 	status.PrimaryShutOut = r.follower.PrimaryShutOut()
-	status.ApplyWaits = state.ApplyWaits
 	status.Copy = r.catchup.CopyProgress()
 	open := r.promise.InOpenTerm()
 	if open {

@@ -176,7 +176,7 @@ func (h *Host) checkPlace(request *api.PlaceRequest) error {
 	if err := h.checkFleet(request.GetFleet()); err != nil {
 		return err
 	}
-	if err := cmp.Or(config.CheckName(replica.GetShard()), config.CheckReplicaName(replica.GetMember().GetId())); err != nil {
+	if err := cmp.Or(config.CheckName(replica.GetShard()), config.CheckName(replica.GetMember().GetId())); err != nil {
 		return api.Refuse(api.Code_CODE_INVALID, "%v", err)
 	}
 	if replica.GetMember().GetId() == name {

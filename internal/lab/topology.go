@@ -141,9 +141,6 @@ func (t Topology) Replicas() int {
 	total := 0
 	for _, group := range t.Groups {
 		total += group.Shards * (group.Size() + sum(group.Observers) + sum(group.Sites))
-		for _, report := range group.Reports() {
-			total += group.Shards * sum(report.Placement)
-		}
 	}
 	return total
 }

@@ -125,9 +125,6 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 	if err := a.checkReplicasKnow(plan); err != nil {
 		return plan, err
 	}
-	if err := a.vetReports(plan); err != nil {
-		return plan, err
-	}
 	if a.DryRun {
 		return plan, a.vetDeclarations(plan)
 	}
@@ -257,7 +254,6 @@ func (a *applier) place(plan *Plan, part func(*Shard) []*api.Registration) error
 // usual name, which was once that of a replica whose token was lost.
 func (a *applier) rename(member *api.Member, spec *api.Spec) {
 	id := config.ReplacementName(spec.GetShard(), member.GetCell(), a.sched.Rand().Uint32N(1<<16))
-	id = api.ForReport(id, api.ReportOf(member.GetId()))
 	if spec.GetFirstPrimary() == member.GetId() {
 		spec.FirstPrimary = id
 	}

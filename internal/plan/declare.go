@@ -33,11 +33,6 @@ func (g Group) checkBlocks(cfg *config.Config) (string, error) {
 			return name + ".client-certificates", fmt.Errorf("%s asks no client for a certificate, so these rules would refuse its clients: "+
 				"give it `client-certificates: true` in the configuration, and restart it", cfg.Gateways[deaf].Name)
 		}
-		for _, report := range slices.Sorted(maps.Keys(g.Reports())) {
-			if cell, err := checkCounts(cfg, g.Reports()[report].Placement, MaxObservers); err != nil {
-				return name + ".reports." + report + ".placement." + cell, err
-			}
-		}
 		if size := given[name].Declaration(ShardName(1)).SizeVT(); size > maxDeclaration {
 			return name, fmt.Errorf("the settings and rules take %d bytes, and the limit is %d", size, maxDeclaration)
 		}
@@ -94,7 +89,6 @@ func (d *draft) declare() (same bool) {
 	}
 	stored := d.stored.GetDeclaration()
 	same = wanted.Same(stored) && wanted.GetObjects().EqualVT(stored.GetObjects())
-	same = same && slices.EqualFunc(wanted.GetReports(), stored.GetReports(), (*api.Report).EqualVT)
 	same = same && wanted.GetClientAuthority().EqualVT(stored.GetClientAuthority())
 	if same = same && d.stored.GetTrial() == nil; same {
 		wanted = stored
@@ -162,20 +156,13 @@ func (p *Plan) needTrials() (sets [][]*Shard) {
 	return sets
 }
 
-func (a *applier) vet(group string, declarations map[string]*api.Declaration, forNewShard bool) (err error) {
-	if a.Vetter != nil && len(declarations) > 0 {
-		if a.sched.Outside(func() { err = a.Vetter.Vet(declarations, forNewShard) }); err != nil {
-			err = fmt.Errorf("group %s: %w", group, err)
-		}
-	}
-	return err
-}
-
 // vetDeclarations is a dry run's stand-in for the trials. A new group's settings are put to a shard that has the same engine.
 func (a *applier) vetDeclarations(plan *Plan) (err error) {
 	vet := func(group string, declarations map[string]*api.Declaration, forNewShard bool) {
-		if err == nil {
-			err = a.vet(group, declarations, forNewShard)
+		if err == nil && a.Vetter != nil && len(declarations) > 0 {
+			if a.sched.Outside(func() { err = a.Vetter.Vet(declarations, forNewShard) }); err != nil {
+				err = fmt.Errorf("group %s: %w", group, err)
+			}
 		}
 	}
 	for _, shards := range plan.needTrials() {

@@ -27,7 +27,7 @@ func (p *Plan) differences() (all []Difference) {
 		if len(s.Changes) == 0 || s.was.GetRevision() == 0 {
 			continue
 		}
-		lines := slices.Concat(differ(specValues(s.was), specValues(s.Spec)), s.settingDifferences(), s.objectDifferences(), s.reportDifferences())
+		lines := slices.Concat(differ(specValues(s.was), specValues(s.Spec)), s.settingDifferences(), s.objectDifferences())
 		if len(lines) == 0 {
 			continue
 		}
@@ -72,20 +72,16 @@ func specValues(spec *api.Spec) map[string]string {
 func (s *Shard) settingDifferences() []string {
 	values := func(d *api.Declaration) map[string]string {
 		found := map[string]string{"locale": d.GetLocale()}
-		s.noteSettings(found, "", d.GetSettings())
+		for _, setting := range d.GetSettings() {
+			name, value, _ := strings.Cut(setting, "=")
+			found["setting "+name] = cmp.Or(strings.ReplaceAll(value, s.Spec.GetShard(), "{shard}"), "''")
+		}
 		for i, rule := range d.GetAccess() {
 			found[fmt.Sprintf("access rule %02d", i+1)] = rule
 		}
 		return found
 	}
 	return differ(values(s.was.GetDeclaration()), values(s.Spec.GetDeclaration()))
-}
-
-func (s *Shard) noteSettings(values map[string]string, prefix string, settings []string) {
-	for _, setting := range settings {
-		name, value, _ := strings.Cut(setting, "=")
-		values[prefix+"setting "+name] = cmp.Or(strings.ReplaceAll(value, s.Spec.GetShard(), "{shard}"), "''")
-	}
 }
 
 func (s *Shard) objectDifferences() []string {

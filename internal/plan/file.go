@@ -193,22 +193,14 @@ func (g Group) checkCells(cfg *config.Config) (string, error) {
 		counts map[string]int
 		most   int
 	}{{"placement", g.Placement, MaxCohort}, {"observers", g.Observers, MaxObservers}} {
-		if cell, err := checkCounts(cfg, table.counts, table.most); err != nil {
-			return table.key + "." + cell, err
-		}
-	}
-	return "", nil
-}
-
-// checkCounts returns the first error in some numbers of replicas by cell, and its cell.
-func checkCounts(cfg *config.Config, counts map[string]int, most int) (string, error) {
-	for _, cell := range slices.Sorted(maps.Keys(counts)) {
-		_, err := cfg.Cell(cell)
-		if n := counts[cell]; n < 0 || n > most {
-			err = fmt.Errorf("the count for cell %s must be from 0 to %d", cell, most)
-		}
-		if err != nil {
-			return cell, err
+		for _, cell := range slices.Sorted(maps.Keys(table.counts)) {
+			_, err := cfg.Cell(cell)
+			if n := table.counts[cell]; n < 0 || n > table.most {
+				err = fmt.Errorf("the count for cell %s must be from 0 to %d", cell, table.most)
+			}
+			if err != nil {
+				return table.key + "." + cell, err
+			}
 		}
 	}
 	return "", nil

@@ -130,7 +130,7 @@ func (d *draft) spreadOver(cells []string, size, number int, observers bool) map
 	each, members := size/len(cells), map[string]int{}
 	for _, r := range d.free {
 		promoted := d.record.GetSite() != nil && shard.Member(d.record, r.GetMember().GetId()) != nil
-		if r.GetObserver() == observers && !r.GetMember().IsForReports() || promoted {
+		if r.GetObserver() == observers || promoted {
 			members[r.GetMember().GetCell()]++
 		}
 	}
@@ -149,39 +149,30 @@ func (d *draft) spreadOver(cells []string, size, number int, observers bool) map
 	return d.group.deal(d.cfg, cells, size)
 }
 
-func (d *draft) fill(number int) (err error) {
-	members, observers := d.spread(number), d.observers(number)
-	if d.Spec.Cohort, err = d.add(members, false, ""); err != nil {
-		return err
-	}
-	if _, err := d.add(observers, true, ""); err != nil {
-		return err
-	}
-	return d.fillReports()
-}
-
-// add gives the shard so many replicas of one kind in each cell.
-func (d *draft) add(counts map[string]int, observer bool, report string) (added []*api.Member, _ error) {
-	for _, cell := range d.cfg.Cells {
-		for range counts[cell.Name] {
-			member, err := d.take(cell.Name, observer, report)
-			if err != nil {
-				return nil, err
+func (d *draft) fill(number int) error {
+	for i, counts := range []map[string]int{d.spread(number), d.observers(number)} {
+		for _, cell := range d.cfg.Cells {
+			for range counts[cell.Name] {
+				member, err := d.take(cell.Name, i == 1)
+				if err != nil {
+					return err
+				}
+				d.Replicas = append(d.Replicas, &api.Registration{Shard: d.Spec.GetShard(), Member: member, Engine: d.group.engine(), Observer: i == 1})
+				if i == 0 {
+					d.Spec.Cohort = append(d.Spec.Cohort, member)
+				}
 			}
-			added = append(added, member)
-			d.Replicas = append(d.Replicas, &api.Registration{Shard: d.Spec.GetShard(), Member: member, Engine: d.group.engine(), Observer: observer})
 		}
 	}
-	return added, nil
+	return nil
 }
 
-// take finds a replica in a cell, in the wanted role if it can, or makes one. None changes the report that it is for, if any.
-func (d *draft) take(cell string, observer bool, report string) (*api.Member, error) {
+// take finds a replica in a cell, in the wanted role if it can, or makes one.
+func (d *draft) take(cell string, observer bool) (*api.Member, error) {
 	inCell := func(r *api.Registration) bool { return r.GetMember().GetCell() == cell }
-	fits := func(r *api.Registration) bool { return inCell(r) && api.ReportOf(r.GetMember().GetId()) == report }
-	i := slices.IndexFunc(d.free, func(r *api.Registration) bool { return fits(r) && r.GetObserver() == observer })
+	i := slices.IndexFunc(d.free, func(r *api.Registration) bool { return inCell(r) && r.GetObserver() == observer })
 	if i < 0 {
-		i = slices.IndexFunc(d.free, fits)
+		i = slices.IndexFunc(d.free, inCell)
 	}
 	if i >= 0 {
 		member := d.free[i].GetMember()
@@ -209,12 +200,11 @@ func (d *draft) take(cell string, observer bool, report string) (*api.Member, er
 		}
 	}
 	number += MaxCohort * d.load.cells[cell].doubtful
-	name := func() string { return api.ForReport(fmt.Sprint(prefix, number+1), report) }
 	// The eleventh of cell a and the first of cell a1 would have one name.
-	for slices.ContainsFunc(d.known, func(r *api.Registration) bool { return r.GetMember().GetId() == name() }) {
+	for slices.ContainsFunc(d.known, func(r *api.Registration) bool { return r.GetMember().GetId() == fmt.Sprint(prefix, number+1) }) {
 		number++
 	}
-	member := &api.Member{Id: name(), Cell: cell, Host: host}
+	member := &api.Member{Id: fmt.Sprint(prefix, number+1), Cell: cell, Host: host}
 	d.known = append(d.known, &api.Registration{Member: member})
 	return member, nil
 }

@@ -22,7 +22,7 @@ func (r accessReplica) Snapshot() (now access.Snapshot) {
 	e := r.e
 	e.get(func() {
 		now = access.Snapshot{Serving: e.commits.Serving(), End: e.end, Replayed: e.server.Replayed, Damage: e.damage()}
-		if now.Delayed = e.delaying.schedule != nil; e.ledger != nil {
+		if e.ledger != nil {
 			now.Process, now.Secret = e.server.process, e.ledger.Secret
 		}
 	})
@@ -40,8 +40,4 @@ func (r accessReplica) AwaitQuorum(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, commitgate.ConfirmTimeout)
 	defer cancel()
 	return r.e.commits.Settle(ctx)
-}
-
-func (r accessReplica) AskPrimary(ctx context.Context, sql string) ([]string, error) {
-	return r.e.rebuilder.AskPrimary(ctx, sql)
 }

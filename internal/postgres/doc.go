@@ -29,7 +29,6 @@
 //   - front speaks to clients, at a replica's port and in package gateway. hba and access decide who gets in, door which
 //     transactions wait under overload, and commitgate when an answer may leave.
 //   - handshake proves to a replica that a gateway's client has its certificate's key.
-//   - delay says how far a delayed replica may replay.
 //   - sessionstate and relogin take a session to the next primary.
 //   - settings, unlogged and objects carry out what a fleet file declares, and script runs an operator's SQL on every shard.
 //   - sequences and collation check a promoted server. slots and subscriptions keep logical replication going through a failover.

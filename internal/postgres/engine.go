@@ -156,7 +156,6 @@ type Engine struct {
 	end, commit wal.LSN
 	// replayLimit bounds what the server's data may reflect. It is fed no further.
 	replayLimit wal.LSN
-	delaying    delaying
 	readers     readers
 	// rewrites counts the cuts and copies, which void a read that they overlap.
 	rewrites int
@@ -277,9 +276,9 @@ func (e *Engine) takeUp() error {
 			e.end, e.adoption = log.End(), nil
 			e.archive.SetMark(book.Archived)
 		}
-		e.replayLimit = e.end // how much an earlier run was fed is recorded only under a delay
+		e.replayLimit = e.end // how much an earlier run was fed is not recorded
 	})
-	return delayer{e}.resume()
+	return nil
 }
 
 func (e *Engine) releaseLog() {

@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"cellmend/api"
 	"cellmend/internal/cpu"
 	"cellmend/internal/postgres/commitgate"
 	"cellmend/internal/postgres/door"
@@ -62,15 +61,14 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error
 		if err := p.e.admitHost(*client.TLS); err != nil {
 			return nil, fmt.Errorf("%w: %w", front.ErrForbidden, err)
 		}
-		return p.admitRebuilder(ctx, client.Parameters)
+		return p.admitRebuilder(ctx, application, client.Parameters[rebuild.WholeLook] != "")
 	}
 	if client.Parameters["user"] == server.GuardRole {
 		return nil, fmt.Errorf("%w: the role %s is the guard's own", front.ErrForbidden, server.GuardRole)
 	}
 	// A client that has the wrong address must not write to this shard in another's name.
 	if named, given := front.NamedShard(client.Parameters); given {
-		name, _, _ := api.CutReport(strings.ToLower(named)) // or the word for a standby
-		if own := path.Base(p.e.opts.Shard); name != own {
+		if own := path.Base(p.e.opts.Shard); strings.TrimSuffix(strings.ToLower(named), front.StandbySuffix) != own {
 			return nil, fmt.Errorf("%w: %s names %.64q, and this is a replica of %s", front.ErrForbidden, front.ShardOption, named, own)
 		}
 	}
@@ -121,15 +119,13 @@ func (p port) awaitBackup(ctx context.Context, answer front.Answer) error {
 
 // admitRebuilder does not wait for a write quorum, which may need the rebuilt replica. A rewind
 // or a base backup from damaged files could remove the last copy of what they lack.
-func (p port) admitRebuilder(ctx context.Context, parameters map[string]string) (front.Gate, error) {
-	e, application, whole := p.e, parameters["application_name"], parameters[rebuild.WholeLook] != ""
+func (p port) admitRebuilder(ctx context.Context, application string, whole bool) (front.Gate, error) {
+	e := p.e
 	// The port gives a login little time, and a million files take more.
 	limited, cancel := context.WithTimeout(ctx, 2*integrity.Patience)
 	defer cancel()
-	if parameters[rebuild.OnlyAsks] == "" {
-		if err := e.files.Verify(limited); err != nil {
-			return nil, err
-		}
+	if err := e.files.Verify(limited); err != nil {
+		return nil, err
 	}
 	var owed atomic.Bool
 	owed.Store(whole && limited.Err() != nil)

@@ -77,9 +77,6 @@ func (r rebuiltReplica) MarkLost() error { return r.e.amend(func(l *ledger) { l.
 func (r rebuiltReplica) MarkSound(since rebuild.Snapshot, barrier wal.LSN) error {
 	e := r.e
 	defer e.announce(func() {})
-	if err := (delayer{e}).end(); err != nil { // the data is now the primary's
-		return err
-	}
 	return e.amend(func(l *ledger) {
 		if e.rewrites == since.Rewrites {
 			l.Data, e.replayLimit, e.starts.Failed = sound, max(e.replayLimit, barrier), 0

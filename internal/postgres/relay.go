@@ -47,9 +47,7 @@ func (e *Engine) durable() wal.LSN { return cmp.Or(e.relaying.flushed, e.end) }
 func (e *Engine) Commit(index uint64) {
 	e.set(func() {
 		e.commit = max(e.commit, min(wal.LSN(index), e.durable()))
-		if e.delaying.schedule == nil {
-			e.replayLimit = max(e.replayLimit, e.commit)
-		}
+		e.replayLimit = max(e.replayLimit, e.commit)
 	})
 	e.acknowledge()
 }

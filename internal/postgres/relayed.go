@@ -33,16 +33,13 @@ func (p port) admitRelayed(ctx context.Context, client front.Client) error {
 		shown.Unproven = cmp.Or(err, e.opts.Creds.CheckGateway(spokenTo, gateway.Name))
 	}
 	var leading bool
-	forReports := api.ReportOf(own.GetReplica()) != ""
 	switch e.get(func() { leading = e.leading }); {
 	case leading && gateway.Standby:
 		return errors.New("this replica is the primary")
-	case forReports && gateway.Standby:
-		return errors.New("this replica is for reports")
-	case !leading && !gateway.Standby && !forReports:
+	case !leading && !gateway.Standby:
 		return errors.New("this replica is not the primary")
 	}
-	if !leading && client.Parameters["user"] != server.Superuser && p.lacksRoom(ctx) {
+	if gateway.Standby && client.Parameters["user"] != server.Superuser && p.lacksRoom(ctx) {
 		return fmt.Errorf("%w: this standby has only reserved connections left", front.ErrFull)
 	}
 	return nil

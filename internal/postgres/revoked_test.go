@@ -28,7 +28,7 @@ func TestRevokingAHostEndsItsSessionsAtBothEnds(t *testing.T) {
 	must(t, a.do(func() error { return a.engine.Seed(1) }))
 	a.lead(1)
 	eventually(t, "it takes rebuilders", func() bool {
-		_, err := port{e: a.engine}.admitRebuilder(t.Context(), map[string]string{"application_name": rebuild.Application(1)})
+		_, err := port{e: a.engine}.admitRebuilder(t.Context(), rebuild.Application(1), false)
 		return err == nil
 	})
 

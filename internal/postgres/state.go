@@ -22,7 +22,6 @@ func (e *Engine) State() engine.State {
 	}
 	reporter{e}.reportHealth(&state)
 	reporter{e}.reportRoom(&state)
-	delayer{e}.report(&state)
 	return state
 }
 

@@ -40,7 +40,7 @@ func (h housekeeper) keepHouse(ctx context.Context) error {
 			longest = idleUpkeepEvery
 		}
 		tended, tendedEnd = time.Now(), end
-		if err := e.checkSync(errors.Join(delayer{e}.tend(), h.tendLog())); err != nil {
+		if err := e.checkSync(h.tendLog()); err != nil {
 			e.opts.Log.Warn("upkeep of the log failed", "error", err)
 		}
 	}

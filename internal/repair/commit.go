@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"fmt"
 	"slices"
 
 	"cellmend/api"
@@ -13,9 +12,6 @@ func (c *termChange) commit(next *api.Record, synced Answers) error {
 	defer c.watch.lap("commit")
 	if !c.plan.Waiver.keptBy(synced) { // a very late answer to the fence had more
 		return c.plan.Waiver.shortfall(synced, c.seen)
-	}
-	if i := slices.IndexFunc(next.GetCohort(), (*api.Member).IsForReports); i >= 0 {
-		return fmt.Errorf("%s is a replica for reports, and can't join the cohort", next.GetCohort()[i].GetId())
 	}
 	next.Term, next.CommittedUnixMs = c.token.GetTerm(), c.Sched.Wall().UnixMilli()
 	shard.Inherit(next, c.Directory.Spec(c.plan.Shard), c.plan.Record == nil, c.seen[next.GetPrimary()].GetBootId())

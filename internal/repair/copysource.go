@@ -19,9 +19,7 @@ func (t *Tools) ReseedSource(target Target, own shard.Position, failed int) (sou
 		// The log of one that is in an open term stands still, and may be too old for the primary's to be joined to.
 		fenced := a.GetToken().GetTerm() > a.GetRecord().GetTerm()
 		recent := !position(a).Before(own) && a.GetToken().GetTerm() >= target.Record.GetTerm() && (!fenced || first)
-		// A delayed replica's copy would have the whole delay to replay.
-		prompt := a.GetDueIndex() == 0 || !first
-		return m.GetId() != self.GetId() && recent && prompt && fitToCopy(a)
+		return m.GetId() != self.GetId() && recent && fitToCopy(a)
 	}
 	unseen := func(m *api.Member) bool {
 		return m.GetId() != self.GetId() && m.GetCell() != self.GetCell() && !round.Answers.has(m.GetId())
@@ -49,7 +47,6 @@ func (t *Tools) ReseedSource(target Target, own shard.Position, failed int) (sou
 		a, b := round.Answers[x.GetId()], round.Answers[y.GetId()]
 		return cmp.Or(
 			shard.Prefer(keepsUp(a), keepsUp(b)),
-			shard.Prefer(a.GetDueIndex() == 0, b.GetDueIndex() == 0),
 			shard.Prefer(near(x), near(y)),
 			shard.Prefer(x.GetCell() == self.GetCell(), y.GetCell() == self.GetCell()),
 			shard.Prefer(!a.GetLeading(), !b.GetLeading()),

@@ -125,7 +125,6 @@ func (t *Tools) Retire(entry *api.Repair, target Target) error {
 func (t *Tools) Place(entry *api.Repair, target Target, on *api.Host, requested bool) error {
 	old := target.Registration
 	id := config.ReplacementName(old.GetShard(), on.GetCell(), t.Sched.Rand().Uint32N(1<<16))
-	id = api.ForReport(id, api.ReportOf(old.GetMember().GetId()))
 	entry.Detail = fmt.Sprintf("%s on %s takes its place", id, on.GetName())
 	return t.underCellLock(entry, target, "place", func(lock store.Lock, _ *api.Change) error {
 		request := &api.PlaceRequest{Fleet: t.Fleet, DataBytes: target.DataBytes, Replica: &api.Registration{

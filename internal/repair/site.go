@@ -62,7 +62,7 @@ func (a Answers) HoldEveryWrite(record *api.Record, exposed bool) bool {
 // up until it has the log, so one that needs a whole copy is left to observe, unless the rest are too few.
 func (p Planner) siteCohort(site *api.Region, asked []*api.Member) ([]*api.Member, error) {
 	var quick, slow []*api.Member
-	for _, m := range Answers(p.Answers).Fenceable().of(withoutReports(asked)) {
+	for _, m := range Answers(p.Answers).Fenceable().of(asked) {
 		switch a := p.Answers[m.GetId()]; {
 		case a.GetLevel() < version.Regions:
 			return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "%s runs %s, which knows no regions: upgrade it first", m.GetId(), a.GetBuild())
@@ -104,7 +104,7 @@ func (p Planner) MoveBack() (*Plan, error) {
 	}
 	for _, m := range places {
 		// A replica that has been replaced since has left its place to another of its cell.
-		others := slices.DeleteFunc(withoutReports(Members(p.Registered)), func(other *api.Member) bool {
+		others := slices.DeleteFunc(Members(p.Registered), func(other *api.Member) bool {
 			taken := func(member *api.Member) bool { return member.GetId() == other.GetId() }
 			return other.GetCell() != m.GetCell() || slices.ContainsFunc(slices.Concat(places, team.Cohort), taken)
 		})

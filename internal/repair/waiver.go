@@ -129,8 +129,7 @@ func (p Planner) amongSurvivors(w *Waiver, asked []*api.Member) (plan *Plan) {
 	if len(team.Cohort) < len(p.Record.GetCohort()) {
 		team.Reason = "the waived replicas leave the cohort"
 	}
-	// Those that may not join can still give their logs.
-	asked = withoutReports(withoutFormer(p.Record, asked, p.Registered))
+	asked = withoutFormer(p.Record, asked, p.Registered) // such a one may still give its log
 	for others := Without(answers.Fenceable().of(asked), expelled...); ; others = others[1:] {
 		plan = p.begin(command(shard.WaivedCause, fault.Elect), false, team)
 		if plan.Waiver = w; len(others) == 0 || plan.allows(answers) {
@@ -138,9 +137,4 @@ func (p Planner) amongSurvivors(w *Waiver, asked []*api.Member) (plan *Plan) {
 		}
 		team.Cohort = Union(team.Cohort, others[:1])
 	}
-}
-
-// withoutReports leaves out the replicas for reports, which never join a cohort.
-func withoutReports(replicas []*api.Member) []*api.Member {
-	return slices.DeleteFunc(slices.Clone(replicas), (*api.Member).IsForReports)
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"cellmend/api"
 	"cellmend/internal/fault"
@@ -117,7 +116,7 @@ func copyProgress(r *api.ShardReport, status *api.Status) string {
 
 func role(r *api.ShardReport, id string) string { return shard.Role(r.GetInspection().GetRecord(), id) }
 
-// lag is how far a replica's applied index is behind the end of its primary's log, apart from its delay.
+// lag is how far a replica's applied index is behind the end of its primary's log.
 func lag(r *api.ShardReport, status *api.Status) string {
 	if status.GetAppliedIndex() == 0 {
 		return "" // its database has not said how far it is
@@ -128,7 +127,7 @@ func lag(r *api.ShardReport, status *api.Status) string {
 			end = max(end, s.GetStatus().GetPosition().GetIndex())
 		}
 	}
-	return number(end - min(end, status.GetAppliedIndex()+status.Withheld()))
+	return number(end - status.GetAppliedIndex())
 }
 
 func state(r *api.ShardReport, s *api.Sighting) string {
@@ -137,7 +136,7 @@ func state(r *api.ShardReport, s *api.Sighting) string {
 		return unreachable(r, s)
 	}
 	primary := role(r, s.GetMember().GetId()) == "primary"
-	outage, delay := fault.Outage(status), time.Duration(status.GetDeclared().GetDelayMs())*time.Millisecond
+	outage := fault.Outage(status)
 	var words []string
 	for _, w := range []struct {
 		applies bool
@@ -150,9 +149,6 @@ func state(r *api.ShardReport, s *api.Sighting) string {
 		{primary && status.GetLeading() && settings.GetReadOnly(), "READ-ONLY"},
 		{!primary && status.GetStreaming(), "following"},
 		{!primary && !status.GetStreaming(), "NOT FOLLOWING"},
-		{s.GetMember().IsForReports(), "for reports, as " + api.ForReport(r.GetShard(), api.ReportOf(s.GetMember().GetId()))},
-		{delay > 0 && status.GetDueIndex() > 0, "delayed by " + delay.String() + " (" + size(status.Withheld()) + " of log waits)"},
-		{delay > 0 && status.GetDueIndex() == 0, "its delay has yet to begin"},
 		{!primary && !settings.GetFetch(), "fetch off"},
 		{(!primary || status.GetLeading()) && !settings.GetApply(), "apply off"},
 		{!primary && !settings.GetAck(), "ack off"},

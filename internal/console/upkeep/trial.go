@@ -112,10 +112,7 @@ func (t *Trial) spare(s *api.PlacedShard, earlier string) (string, error) {
 	}
 	ids := []string{earlier}
 	for _, r := range s.GetReplicas() {
-		// A report's own settings could hide what is wrong with the shard's.
-		if api.ReportOf(r.GetId()) == "" {
-			ids = append(ids, r.GetId())
-		}
+		ids = append(ids, r.GetId())
 	}
 	for _, id := range ids {
 		if seen := sighting(report, id); seen.GetStatus().GetDeclared() != nil && restartable(report, id, false) == nil {

@@ -26,12 +26,11 @@ func postgres() Kind {
 type Postgres struct {
 	Settings map[string]string `yaml:"settings,omitempty"`
 	// Access has the lines of pg_hba.conf.
-	Access    []string          `yaml:"access,omitempty"`
-	Locale    string            `yaml:"locale,omitempty"`
-	Overrides Overrides         `yaml:"overrides,omitempty"`
-	Roles     []Role            `yaml:"roles,omitempty"`
-	Databases []Database        `yaml:"databases,omitempty"`
-	Reports   map[string]Report `yaml:"reports,omitempty"`
+	Access    []string   `yaml:"access,omitempty"`
+	Locale    string     `yaml:"locale,omitempty"`
+	Overrides Overrides  `yaml:"overrides,omitempty"`
+	Roles     []Role     `yaml:"roles,omitempty"`
+	Databases []Database `yaml:"databases,omitempty"`
 	// ClientCertificates is nil unless Access asks for any.
 	ClientCertificates *ClientCertificates `yaml:"client-certificates,omitempty"`
 	// Backup is nil unless cellmend is to take the group's backups.
@@ -44,9 +43,6 @@ func (p *Postgres) Check(shards int) (string, error) {
 		return key, err
 	}
 	if key, err := p.checkObjects(); err != nil {
-		return key, err
-	}
-	if key, err := p.checkReports(shards); err != nil {
 		return key, err
 	}
 	for i, line := range p.Access {
@@ -122,7 +118,7 @@ func (p *Postgres) settingsOf(shard string) map[string]string {
 // Declaration implements Block.
 func (p *Postgres) Declaration(shard string) *api.Declaration {
 	d := &api.Declaration{Locale: p.Locale, Objects: p.objects(), ClientAuthority: p.ClientCertificates.declared()}
-	d.Settings, d.Reports = listSettings(p.settingsOf(shard), shard), p.reports(shard)
+	d.Settings = listSettings(p.settingsOf(shard), shard)
 	for _, line := range p.Access {
 		d.Access = append(d.Access, strings.TrimSpace(line))
 	}

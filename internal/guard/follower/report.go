@@ -1,8 +1,6 @@
 package follower
 
 import (
-	"cmp"
-
 	"cellmend/api"
 	"cellmend/internal/engine"
 )
@@ -93,6 +91,6 @@ func (f *Follower) noteFetching() {
 func (f *Follower) noteApplying() {
 	// A database that is not running is reported as that.
 	state := f.DB.Engine.State()
-	behind := state.Applied > 0 && !state.ApplyWaits && state.Applied < min(f.commit, cmp.Or(state.Due, f.Promise.Position().Index))
+	behind := state.Applied > 0 && !state.ApplyWaits && state.Applied < min(f.commit, f.Promise.Position().Index)
 	f.applying.Note(f.Sched.Now(), behind && !f.Parent.Reseeding(), state.Applied+state.Recovered)
 }

@@ -34,16 +34,6 @@ func (l *Leader) Followers(withIndexes bool) []*api.Follower {
 	return list
 }
 
-// ForReports lists the replicas for reports among the Followers.
-func (l *Leader) ForReports() (replicas []*api.Member) {
-	for _, f := range l.followers {
-		if f.listed && f.member.IsForReports() {
-			replicas = append(replicas, f.member)
-		}
-	}
-	return replicas
-}
-
 // RoundTrip is that of the write quorum, or zero if too few followers have told theirs.
 func (l *Leader) RoundTrip() time.Duration {
 	return l.quorumRoundTrip(func(f *follower) time.Duration { return f.roundTrip })

@@ -30,8 +30,6 @@ type Replica interface {
 	DeclaredRules() string
 	// AwaitQuorum returns once all that a primary's server has committed has a write quorum.
 	AwaitQuorum(ctx context.Context) error
-	// AskPrimary runs a query on a standby's primary.
-	AskPrimary(ctx context.Context, sql string) ([]string, error)
 }
 
 // Snapshot is a replica's state at one moment.
@@ -42,8 +40,6 @@ type Snapshot struct {
 	// Serving is set on a primary whose term a write quorum keeps confirming.
 	Serving       bool
 	End, Replayed wal.LSN
-	// Delayed says that replay is held back on purpose.
-	Delayed bool
 	// Damage is what is wrong with the server's files.
 	Damage error
 }
@@ -80,8 +76,6 @@ type Keeper struct {
 	files   ruleFiles
 
 	questions *logins.Questions
-	// asking is full while the primary is being asked about a client.
-	asking chan struct{}
 	// changedAt is the end of the last commit that a follower has taken which may change who can log in.
 	changedAt atomic.Uint64
 	// shutOut is why the rules in force admit nobody, or nil.
@@ -115,7 +109,6 @@ var errPlainText = errors.New(server.RulesFile + " is still as version 0.1 made 
 // NewKeeper returns a Keeper that reads the rules when they are first needed.
 func NewKeeper(opts Options) *Keeper {
 	k := &Keeper{replica: opts.Replica, session: opts.Session, files: ruleFiles{Files: opts.Files, data: opts.Data, owner: opts.Owner}}
-	k.asking = make(chan struct{}, 1)
 	k.questions = logins.NewQuestions(func(query string) ([]string, error) {
 		return k.session.Row(context.Background(), query) // a query that is cut short closes the shared session
 	})

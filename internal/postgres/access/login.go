@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 
 	"cellmend/internal/postgres/front"
@@ -64,10 +63,8 @@ func (k *Keeper) applyRules(ctx context.Context, client front.Client, c hba.Clie
 		return hba.DecodeRoles(row), nil
 	}
 	serving := k.replica.Snapshot().Serving
-	var newer []hba.Rules
 	if !serving {
-		var err error
-		if newer, err = k.awaitCurrent(ctx, c, sync.OnceValues(readRoles)); err != nil {
+		if err := k.awaitCurrent(ctx, c.IP, sync.OnceValues(readRoles)); err != nil {
 			return false, err
 		}
 	}
@@ -78,9 +75,6 @@ func (k *Keeper) applyRules(ctx context.Context, client front.Client, c hba.Clie
 	var failed error
 	roles := sync.OnceValue(func() (roles hba.Roles) { roles, failed = readRoles(); return roles })
 	c.MemberOf = func(role string) bool { return roles().Has(role) }
-	if newer != nil {
-		sets = slices.Concat(sets[:1], newer)
-	}
 	passwordless = true
 	for i, rules := range sets {
 		enough, refusal := rules.Permit(c)

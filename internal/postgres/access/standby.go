@@ -3,6 +3,7 @@ package access
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"time"
 
 	"cellmend/internal/engine"
@@ -34,8 +35,7 @@ func (k *Keeper) NoteChange(end wal.LSN) { k.changedAt.Store(uint64(end)) }
 
 // awaitCurrent holds a standby's client until the standby can judge it as the primary would, and refuses it if the files are damaged.
 // A superuser on the replica's own machine is judged by what it has, so that someone can look into what holds the standby up.
-// A delayed replica may return the primary's present rules, which take the place of those in its catalog.
-func (k *Keeper) awaitCurrent(ctx context.Context, c hba.Client, roles func() (hba.Roles, error)) (newer []hba.Rules, _ error) {
+func (k *Keeper) awaitCurrent(ctx context.Context, from netip.Addr, roles func() (hba.Roles, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
 	defer cancel()
 	var horizon engine.Horizon
@@ -45,7 +45,7 @@ func (k *Keeper) awaitCurrent(ctx context.Context, c hba.Client, roles func() (h
 		if arrived.Sub(horizon.At) > maxUnheard {
 			var err error
 			if horizon, err = k.replica.Horizon(); err != nil {
-				return nil, err
+				return err
 			}
 		}
 		now := k.replica.Snapshot()
@@ -61,21 +61,16 @@ func (k *Keeper) awaitCurrent(ctx context.Context, c hba.Client, roles func() (h
 		}
 		if behind == nil {
 			if behind = k.checkCatalog(context.WithoutCancel(ctx)); !errors.Is(behind, ErrRulesLost) {
-				return nil, behind
+				return behind
 			}
 		}
-		if now.Delayed && (errors.Is(behind, ErrUnreplayed) || errors.Is(behind, ErrRulesLost)) {
-			if newer, behind = k.askPrimary(ctx, c, string(now.Secret)); behind == nil {
-				return newer, nil
-			}
-		}
-		if hba.SameHost(c.IP) {
+		if hba.SameHost(from) {
 			if own, err := roles(); err != nil || own.Superuser {
-				return nil, err
+				return err
 			}
 		}
-		if now.Damage != nil || errors.Is(behind, ErrChangedSince) || !sched.Rest(ctx, catchUpPoll) {
-			return nil, behind
+		if now.Damage != nil || !sched.Rest(ctx, catchUpPoll) {
+			return behind
 		}
 	}
 }

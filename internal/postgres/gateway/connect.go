@@ -50,10 +50,7 @@ func (l *link) close() { _ = l.conn.NetConn().Close() }
 func (s *session) connect(ctx context.Context) (*client.Location, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.Wait)
 	defer cancel()
-	trouble, try, role := errors.New("no answer"), s.tryMembers, map[bool]string{false: "primary", true: "standby"}[s.to.standby]
-	if s.to.report != "" {
-		try, role = s.tryReports, "replica for the report "+s.to.report
-	}
+	trouble := errors.New("no answer")
 	for ctx.Err() == nil {
 		at, err := s.Router.Locate(ctx, s.to.shard)
 		if errors.Is(err, client.ErrNoShard) {
@@ -61,7 +58,7 @@ func (s *session) connect(ctx context.Context) (*client.Location, error) {
 		}
 		if err != nil {
 			sched.Rest(ctx, longestPause)
-		} else if s.link, err = try(ctx, at); s.link != nil {
+		} else if s.link, err = s.try(ctx, at); s.link != nil {
 			return at, nil
 		}
 		if _, final := errors.AsType[refusal](err); final {
@@ -71,24 +68,20 @@ func (s *session) connect(ctx context.Context) (*client.Location, error) {
 			trouble = err
 		}
 	}
+	role := map[bool]string{false: "primary", true: "standby"}[s.to.standby]
 	reason := fmt.Sprintf("no %s of shard %s took the session within %v (%v)", role, s.to.shard, s.Wait, trouble)
 	return nil, refusal{front.CannotConnectNow, reason}
 }
 
-func (s *session) tryMembers(ctx context.Context, at *client.Location) (*link, error) {
-	unsuited := func(m *api.Member) bool { return !s.to.suits(at.Record, m) }
-	return s.try(ctx, at, slices.DeleteFunc(slices.Clone(at.Record.GetCohort()), unsuited))
-}
-
-// try keeps trying some of a location's replicas until one answers, or ctx ends, or the location is superseded.
+// try keeps trying a location's replicas until one answers, or ctx ends, or the location is superseded.
 // With no link it returns the latest failure, if any.
-func (s *session) try(ctx context.Context, at *client.Location, replicas []*api.Member) (_ *link, trouble error) {
+func (s *session) try(ctx context.Context, at *client.Location) (_ *link, trouble error) {
 	var trying sync.WaitGroup
 	defer trying.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	links, failures := make(chan *link), make(chan error)
-	untried := s.bestFirst(replicas)
+	untried := s.candidates(at.Record)
 	candidates, full := len(untried), map[string]bool{}
 	next := func() {
 		if len(untried) > 0 {
@@ -127,8 +120,9 @@ func (s *session) try(ctx context.Context, at *client.Location, replicas []*api.
 	}
 }
 
-// bestFirst sorts the replicas that may serve the session.
-func (s *session) bestFirst(members []*api.Member) []*api.Member {
+// candidates lists the members that may serve the session, the best first.
+func (s *session) candidates(record *api.Record) []*api.Member {
+	members := slices.DeleteFunc(slices.Clone(record.GetCohort()), func(m *api.Member) bool { return !s.to.suits(record, m) })
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	slices.SortStableFunc(members, func(a, b *api.Member) int { return shard.Prefer(a.GetCell() == s.Cell, b.GetCell() == s.Cell) })
 	return members
@@ -167,7 +161,7 @@ func (s *session) attempt(ctx context.Context, member *api.Member) (*link, error
 	introduction, err := front.Introduce(&api.Introduction{
 		Target: shard.Identity(s.Fleet, s.to.shard, member), Asked: []byte(s.to.asked), StrayRestore: s.announces,
 		Client: s.socket.RemoteAddr().String(), Tls: s.greeting.TLS, MaxStalenessMs: uint32(s.MaxStaleness.Milliseconds()),
-		Standby: s.to.standby && s.to.report == "", Moves: s.greeting.Mover != nil, Ticket: s.ticket,
+		Standby: s.to.standby, Moves: s.greeting.Mover != nil, Ticket: s.ticket,
 		Certificates: s.greeting.Certificates, Handshake: s.greeting.Handshake,
 	})
 	if err != nil {

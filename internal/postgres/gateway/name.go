@@ -8,7 +8,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"cellmend/api"
 	"cellmend/internal/config"
 	"cellmend/internal/postgres/front"
 )
@@ -31,9 +30,9 @@ func (r refusal) encode() []byte {
 }
 
 const (
-	// No shard's name has an underscore or a dot.
-	standbySuffix   = front.StandbySuffix
-	defaultDatabase = "postgres"
+	// No shard's name has an underscore or a dot. A host's name should have no underscore either.
+	standbySuffix, standbyHostSuffix = front.StandbySuffix, "-standby"
+	defaultDatabase                  = "postgres"
 	// maxQuoted is more than any database's name can have.
 	maxQuoted = 128
 )
@@ -42,8 +41,6 @@ const (
 type destination struct {
 	shard, database string
 	standby         bool
-	// report, which goes with standby, names the replicas for reports that it wants in place of a member.
-	report string
 	// asked is the name that the client gave for its database, if that also named the shard.
 	asked string
 }
@@ -55,8 +52,9 @@ func findDestination(parameters map[string]string, serverName string, domains []
 	option, optioned := front.NamedShard(parameters)
 	label, domain, _ := strings.Cut(strings.ToLower(serverName), ".")
 	hosted := slices.Contains(domains, domain)
-	// A host's name should have no underscore, and no shard's has a hyphen.
-	label = strings.Replace(label, "-", "_", 1)
+	if name, standby := strings.CutSuffix(label, standbyHostSuffix); standby {
+		label = name + standbySuffix
+	}
 	switch {
 	case optioned && hosted && !strings.EqualFold(option, label):
 		reason := fmt.Sprintf("%s names %.64q, and the host's name %.64q: give only one", front.ShardOption, option, label)
@@ -69,7 +67,7 @@ func findDestination(parameters map[string]string, serverName string, domains []
 	return parseDatabaseName(database)
 }
 
-// parseDatabaseName reads SHARD[_standby|_REPORT][.DATABASE].
+// parseDatabaseName reads SHARD[_standby][.DATABASE].
 func parseDatabaseName(name string) (destination, error) {
 	place, database, _ := strings.Cut(name, ".")
 	to, err := parsePlace(place, cmp.Or(database, defaultDatabase))
@@ -77,17 +75,13 @@ func parseDatabaseName(name string) (destination, error) {
 	return to, err
 }
 
-// parsePlace reads SHARD[_standby|_REPORT].
+// parsePlace reads SHARD[_standby].
 func parsePlace(place, database string) (destination, error) {
-	name := strings.ToLower(place)
-	if config.CheckReplicaName(name) != nil {
+	shard, standby := strings.CutSuffix(strings.ToLower(place), standbySuffix)
+	if config.CheckName(shard) != nil {
 		return destination{}, noShard(place)
 	}
-	shard, report, standby := api.CutReport(name)
-	if name == shard+standbySuffix {
-		report = ""
-	}
-	return destination{shard: shard, database: database, standby: standby, report: report}, nil
+	return destination{shard: shard, database: database, standby: standby}, nil
 }
 
 func noShard(name string) error {

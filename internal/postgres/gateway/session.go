@@ -205,9 +205,6 @@ func (s *session) follow(ctx context.Context, at *client.Location, replica *api.
 		if at, err = s.Router.Locate(ctx, s.to.shard); err != nil {
 			return
 		}
-		if s.to.report != "" {
-			continue // no record changes what such a replica is
-		}
 		if member := shard.Member(at.Record, replica.GetId()); member == nil || !s.to.suits(at.Record, member) {
 			return
 		}

@@ -25,14 +25,11 @@ const (
 
 // declaration is what the fleet file says of this replica, as it is stored.
 type declaration struct {
-	Revision uint64       `json:"revision"`
-	Settings []string     `json:"settings"`
-	Access   []string     `json:"access"`
-	Locale   string       `json:"locale"`
-	Objects  *api.Objects `json:"objects,omitempty"`
-	// Reports has the names of the shard's reports.
-	Reports         []string             `json:"reports,omitempty"`
-	DelayMs         uint32               `json:"delay_ms,omitempty"`
+	Revision        uint64               `json:"revision"`
+	Settings        []string             `json:"settings"`
+	Access          []string             `json:"access"`
+	Locale          string               `json:"locale"`
+	Objects         *api.Objects         `json:"objects,omitempty"`
 	ClientAuthority *api.ClientAuthority `json:"client_authority,omitempty"`
 	// Before is set during a trial. It holds the files that the trial changed as they were, by name.
 	Before map[string][]byte `json:"before,omitempty"`
@@ -42,11 +39,6 @@ type declaration struct {
 
 func (d *declaration) message() *api.Declaration {
 	return &api.Declaration{Settings: d.Settings, Access: d.Access, Locale: d.Locale}
-}
-
-// account begins a report on how the server stands to it.
-func (d *declaration) account() *api.Declared {
-	return &api.Declared{Revision: d.Revision, Reports: d.Reports, DelayMs: d.DelayMs}
 }
 
 func (d *declaration) names() (names []string) {
@@ -121,7 +113,7 @@ func (k *Keeper) Declare(ctx context.Context, given *api.Declaration) error {
 	// Even one that could not be stored is obeyed, since it may be what bars a client.
 	d := k.declaration.Load()
 	k.failure = errors.Join(err, k.home.PutIfChanged(declarationFile, string(sealed.Encode(d))), k.enforce())
-	report := d.account()
+	report := &api.Declared{Revision: d.Revision}
 	if k.failure != nil {
 		report.Drift = []string{k.failure.Error()}
 	}
@@ -134,10 +126,7 @@ func (k *Keeper) Declare(ctx context.Context, given *api.Declaration) error {
 func (k *Keeper) take(given *api.Declaration) (err error) {
 	old := k.declaration.Load()
 	next := &declaration{Revision: given.GetRevision(), Settings: given.GetSettings(), Access: given.GetAccess(), Locale: given.GetLocale()}
-	next.Objects, next.DelayMs, next.ClientAuthority = given.GetObjects(), given.GetDelayMs(), given.GetClientAuthority()
-	for _, report := range given.GetReports() {
-		next.Reports = append(next.Reports, report.GetName())
-	}
+	next.Objects, next.ClientAuthority = given.GetObjects(), given.GetClientAuthority()
 	trial, same := given.GetTrialOn() != "", given.Same(old.message())
 	if !unlogged.GivenUp(k.settingsUnder(next)) {
 		next.Withdraws = unlogged.GivenUp(k.settingsUnder(old)) || old.Withdraws && same

@@ -133,7 +133,6 @@ func (k *Keeper) compare(ctx context.Context, d *declaration, facts serverFacts)
 		k.opts.Log.Warn("the server could not be told of its new settings", "error", err)
 	}
 	report := &api.Declared{
-		Reports: d.Reports, DelayMs: d.DelayMs,
 		Revision: d.Revision, Checked: facts.settled(), AwaitsRestart: facts.awaitsRestart, Objections: slices.Clone(facts.objections),
 		ReliedOn: k.opts.Unlogged.UsesConsent(),
 	}

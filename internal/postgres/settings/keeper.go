@@ -115,7 +115,7 @@ func Open(opts Options) (*Keeper, error) {
 	k := &Keeper{opts: opts, home: opts.Home, overrides: filepath.Join(opts.Data, server.OverridesFile), noting: make(chan struct{}, 1)}
 	k.Debt.keeper = k
 	k.declaration.Store(stored)
-	k.report.Store(stored.account())
+	k.report.Store(&api.Declared{Revision: stored.Revision})
 	k.latest.Store(new(run))
 	return k, nil
 }
