@@ -19,3 +19,15 @@ func TestAGuardsOwnMySQLSettingsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestValuesThatWouldMakeMySQLsReplicasDifferAreRefused(t *testing.T) {
+	for setting, allowed := range map[string]bool{
+		"time_zone=+01:00": true, "time_zone=system": false, "default_time_zone=SYSTEM": false,
+		"innodb_native_foreign_keys=ON": true, "innodb_native_foreign_keys=0": false,
+	} {
+		name, value, _ := strings.Cut(setting, "=")
+		if err := CheckMySQLSetting(name, value); (err == nil) != allowed {
+			t.Errorf("%s gives %v", setting, err)
+		}
+	}
+}
