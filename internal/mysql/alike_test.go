@@ -67,3 +67,54 @@ func TestAReplacedParentHasTheSameChildrenEverywhere(t *testing.T) {
 		insert into d.c values (10, 1); replace into d.t values (1, 9)`)
 	p.expectAlike()
 }
+
+func TestAColumnThatIsComputedFromATimestampHasItsWritersZone(t *testing.T) {
+	t.Parallel()
+	for _, compression := range []string{"0", "1"} {
+		t.Run(compression, func(t *testing.T) {
+			p := newPair(t, func(o *Options) { o.Settings = append(o.Settings, "binlog_transaction_compression="+compression) })
+			p.primary.write("create table d.paid (id int primary key, at timestamp, hour int as (hour(at)) stored, check (hour(at) = 20))")
+			for id, zone := range []string{"'-08:00'", "", "concat('+5', ':30')", "'+00:00'"} {
+				// The first write has no use for a zone.
+				commands := []string{"begin", "update t set v = v + 1", fmt.Sprintf("insert into paid (id, at) values (%d, '2020-01-01 20:00')", id), "commit"}
+				if zone != "" {
+					commands = append([]string{"set time_zone = " + zone}, commands...)
+				}
+				must(t, p.primary.send(commands...))
+				p.expectAlike()
+			}
+		})
+	}
+}
+
+func TestAPreparedTransactionThatChangedNothingOutlastsAFailover(t *testing.T) {
+	p := newPair(t)
+	xids := []string{"'x'", "0x7927, X'62', 0x10"}
+	for _, xid := range xids {
+		must(t, p.primary.send("xa start "+xid, "update t set v = 1", "xa end "+xid, "xa prepare "+xid))
+	}
+	// An XA PREPARE that fails must leave another session's transaction alone.
+	must(t, p.primary.send("xa start 'z'", "insert into t values (2, 2)", "xa end 'z'", "xa prepare 'z'"))
+	if err := p.primary.send("xa prepare 'z'"); server.Refusal(err) == 0 {
+		t.Fatalf("it ended with %v", err)
+	}
+	p.failOver()
+	for _, xid := range append(xids, "'z'") {
+		p.primary.write("xa commit " + xid)
+	}
+	p.expectAlike()
+	p.follower.expect(rows, "1 2")
+}
+
+func TestAPlannedMoveGivesNoNumberTwice(t *testing.T) {
+	p := newPair(t)
+	p.primary.write("create table d.c (id int auto_increment primary key); insert into d.c values (); begin; insert into d.c values (); rollback")
+	await(t, "it is quiet", func() bool {
+		var open *api.Transactions
+		p.primary.do(func() (err error) { open, err = p.primary.Quiesce(&api.QuiesceRequest{Term: 2}); return err })
+		return open.GetQuiet()
+	})
+	p.failOver()
+	p.primary.write("insert into d.c values ()")
+	p.primary.expect("table d.c", "1 3")
+}

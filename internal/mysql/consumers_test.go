@@ -95,7 +95,9 @@ func TestAStockReplicaFollowsAShardThroughAFailover(t *testing.T) {
 			source_user = 'r', source_password = 'r', source_ssl = 1, source_auto_position = 1`, host, port), "start replica"))
 		for _, idle := range []time.Duration{0, beatEvery + grace} {
 			time.Sleep(idle)
+			// The guard lengthens the second by its time zone.
 			p.primary.write("update d.t set v = v + 1")
+			must(t, p.primary.send("set time_zone = '+01:00'", "update t set v = v + 1"))
 			await(t, "the stock replica has it all", func() bool {
 				executed, err := stock.Show(t.Context(), "gtid_executed")
 				return err == nil && executed == p.primary.ask("select @@gtid_executed")

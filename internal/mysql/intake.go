@@ -134,7 +134,7 @@ func (in *intake) gather(dump *stream.Dump) (batch []stream.Transaction, err err
 		case t.GTID != due:
 			return nil, fmt.Errorf("%w: %s came where %s was due", stream.ErrUnfit, t.GTID, due)
 		default:
-			if err := in.check(t.Events); err != nil {
+			if t.Events, err = in.check(t.Events); err != nil {
 				return nil, fmt.Errorf("%w: %w", stream.ErrUnfit, err)
 			}
 			due.Number++
@@ -144,16 +144,30 @@ func (in *intake) gather(dump *stream.Dump) (batch []stream.Transaction, err err
 	return batch, nil
 }
 
-// check says why followers must not get a transaction. Every later commit waits meanwhile, so it gives up as soon as two probes would.
-func (in *intake) check(transaction []byte) error {
+// check returns a transaction as followers are to get it, or says why they must not.
+func (in *intake) check(transaction []byte) ([]byte, error) {
 	contents, err := binlog.Open(transaction)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	statement, found := contents.Statement()
-	if !found || statement.XID() != "" {
-		return nil
+	thread, zone := contents.Session()
+	switch statement, found := contents.Statement(); {
+	case found && statement.XID() == "":
+		return transaction, in.checkStatement(statement)
+	case found && contents.Prepares():
+		in.screen.NoteLogged(thread)
 	}
+	if own := in.screen.ZoneOf(thread); own != "" && zone == "" {
+		var usual string
+		if in.e.get(func() { usual = in.zone }); own != usual {
+			return binlog.WithZone(transaction, contents, own), nil
+		}
+	}
+	return transaction, nil
+}
+
+// checkStatement keeps every later commit waiting, so it gives up as soon as two probes would.
+func (in *intake) checkStatement(statement binlog.Statement) error {
 	in.auditDue.ring()
 	return in.process.Unfrozen(func() error {
 		ctx, cancel := child.WithTimeout(in.ctx, in.process, 2*child.ProbeTimeout)

@@ -44,6 +44,7 @@ type run struct {
 	marks   *pages.Keeper
 	source  *stream.Source
 	screen  *screen.Screen
+	writer  *server.Writer
 	crowd   *child.Crowd
 	// ctx ends with the run, for the cause that is given to end. The helpers are waited for.
 	ctx     context.Context
@@ -104,6 +105,9 @@ func (r *run) serve() error {
 	if r.screen != nil {
 		r.screen.Close()
 	}
+	if r.writer != nil {
+		r.writer.Close()
+	}
 	return why
 }
 
@@ -119,6 +123,9 @@ func (r *run) followAndWatch() (err error) {
 		return err
 	}
 	if r.screen, err = screen.Open(ctx, r.process.Session); err != nil {
+		return err
+	}
+	if r.writer, err = r.process.NewWriter(); err != nil {
 		return err
 	}
 	if r.reached, r.source, err = replay.Attach(ctx, r.process, r.log); err != nil {

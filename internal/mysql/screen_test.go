@@ -133,6 +133,7 @@ func TestOrdinaryMigrationsAreAccepted(t *testing.T) {
 		"/*!40103 SET TIME_ZONE='+00:00', UNIQUE_CHECKS=0, FOREIGN_KEY_CHECKS=0, SQL_NOTES=0 */|DROP TABLE IF EXISTS `users`|" +
 			"CREATE TABLE `users` (\n  `id` int NOT NULL AUTO_INCREMENT,\n  PRIMARY KEY (`id`)\n) ENGINE=InnoDB AUTO_INCREMENT=7|" +
 			"LOCK TABLES `users` WRITE|/*!40000 ALTER TABLE `users` DISABLE KEYS */|ALTER TABLE users MODIFY id bigint AUTO_INCREMENT",
+		"set restrict_fk_on_non_standard_key = 0|create table tree (id int primary key, a int, b int, key (a), foreign key (b) references tree (a))",
 		"alter table t add k serial|alter table counted modify pk int, add k serial, auto_increment = 1",
 		"set div_precision_increment = 12, block_encryption_mode = 'aes-256-cbc'|/* harmless */ alter table t add x int comment 'a/b'|" +
 			"update t set v = 7 / 3|truncate texts|insert into texts values (1, '; alter table thirds force')",

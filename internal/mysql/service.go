@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/child"
 	"cellmend/internal/freshness"
 	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/port"
@@ -22,6 +23,9 @@ import (
 
 // admitPatience holds a client of a replica that is about to serve.
 const admitPatience = time.Second
+
+// countersPatience is the most that a planned move waits for the counters of tables to be logged.
+const countersPatience = 500 * time.Millisecond
 
 // admit returns the service for a new client, or says why the replica takes none.
 func (e *Engine) admit(ctx context.Context) (service *port.Service, refusal error) {
@@ -85,17 +89,31 @@ func (r *run) endService() {
 
 // Quiesce implements engine.Quiescer.
 func (e *Engine) Quiesce(request *api.QuiesceRequest) (open *api.Transactions, err error) {
+	var r *run
 	var service *port.Service
 	e.get(func() {
-		if e.run != nil && e.run.writable {
-			service = e.run.openService()
+		if r = e.run; r != nil && r.writable {
+			service = r.openService()
 		}
 	})
 	if service == nil {
 		return &api.Transactions{Quiet: true}, nil
 	}
-	e.opts.Sched.Outside(func() { open, err = service.Moves.Quiesce(request) })
+	e.opts.Sched.Outside(func() {
+		if open, err = service.Moves.Quiesce(request); open.GetQuiet() {
+			r.handOnCounters()
+		}
+	})
 	return open, err
+}
+
+// handOnCounters keeps the next primary from giving out numbers that clients have heard from this one. Clients wait meanwhile.
+func (r *run) handOnCounters() {
+	ctx, cancel := child.WithTimeout(r.ctx, r.process, countersPatience)
+	defer cancel()
+	if err := r.writer.LogCounters(ctx); err != nil {
+		r.e.opts.Log.Warn("the next primary may give out some AUTO_INCREMENT values again that were never committed", "error", err)
+	}
 }
 
 func (e *Engine) newReadGate() *readgate.Gate {
@@ -149,6 +167,10 @@ func (b backend) Interrupt(ctx context.Context, id uint32) error {
 }
 
 func (b backend) Screen() *screen.Screen { return b.screen }
+
+func (b backend) LogBranch(ctx context.Context, xid binlog.XID) error {
+	return b.writer.LogBranch(ctx, xid)
+}
 
 func (b backend) MaxClients() (room int) {
 	b.e.get(func() { room = max(1, b.maxConnections-server.GuardConnections) })

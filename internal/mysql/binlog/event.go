@@ -154,9 +154,19 @@ type Head struct {
 	Bytes uint64
 }
 
+const timesAt, timeBytes = 42, 7
+
+// bytesAt is where the body of a transaction's first event has the length of all.
+func bytesAt(body []byte) int {
+	if hasSecondTime := body[timesAt+timeBytes-1]&0x80 != 0; hasSecondTime {
+		return timesAt + 2*timeBytes
+	}
+	return timesAt + timeBytes
+}
+
 // HeadOf reads the first event of a transaction.
 func HeadOf(transaction []byte) (head Head, err error) {
-	const sourceAt, numberAt, sequenceAt, timesAt, timeBytes = 1, 17, 34, 42, 7
+	const sourceAt, numberAt, sequenceAt = 1, 17, 34
 	e, err := First(transaction)
 	if err != nil {
 		return head, err
@@ -169,10 +179,7 @@ func HeadOf(transaction []byte) (head Head, err error) {
 	copy(body[:], e.body())
 	head.Source = UUID(body[sourceAt:])
 	head.Number, head.Sequence = binary.LittleEndian.Uint64(body[numberAt:]), binary.LittleEndian.Uint64(body[sequenceAt:])
-	length := body[timesAt+timeBytes:]
-	if hasSecondTime := body[timesAt+timeBytes-1]&0x80 != 0; hasSecondTime {
-		length = length[timeBytes:]
-	}
+	length := body[bytesAt(body[:]):]
 	if head.Bytes = uint64(length[0]); wire.NumberBytes(length[0]) > 1 {
 		clear(length[wire.NumberBytes(length[0]):])
 		head.Bytes = binary.LittleEndian.Uint64(length[1:])

@@ -17,9 +17,16 @@ type Statement struct {
 	UsesSession bool
 }
 
+// A statement's event has some of its session's values, then its schema, and then its text.
+const statusLengthAt, statusAt = 11, 13
+
+func statusEnd(body []byte) int {
+	return min(statusAt+int(binary.LittleEndian.Uint16(body[statusLengthAt:])), len(body))
+}
+
 // Statement returns the first that does more than frame a transaction, or false if rows come before any.
 func (c Contents) Statement() (Statement, bool) {
-	const statusLengthAt, statusAt, threadSpecific = 11, 13, 0x04
+	const threadSpecific = 0x04
 	for header, body := range c {
 		if header.Type() == tableMap {
 			break
@@ -27,8 +34,7 @@ func (c Contents) Statement() (Statement, bool) {
 		if header.Type() != query || len(body) <= statusAt {
 			continue
 		}
-		schemaAt := min(statusAt+int(binary.LittleEndian.Uint16(body[statusLengthAt:])), len(body))
-		if schema, text, _ := bytes.Cut(body[schemaAt:], []byte{0}); !onlyFrames(text) {
+		if schema, text, _ := bytes.Cut(body[statusEnd(body):], []byte{0}); !onlyFrames(text) {
 			return Statement{binary.LittleEndian.Uint32(body), string(schema), string(text), header[flagsAt]&threadSpecific != 0}, true
 		}
 	}

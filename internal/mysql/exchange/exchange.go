@@ -136,6 +136,9 @@ func (t *Tracker) Idle() bool {
 	return t.stage == nothing && t.requests.between() && t.answers.between()
 }
 
+// Succeeded reports whether the server is sure to have answered every command, and the last with no error.
+func (t *Tracker) Succeeded() bool { return t.Idle() && !t.failed }
+
 // AwaitsRowWork reports whether the server has yet to begin its answer to a read or a write of rows.
 func (t *Tracker) AwaitsRowWork() bool {
 	return t.stage == result && (t.class == reads || t.class == writes)

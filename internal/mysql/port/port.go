@@ -15,6 +15,7 @@ import (
 
 	"cellmend/internal/arrival"
 	"cellmend/internal/freshness"
+	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/exchange"
 	"cellmend/internal/mysql/screen"
 	"cellmend/internal/mysql/wire"
@@ -47,6 +48,8 @@ type Backend interface {
 	Interrupt(ctx context.Context, id uint32) error
 	// Screen judges its clients' statements.
 	Screen() *screen.Screen
+	// LogBranch puts a prepared XA transaction that has changed nothing into the log.
+	LogBranch(ctx context.Context, xid binlog.XID) error
 	// SendLog answers a command that asks for the binlog.
 	SendLog(ctx context.Context, command []byte, to *wire.Conn) error
 }

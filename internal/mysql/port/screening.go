@@ -32,6 +32,8 @@ type screening struct {
 	prepared      map[uint32]string
 	preparedBytes int
 	preparing     string
+	// logging says that the answer to an XA PREPARE waits until the log has its transaction.
+	logging bool
 }
 
 func (s *session) Request(p []byte) error {
@@ -137,6 +139,27 @@ func (s *session) refuse(why error) error {
 		return why
 	}
 	return s.pump.ToClient(wire.Reply(wire.Failure(errUnsafeStatement, "HY000", "cellmend: "+why.Error())))
+}
+
+// logBranch holds the answer to an XA PREPARE that the server has not logged, since a failover would forget that.
+func (s *session) logBranch() {
+	if answered, _ := s.tracker.Standing(); !answered || s.judging {
+		return
+	}
+	xid := s.screen.Unlogged()
+	if xid == "" || !s.tracker.Succeeded() {
+		return
+	}
+	s.logging = true
+	s.pump.Go(func() {
+		err := s.service.backend.LogBranch(s.pump.Context(), xid)
+		s.pump.Step(func() error {
+			if s.logging = false; err != nil {
+				return err
+			}
+			return s.settle()
+		})
+	})
 }
 
 func (s *screening) endScreening() {

@@ -79,12 +79,13 @@ func (s *session) Answer(p []byte) error {
 		s.service.backend.RefusedWrite()
 	}
 	s.held, s.later = append(s.held, p...), stretch{s.later.bytes + len(p), max(s.later.need, need), s.ticket}
+	s.logBranch()
 	return s.settle()
 }
 
 // settle begins the checks of all that is held, unless some are under way.
 func (s *session) settle() error {
-	if s.checked.bytes > 0 || s.later.bytes == 0 {
+	if s.checked.bytes > 0 || s.later.bytes == 0 || s.logging {
 		return nil
 	}
 	if s.checked, s.later = s.later, (stretch{}); s.checked.need == readgate.Provisional || s.service.backend.Settled() {

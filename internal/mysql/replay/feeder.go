@@ -26,6 +26,9 @@ type Feeder struct {
 	last binlog.GTID
 	// cascades are the server's once it has applied that, or nil if they are not known.
 	cascades map[binlog.Change][]binlog.Change
+	// zone is the server's own. OtherZones says that some transaction has had another.
+	zone       string
+	otherZones bool
 }
 
 // Send gives the next stretch. The server must have committed all that comes before the first.
@@ -34,10 +37,18 @@ func (f *Feeder) Send(ctx context.Context, stretch Stretch) error {
 		if err := f.renew(ctx); err != nil {
 			return err
 		}
-		excused, err := f.deletedTwice(ctx, transaction)
+		contents, err := binlog.Open(transaction)
 		if err != nil {
 			return err
 		}
+		if !binlog.ChangesRows(transaction) {
+			f.cascades = nil
+		}
+		excused, err := f.deletedTwice(ctx, contents)
+		if err != nil {
+			return err
+		}
+		transaction = f.inItsZone(transaction, contents)
 		give := func() error { f.last = gtid; return hungUp(f.Feed.Send(transaction, f.Moved)) }
 		if len(excused) == 0 {
 			return give()
@@ -55,14 +66,28 @@ func (f *Feeder) Send(ctx context.Context, stretch Stretch) error {
 }
 
 // renew gives the applier the settings that a new session of the primary's has.
-func (f *Feeder) renew(ctx context.Context) error {
-	if !f.Server.ApplierOutdated() {
-		return nil
+func (f *Feeder) renew(ctx context.Context) (err error) {
+	outdated := f.Server.ApplierOutdated()
+	if outdated || f.zone == "" {
+		f.zone, err = f.Server.Show(ctx, "time_zone")
+	}
+	if err != nil || !outdated {
+		return err
 	}
 	if err := f.drain(ctx); err != nil {
 		return err
 	}
 	return f.Server.RenewApplier(ctx)
+}
+
+// inItsZone gives the server's own time zone to rows that have none, once an applier may have kept another from an earlier transaction.
+func (f *Feeder) inItsZone(transaction []byte, contents binlog.Contents) []byte {
+	if _, zone := contents.Session(); zone != "" {
+		f.otherZones = f.otherZones || zone != f.zone
+	} else if f.otherZones && binlog.ChangesRows(transaction) {
+		return binlog.WithZone(transaction, contents, f.zone)
+	}
+	return transaction
 }
 
 // drain waits until the server has committed all that it has been given.
@@ -74,15 +99,7 @@ func (f *Feeder) drain(ctx context.Context) error {
 }
 
 // deletedTwice returns the tables from which a statement deletes after one of its own cascades may have reached them.
-func (f *Feeder) deletedTwice(ctx context.Context, transaction []byte) (tables []binlog.Table, err error) {
-	if !binlog.ChangesRows(transaction) {
-		f.cascades = nil
-		return nil, nil
-	}
-	contents, err := binlog.Open(transaction)
-	if err != nil {
-		return nil, err
-	}
+func (f *Feeder) deletedTwice(ctx context.Context, contents binlog.Contents) (tables []binlog.Table, err error) {
 	var earlier []binlog.Change
 	for change, endsStatement := range contents.Changes() {
 		if !slices.Contains(earlier, change) {

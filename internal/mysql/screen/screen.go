@@ -28,6 +28,9 @@ type Screen struct {
 	shapes map[binlog.Table]*askedShape
 	// foreseen has each session as the port expected it to be at the latest statement that this mattered for.
 	foreseen map[uint32]server.Client
+	// zones has those that sessions have set, and preparing the sessions whose last XA PREPARE the binlog has not shown.
+	zones     map[uint32]string
+	preparing map[uint32]bool
 }
 
 // askedShape has nil until the answer has come.
@@ -36,6 +39,7 @@ type askedShape struct{ known *server.Shape }
 // Open connects to a server. The caller must Close it.
 func Open(ctx context.Context, session *server.Session) (s *Screen, err error) {
 	s = &Screen{shapes: map[binlog.Table]*askedShape{}, foreseen: map[uint32]server.Client{}}
+	s.zones, s.preparing = map[uint32]string{}, map[uint32]bool{}
 	for _, catalog := range []**server.Catalog{&s.forPort, &s.forCheck, &s.lookout} {
 		if *catalog, err = session.OpenCatalog(ctx); err != nil {
 			s.Close()

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"strings"
 
+	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/syntax"
 )
 
@@ -20,6 +21,9 @@ type Session struct {
 	// temporary has the names of its temporary tables, and prepared the texts that PREPARE has named and that concern the screen.
 	temporary map[string]bool
 	prepared  map[string]string
+	// zoneUnsure says that it has set a time zone which only the server knows. Branch is what its present command prepares, or "".
+	zoneUnsure bool
+	branch     binlog.XID
 }
 
 // NewSession returns one for a client that has just logged in.
@@ -28,14 +32,23 @@ func (s *Screen) NewSession(id uint32, follower bool) *Session {
 }
 
 // Close is called once the client has left.
-func (s *Session) Close() { s.screen.locked(func() { delete(s.screen.foreseen, s.id) }) }
+func (s *Session) Close() {
+	s.screen.locked(func() {
+		delete(s.screen.foreseen, s.id)
+		delete(s.screen.zones, s.id)
+		delete(s.screen.preparing, s.id)
+	})
+}
 
 // Reset forgets what the client has done, as its server does when the connection is reset.
-func (s *Session) Reset() { *s = *s.screen.NewSession(s.id, s.follower) }
+func (s *Session) Reset() {
+	s.Close()
+	*s = *s.screen.NewSession(s.id, s.follower)
+}
 
 // Concerns reports whether a command must be judged. It does not wait.
 func (s *Session) Concerns(text string) bool {
-	if len(s.changed) > 0 {
+	if len(s.changed) > 0 || s.zoneUnsure {
 		return true
 	}
 	var verb syntax.Token
@@ -44,11 +57,10 @@ func (s *Session) Concerns(text string) bool {
 		switch first := verb == (syntax.Token{}); {
 		case token.Is(";"):
 			verb = syntax.Token{}
-		case token.Kind == syntax.Unclosed, verb.Is("set") && token.IsName() && readBy()[token.Lower()] != "":
+		case token.Kind == syntax.Unclosed, verb.Is("set") && token.IsName() && (readBy()[token.Lower()] != "" || token.Lower() == zoneVariable):
 			return true
 		case !first:
-		case token.Is("alter", "create", "drop", "truncate", "optimize", "repair", "prepare", "execute", "call", unknown),
-			s.follower && token.Is("analyze", "xa"):
+		case token.Is("alter", "create", "drop", "truncate", "optimize", "repair", "prepare", "execute", "call", "xa", "analyze", unknown):
 			return true
 		case !several && !token.Is("set"):
 			return false

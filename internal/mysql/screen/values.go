@@ -23,15 +23,24 @@ func (w *walk) set(assignments syntax.Phrase, in scope) {
 		}
 		target, expression, _ := assignment.Cut("=")
 		name := target.Skip("@@", "session", "local", ".").At(0).Lower()
-		kept := w.assigned
-		if _, local := in.locals[name]; target.At(0).Kind == syntax.Variable {
-			kept = w.values
-		} else if local {
-			kept = in.locals
-		} else if readBy()[name] != "" && !slices.Contains(w.changed, name) {
-			w.changed = append(w.changed, strings.Clone(name))
+		value := w.value(expression, in, 0)
+		switch _, local := in.locals[name]; {
+		case target.At(0).Kind == syntax.Variable:
+			w.values[name] = value
+		case local:
+			in.locals[name] = value
+		default:
+			w.setSystem(name, value, in)
 		}
-		kept[name] = w.value(expression, in, 0)
+	}
+}
+
+func (w *walk) setSystem(name, value string, in scope) {
+	if w.assigned[name] = value; name == zoneVariable && !w.follower {
+		w.setZone(value, in)
+	}
+	if readBy()[name] != "" && !slices.Contains(w.changed, name) {
+		w.changed = append(w.changed, strings.Clone(name))
 	}
 }
 

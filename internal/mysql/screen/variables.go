@@ -27,7 +27,7 @@ const (
 		secondary_engine_cost_threshold select_into_* session_track_* set_operations_buffer_size show_* sort_buffer_size sql_big_selects
 		sql_buffer_result sql_log_off sql_notes sql_quote_show_create sql_safe_updates sql_select_limit sql_warnings
 		terminology_use_previous tmp_table_size transaction_* updatable_views_with_limit wait_timeout windowing_use_high_precision
-		xa_detach_on_prepare`
+		xa_detach_on_prepare max_allowed_packet restrict_fk_on_non_standard_key`
 )
 
 // hostZone is the value of time_zone that means another zone on each host.

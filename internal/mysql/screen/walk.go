@@ -52,6 +52,9 @@ func (w *walk) command(text string) error {
 	if w.asked != nil {
 		in.dialect = dialectOf(*w.asked)
 	}
+	if err := w.settleZone(); err != nil {
+		return err
+	}
 	err := w.text(in.dialect.Decode(text), in)
 	if w.redefines {
 		w.screen.procedures.forget()
@@ -97,6 +100,8 @@ func (w *walk) text(text string, in scope) error {
 				w.defined[lowerName(name.Skip("if", "not", "exists"))] = readProcedure(pieces, in.dialect)
 			}
 			i += len(pieces) - 1
+		} else if i == len(statements)-1 {
+			w.noteBranch(statements[i], in.dialect)
 		}
 	}
 	return nil

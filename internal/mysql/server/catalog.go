@@ -6,8 +6,6 @@ import (
 	"encoding/json"
 	"slices"
 
-	"github.com/go-sql-driver/mysql"
-
 	"cellmend/internal/mysql/binlog"
 )
 
@@ -18,14 +16,11 @@ type Catalog struct{ db *sql.DB }
 
 // OpenCatalog logs in. The caller must Close it.
 func (s *Session) OpenCatalog(ctx context.Context) (*Catalog, error) {
-	config := s.config.Clone()
-	config.Params["lock_wait_timeout"], config.Params["group_concat_max_len"] = "1", "16777216"
-	connector, err := mysql.NewConnector(config)
+	db, err := s.apart(map[string]string{"lock_wait_timeout": "1", "group_concat_max_len": "16777216"})
 	if err != nil {
 		return nil, err
 	}
-	c := &Catalog{sql.OpenDB(connector)}
-	c.db.SetMaxOpenConns(1)
+	c := &Catalog{db}
 	if err := c.db.PingContext(ctx); err != nil {
 		c.Close()
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"database/sql/driver"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -23,6 +24,9 @@ import (
 
 // GuardConnections is how many of a server's connections are kept from its clients.
 const GuardConnections = 8
+
+// connectionsApart are those of the dump, of three Catalogs and of a Writer.
+const connectionsApart = 5
 
 // Session is the guard's pool of connections to one run of a server. Nothing that it does reaches the binlog.
 type Session struct {
@@ -61,8 +65,21 @@ func Connect(run string) (*Session, error) {
 		return nil, err
 	}
 	s.db = sql.OpenDB(connector)
-	s.db.SetMaxIdleConns(GuardConnections / 2)
+	s.db.SetMaxIdleConns(GuardConnections - connectionsApart)
 	return s, nil
+}
+
+// apart returns a pool of one more connection, with some variables of its own.
+func (s *Session) apart(variables map[string]string) (*sql.DB, error) {
+	config := s.config.Clone()
+	maps.Copy(config.Params, variables)
+	connector, err := mysql.NewConnector(config)
+	if err != nil {
+		return nil, err
+	}
+	db := sql.OpenDB(connector)
+	db.SetMaxOpenConns(1)
+	return db, nil
 }
 
 // Close ends its connections.
@@ -152,13 +169,15 @@ func (s *Session) Executed(ctx context.Context) (binlog.Set, error) {
 type Comparison struct {
 	Executed       binlog.Set
 	MaxConnections int
+	// Zone is the time zone of a new session.
+	Zone string
 	// Lacking are those of the settings that it does not have.
 	Lacking []string
 }
 
 // Compare asks, in one statement that takes no lock of a client's, whether the server has some settings. Each is name=value.
 func (s *Session) Compare(ctx context.Context, settings []string) (c Comparison, err error) {
-	names := []string{"gtid_executed", "max_connections"}
+	names := []string{"gtid_executed", "max_connections", zoneVariable}
 	for _, setting := range settings {
 		names = append(names, NameOf(setting))
 	}
@@ -167,12 +186,13 @@ func (s *Session) Compare(ctx context.Context, settings []string) (c Comparison,
 	if err != nil {
 		return c, err
 	}
-	for i, value := range row[2:] {
+	for i, value := range row[3:] {
 		if settings[i] != NameOf(settings[i])+"="+value && (settings[i] != strictApplying || !lenient()) {
 			c.Lacking = append(c.Lacking, settings[i])
 		}
 	}
 	c.MaxConnections, _ = strconv.Atoi(row[1]) // It is a number.
+	c.Zone = row[2]
 	c.Executed, err = binlog.ParseSet(row[0])
 	return c, err
 }

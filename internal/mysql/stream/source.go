@@ -178,7 +178,8 @@ func (f *Feed) Send(transaction []byte, moved func(bytes int)) error {
 		if err := f.put(event); err != nil {
 			return err
 		}
-		f.offset = uint32(event.End(0))
+		// A reader adds up the lengths, and the guard may have lengthened an event.
+		f.offset = max(uint32(event.End(0)), f.offset+uint32(len(event)))
 		moved(len(event))
 	}
 	return nil

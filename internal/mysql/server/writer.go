@@ -1,0 +1,86 @@
+package server
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"cellmend/internal/mysql/binlog"
+)
+
+// Writer gives a primary's binlog what the server has told clients of, and would not log by itself. It has one connection of its own.
+type Writer struct {
+	db *sql.DB
+	// counters has the values that it has logged. Counting guards it.
+	counting sync.Mutex
+	counters map[binlog.Table]string
+}
+
+// NewWriter connects when it is first used. The caller must Close it.
+func (s *Session) NewWriter() (*Writer, error) {
+	db, err := s.apart(map[string]string{"sql_log_bin": "1", "information_schema_stats_expiry": "0", "lock_wait_timeout": "1"})
+	if err != nil {
+		return nil, err
+	}
+	// An old session would lack settings that have been declared since.
+	db.SetConnMaxLifetime(time.Second)
+	return &Writer{db: db, counters: map[binlog.Table]string{}}, nil
+}
+
+// Close ends its connection.
+func (w *Writer) Close() { w.db.Close() }
+
+// LogBranch replaces a prepared XA transaction that has changed nothing with one that the binlog has, and that comes to the same.
+func (w *Writer) LogBranch(ctx context.Context, xid binlog.XID) error {
+	conn, err := w.db.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	// No zone has the id 0, and no client can alter this table.
+	key := rand.Int64()
+	for _, statement := range []string{
+		"xa rollback " + string(xid), "xa start " + string(xid),
+		fmt.Sprintf("insert into mysql.time_zone_transition values (0, %d, 0)", key),
+		fmt.Sprintf("delete from mysql.time_zone_transition where time_zone_id = 0 and transition_time = %d", key),
+		"xa end " + string(xid), "xa prepare " + string(xid),
+	} {
+		if _, err := conn.ExecContext(ctx, statement); err != nil {
+			// The connection may be amid the transaction.
+			return errors.Join(err, conn.Raw(func(any) error { return driver.ErrBadConn }))
+		}
+	}
+	return nil
+}
+
+// LogCounters logs each AUTO_INCREMENT counter that is ahead of its table's rows, as after a rollback. No client may be writing.
+func (w *Writer) LogCounters(ctx context.Context) error {
+	w.counting.Lock()
+	defer w.counting.Unlock()
+	_, tables, err := Table(ctx, w.db, `select table_schema, table_name, replace(column_name, '`+"`', '``"+`'), (
+			select auto_increment from information_schema.tables t where (t.table_schema, t.table_name) = (c.table_schema, c.table_name))
+		from information_schema.columns c where extra like '%auto_increment%'
+			and table_schema not in ('mysql', 'sys', 'performance_schema', 'information_schema')`)
+	for _, row := range tables {
+		table, column, next := binlog.Table{Schema: row[0], Name: row[1]}, row[2], row[3]
+		if next == "" || w.counters[table] == next {
+			continue
+		}
+		var ahead bool
+		failure := w.db.QueryRowContext(ctx, fmt.Sprintf("select coalesce(max(`%s`), 0) < %s - 1 from %s", column, next, table.Quoted())).Scan(&ahead)
+		if ahead {
+			_, failure = w.db.ExecContext(ctx, fmt.Sprintf("alter table %s auto_increment = %s, algorithm = inplace", table.Quoted(), next))
+		}
+		if failure == nil {
+			w.counters[table] = next
+		} else if err = errors.Join(err, fmt.Errorf("%s: %w", table, failure)); Refusal(failure) == 0 {
+			break
+		}
+	}
+	return err
+}
