@@ -90,6 +90,21 @@ func (c changes) check(name string, m mark, t *tablespace) error {
 	return nil
 }
 
+// beginChanges is for a record that has no list of changes. Its maker did not follow the redo log, so the server may have written any file since.
+func (k *Keeper) beginChanges() {
+	k.Changes = changes{}
+	for name, m := range k.Marks {
+		if m.Change > 0 {
+			k.Changes.add(m.Space, change{m.Page, m.Change})
+		}
+		m.Page, m.Change = 0, 0
+		k.Marks[name] = m
+	}
+	if len(k.Marks) > 0 {
+		k.noteGap()
+	}
+}
+
 // follow reads the redo log up to its checkpoint. The caller holds mu.
 func (k *Keeper) follow() error {
 	log, err := redo.Open(k.data)

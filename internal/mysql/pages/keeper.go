@@ -67,7 +67,7 @@ type Keeper struct {
 // Open returns server.ErrDamaged if a file of a data directory has been put back. It waits until no server runs on that.
 func Open(ctx context.Context, data string, file home.Note) (*Keeper, error) {
 	k := &Keeper{data: data, file: file, wake: make(chan struct{}, 1), gaps: make(chan struct{}, 1)}
-	k.Marks, k.Changes, k.unmarked, k.passed = map[string]mark{}, changes{}, map[string]bool{}, map[string]sighting{}
+	k.Marks, k.unmarked, k.passed = map[string]mark{}, map[string]bool{}, map[string]sighting{}
 	dir, err := server.LockData(ctx, data)
 	if err != nil {
 		return nil, err
@@ -76,6 +76,9 @@ func Open(ctx context.Context, data string, file home.Note) (*Keeper, error) {
 	now, err := identify(dir)
 	if err = errors.Join(err, file.Load(&k.record)); err != nil {
 		return nil, err
+	}
+	if k.Changes == nil {
+		k.beginChanges()
 	}
 	if k.Dir != now {
 		for name, m := range k.Marks {

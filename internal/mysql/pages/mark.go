@@ -31,6 +31,9 @@ type mark struct {
 	// Pages and Modified are as it was last read.
 	Pages    int64 `json:"pages"`
 	Modified int64 `json:"modified"`
+	// A record that has no list of changes gives the newest page that was seen, and its position in the redo log.
+	Page   uint32 `json:"page,omitempty"`
+	Change uint64 `json:"change,omitempty"`
 }
 
 func damage(name, what string) error { return fmt.Errorf("%w: %s %s", server.ErrDamaged, name, what) }
