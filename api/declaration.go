@@ -14,11 +14,3 @@ func (s *Spec) DeclarationFor(replica string) *Declaration {
 func (d *Declaration) Same(other *Declaration) bool {
 	return slices.Equal(d.GetSettings(), other.GetSettings()) && slices.Equal(d.GetAccess(), other.GetAccess()) && d.GetLocale() == other.GetLocale()
 }
-
-// NeedsLevel4 names a key of the fleet file that no program of 0.3 can honour, if the declaration has one.
-func (d *Declaration) NeedsLevel4() string {
-	if d.GetClientAuthority() != nil {
-		return "client-certificates"
-	}
-	return ""
-}

@@ -93,7 +93,6 @@ can't tell it something, it changes nothing, and asks for --key-shards, --group 
 		// A trial must be judged, even if the rest is not waited for.
 		trial := job.NewTrial(command.Context())
 		job.Patience, opts.Tester, opts.Vetter = max(opts.Patience, trialPatience), trial, trial
-		opts.OldReplica = trial.OldReplica
 		var applied *plan.Plan
 		apply := func() (err error) {
 			if applied, err = plan.Apply(command.Context(), cfg, file, opts); err == nil && !opts.DryRun && opts.Wait > 0 {

@@ -48,8 +48,6 @@ type Options struct {
 	Tester Tester
 	// Vetter may be nil. A dry run then asks no server about new settings.
 	Vetter Vetter
-	// OldReplica, if set, names a replica of some shards that still runs 0.3, or returns "". It is called without the turn.
-	OldReplica func(shards []string) (string, error)
 	// Planned is called before the first change.
 	Planned  func(*Plan)
 	Progress func(stage string, done, total int)
@@ -122,7 +120,7 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 	if err := plan.CheckRetirements(a.Retire); err != nil {
 		return plan, err
 	}
-	if err := a.checkReplicasKnow(plan); err != nil {
+	if err := a.checkCertificatesKnown(plan, state); err != nil {
 		return plan, err
 	}
 	if a.DryRun {

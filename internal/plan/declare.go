@@ -97,27 +97,6 @@ func (d *draft) declare() (same bool) {
 	return same
 }
 
-func unknownTo(part, key string) error {
-	return fmt.Errorf("%s runs a release that does not know the key %s: finish the upgrade first, with `cellmend roll` for the replicas", part, key)
-}
-
-// checkReplicasKnow refuses a declaration of which a replica would drop a part. No store lists the replicas' releases.
-func (a *applier) checkReplicasKnow(plan *Plan) (err error) {
-	var shards []string
-	var key, old string
-	for _, s := range plan.Shards {
-		if needs := s.Spec.GetDeclaration().NeedsLevel4(); needs != "" && s.record != nil && s.was.GetDeclaration().NeedsLevel4() == "" {
-			shards, key = append(shards, s.Spec.GetShard()), needs
-		}
-	}
-	if len(shards) > 0 && a.OldReplica != nil {
-		if a.sched.Outside(func() { old, err = a.OldReplica(shards) }); old != "" {
-			return unknownTo(old, key)
-		}
-	}
-	return err
-}
-
 // Tester tries a group's new declaration on one replica. Its methods are called without the turn.
 type Tester interface {
 	// Choose returns a follower of one of the shards that can be spared, which is the earlier one if that is among them.

@@ -19,15 +19,15 @@ func (a *applier) signer() placement.Signer {
 	return placement.Signer{Notary: a.Notary, Fleet: a.cfg.Fleet}
 }
 
-// outdated names a cell's agents and hosts that are below placementsLevel.
-func outdated(cell *store.CellListing) (names []string) {
+// below names a cell's agents and hosts that are below a protocol level.
+func below(level uint32, cell *store.CellListing) (names []string) {
 	for _, agent := range cell.Agents {
-		if agent.GetLevel() < placementsLevel {
+		if agent.GetLevel() < level {
 			names = append(names, agent.GetName())
 		}
 	}
 	for _, h := range cell.Hosts {
-		if h.Host.GetLevel() < placementsLevel && !h.Host.GetRemoved() {
+		if h.Host.GetLevel() < level && !h.Host.GetRemoved() {
 			names = append(names, h.Host.GetName())
 		}
 	}

@@ -30,6 +30,8 @@ type State struct {
 	Foreign []*api.Registration
 	// Outdated names the agents and hosts that run a release which signs and shows no placements.
 	Outdated []string
+	// Uncertified names those that run a release which knows nothing of clients' certificates.
+	Uncertified []string
 	// Lost names the members that must be replaced for their shard to get its first record.
 	Lost []string
 	Told Recollection

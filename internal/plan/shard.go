@@ -65,9 +65,6 @@ func (p *planner) shard(g Group, number int) (Shard, error) {
 		return Shard{}, err
 	}
 	d.compare()
-	if key := d.Spec.GetDeclaration().NeedsLevel4(); key != "" && len(p.outdated) > 0 {
-		return Shard{}, unknownTo(p.outdated[0], key)
-	}
 	d.register()
 	return d.Shard, nil
 }

@@ -14,6 +14,7 @@ import (
 	"cellmend/internal/shard"
 	"cellmend/internal/store"
 	"cellmend/internal/transport"
+	"cellmend/internal/version"
 )
 
 // read finds out what the fleet has: from the stores, and from the hosts where those may be behind.
@@ -63,6 +64,7 @@ func (a *applier) readCells(state *State) (err error) {
 		part := parts[cell.Name]
 		state.Replicas, state.Gone = append(state.Replicas, part.Replicas...), append(state.Gone, part.Gone...)
 		state.Unheard, state.Unlisted = append(state.Unheard, part.Unheard...), append(state.Unlisted, part.Unlisted...)
+		state.Uncertified = append(state.Uncertified, part.Uncertified...)
 		state.Outdated, err = append(state.Outdated, part.Outdated...), cmp.Or(err, failures[cell.Name])
 	}
 	return err
@@ -90,7 +92,8 @@ func (a *applier) readCell(cell config.Cell, state *State) error {
 		return err
 	}
 	state.Replicas = append(state.Replicas, listing.Replicas...)
-	state.Outdated = append(state.Outdated, outdated(listing)...)
+	state.Outdated = append(state.Outdated, below(placementsLevel, listing)...)
+	state.Uncertified = append(state.Uncertified, below(version.ClientCertificates, listing)...)
 	accounted := map[string]bool{}
 	for _, h := range listing.Hosts {
 		name := h.Host.GetName()

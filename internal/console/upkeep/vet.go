@@ -40,16 +40,3 @@ func (t *Trial) Vet(declarations map[string]*api.Declaration, forNewShard bool) 
 	}
 	return nil
 }
-
-// OldReplica is that of plan.Options.
-func (t *Trial) OldReplica(shards []string) (string, error) {
-	fleet, err := t.job.Client.Placement(t.ctx)
-	for _, s := range fleet.GetShards() {
-		for _, r := range s.GetReplicas() {
-			if r.GetBuild() == "0.3" && slices.Contains(shards, s.GetName()) {
-				return r.GetId(), nil
-			}
-		}
-	}
-	return "", err
-}
