@@ -197,10 +197,17 @@ func (m *Preparation) CloneVT() *Preparation {
 	r.Work = m.Work.CloneVT()
 	r.Failure = m.Failure
 	r.Prepared = m.Prepared.CloneVT()
+	r.NowUnixMicros = m.NowUnixMicros
+	r.LoginsCompared = m.LoginsCompared
 	if rhs := m.Lineage; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Lineage = tmpBytes
+	}
+	if rhs := m.ReturningLogins; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReturningLogins = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -560,6 +567,21 @@ func (this *Preparation) EqualVT(that *Preparation) bool {
 		return false
 	}
 	if string(this.Lineage) != string(that.Lineage) {
+		return false
+	}
+	if this.NowUnixMicros != that.NowUnixMicros {
+		return false
+	}
+	if len(this.ReturningLogins) != len(that.ReturningLogins) {
+		return false
+	}
+	for i, vx := range this.ReturningLogins {
+		vy := that.ReturningLogins[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.LoginsCompared != that.LoginsCompared {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1229,6 +1251,30 @@ func (m *Preparation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LoginsCompared {
+		i--
+		if m.LoginsCompared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if len(m.ReturningLogins) > 0 {
+		for iNdEx := len(m.ReturningLogins) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ReturningLogins[iNdEx])
+			copy(dAtA[i:], m.ReturningLogins[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReturningLogins[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
+	if m.NowUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NowUnixMicros))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Lineage) > 0 {
 		i -= len(m.Lineage)
 		copy(dAtA[i:], m.Lineage)
@@ -1704,6 +1750,18 @@ func (m *Preparation) SizeVT() (n int) {
 	l = len(m.Lineage)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NowUnixMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NowUnixMicros))
+	}
+	if len(m.ReturningLogins) > 0 {
+		for _, s := range m.ReturningLogins {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.LoginsCompared {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3198,6 +3256,77 @@ func (m *Preparation) UnmarshalVT(dAtA []byte) error {
 				m.Lineage = []byte{}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NowUnixMicros", wireType)
+			}
+			m.NowUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NowUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturningLogins", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReturningLogins = append(m.ReturningLogins, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoginsCompared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LoginsCompared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

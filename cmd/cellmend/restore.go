@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -91,11 +92,8 @@ func (f *restoreFlags) restore(ctx context.Context, op *operation, job *upkeep.R
 		return op.conclude(report, fmt.Sprintf(already, name, to), nil)
 	}
 	for _, s := range report {
-		if !s.LastCommit.IsZero() {
-			fmt.Fprintf(op.notes, "%s is prepared, up to a transaction of %s\n", s.Shard, s.LastCommit.Format(time.RFC3339Nano))
-		}
-		if len(s.Lost) > 0 {
-			fmt.Fprintf(op.notes, "%s goes on without the members that do not answer: %s\n", s.Shard, strings.Join(s.Lost, ", "))
+		if !s.Already {
+			describePrepared(op.notes, s)
 		}
 	}
 	if f.prepareOnly {
@@ -125,6 +123,21 @@ func (f *restoreFlags) confirm(ctx context.Context, op *operation, name, warning
 		return errors.New("not confirmed, and nothing was changed: type the name, or give --yes in a script")
 	}
 	return nil
+}
+
+// describePrepared says what the operator is about to agree to.
+func describePrepared(w io.Writer, s *upkeep.ShardRestore) {
+	if !s.LastCommit.IsZero() {
+		fmt.Fprintf(w, "%s is prepared, up to a transaction of %s\n", s.Shard, s.LastCommit.Format(time.RFC3339Nano))
+	}
+	if len(s.Lost) > 0 {
+		fmt.Fprintf(w, "%s goes on without the members that do not answer: %s\n", s.Shard, strings.Join(s.Lost, ", "))
+	}
+	if len(s.ReturningLogins) > 0 {
+		fmt.Fprintf(w, "%s will admit these roles again, as they were before their logins or passwords were revoked: %q\n", s.Shard, s.ReturningLogins)
+	} else if !s.LoginsCompared {
+		fmt.Fprintf(w, "%s could not compare its roles with the restored ones, so revoke again any login or password that was revoked since then\n", s.Shard)
+	}
 }
 
 // parsePoint takes a time as RFC 3339 or a database writes it. It must have a zone, since a wrong guess would give up hours of writes.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"cellmend/internal/archivecmd"
 	"cellmend/internal/postgres/archive"
 )
 
@@ -142,16 +143,34 @@ func TestAPrimaryMovesItsArchiveButNotIntoAnotherClusters(t *testing.T) {
 	}
 }
 
+// takeOverFromOldVersion has a follower lead term 2, with the mark that a primary of version 0.3 would have left it.
+func takeOverFromOldVersion(from, to *node, stopReplicating func()) (stop func()) {
+	eventually(from.t, "the follower has a mark", func() bool { from.run("checkpoint"); return to.engine.archive.Mark().Kept() })
+	stopReplicating()
+	must(from.t, from.do(from.engine.Yield))
+	to.catchUp(from)
+	mark := to.engine.archive.Mark()
+	mark.Checked = false
+	to.engine.archive.SetMark(mark)
+	to.lead(2)
+	return replicate(to, from)
+}
+
 func TestHalfACopyThatADeadPrimaryLeftInTheArchiveIsCompleted(t *testing.T) {
 	t.Parallel()
 	for name, command := range map[string]string{
-		"by a command that accepts it": "if test -f DIR/down; then false; else test -f DIR/%f || cp %p DIR/%f; fi",
-		"by a command that refuses it": "test ! -f DIR/down && test ! -f DIR/%f && cp %p DIR/%f",
+		"by a command that accepts it":  "if test -f DIR/down; then false; else test -f DIR/%f || cp %p DIR/%f; fi",
+		"by a command that refuses it":  "test ! -f DIR/down && test ! -f DIR/%f && cp %p DIR/%f",
+		"by a command from version 0.3": "A=DIR; test ! -f $A/down && { test -f $A/%f || cat %p > $A/%f; }",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			store := newArchive(t)
-			a, b, stop := newPair(t, "archive_mode=on", "archive_command="+strings.ReplaceAll(command, "DIR", store.dir))
+			command := strings.ReplaceAll(command, "DIR", store.dir)
+			a, b, stop := newPair(t, "archive_mode=on", "archive_command="+command)
+			if archivecmd.Parse(command).Kind == archivecmd.Unknown {
+				a, b, stop = b, a, takeOverFromOldVersion(a, b, stop)
+			}
 			backup := store.backUp(a)
 			awaitMark(t, a)
 			repair, conn := store.be("down"), a.connect()
@@ -174,7 +193,7 @@ func TestHalfACopyThatADeadPrimaryLeftInTheArchiveIsCompleted(t *testing.T) {
 			}
 			repair()
 			b.catchUp(a)
-			b.lead(2)
+			b.lead(b.state().End.Term + 1)
 			replicate(b, a)
 			fillSegment(t, b.connect(), "e")
 			awaitMark(t, b)

@@ -29,7 +29,7 @@ func newBackupKeeper(e *Engine) *backupKeeper {
 	how := restore.Options{Replica: k, Home: e.home, Programs: e.opts.Programs, Dir: "reseeding", FreeSpace: e.opts.FreeSpace, Log: e.opts.Log}
 	k.reseeder = restore.Open(e.life, how)
 	// Agents pace the reseeds. A restore has turns of its own, so that it never waits behind hours of backups.
-	how.Dir, how.TurnFile = "restoring", filepath.Join(hostDir, "restore-turns")
+	how.Dir, how.TurnFile, how.ReadsLogins = "restoring", filepath.Join(hostDir, "restore-turns"), true
 	k.preparer = restore.Open(e.life, how)
 	return k
 }

@@ -80,6 +80,9 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error
 	if err := p.awaitOpen(ctx); err != nil {
 		return nil, err
 	}
+	if err := p.awaitDeclaredPassword(ctx, client); err != nil {
+		return nil, err
+	}
 	if err := p.checkRoom(ctx, client); err != nil {
 		return nil, err
 	}

@@ -27,6 +27,9 @@ func (k *backupKeeper) RestoreStep(request *api.RestoreStepRequest) (report *api
 		} else {
 			report, err = k.preparer.Step(k.e.life, request)
 		}
+		if request.GetStep() == api.RestoreStep_RESTORE_STEP_PREPARE && report.GetPrepared() != nil {
+			k.compareLogins(report)
+		}
 	})
 	return report, err
 }
@@ -98,6 +101,15 @@ func (v view) cluster() restore.Cluster {
 	lineage := restore.Lineage{Restores: v.Restores}
 	lineage.Timeline, lineage.Term = v.upTo(v.end).lastNumbered()
 	return restore.Cluster{System: v.System, Secret: v.Secret, Lineage: lineage}
+}
+
+func (k *backupKeeper) Line() (line []restore.Branch) {
+	if v := k.e.look(); v.ledger != nil {
+		for _, era := range v.upTo(v.end).opened() {
+			line = append(line, restore.Branch{Timeline: era.Timeline, Begin: era.Begin})
+		}
+	}
+	return line
 }
 
 func (k *backupKeeper) Accept(ctx context.Context, data string, system uint64, log *wal.Log) error {

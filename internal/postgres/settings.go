@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"fmt"
 
 	"cellmend/api"
 	"cellmend/internal/postgres/access"
@@ -27,7 +28,7 @@ func (e *Engine) openSettings() (err error) {
 	e.commitDefaults = settings.NewCommitDefaults(e.access)
 	e.settings, err = settings.Open(settings.Options{
 		Replica: settingsReplica{e}, Rules: e.access, Unlogged: e.unlogged, Home: e.home, Session: e.session, Data: currentData,
-		Author: e.opts.Dir, Given: e.opts.Settings, LibraryColumns: collation.LibraryColumns, Log: e.opts.Log,
+		Author: settingsReplica{e}.author, Given: e.opts.Settings, LibraryColumns: collation.LibraryColumns, Log: e.opts.Log,
 	})
 	e.objects = objects.New(objects.Options{
 		Home: e.home, Session: e.session, Wanted: e.settings.Objects,
@@ -45,6 +46,14 @@ func (r settingsReplica) Snapshot() (now settings.Snapshot) {
 		}
 	})
 	return now
+}
+
+// author changes with each restore, which brings back a backup's file of overrides beside a later note.
+func (r settingsReplica) author() string {
+	if term := r.e.look().lastRestore().Term; term != 0 {
+		return fmt.Sprintf("%s since term %d", r.e.opts.Dir, term)
+	}
+	return r.e.opts.Dir
 }
 
 func (r settingsReplica) Changed() { r.e.announce(func() {}) }

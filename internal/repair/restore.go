@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/fault"
@@ -22,6 +23,8 @@ type restore struct {
 	// order is what each member is sent, but for its token. ready says which of them have prepared that data.
 	order *api.InstallRequest
 	ready map[string]bool
+	// clocks says how far each member's database is ahead of this agent's clock.
+	clocks map[string]time.Duration
 }
 
 // restore plans one. If members are lost it is a waiver too: those that answer neither now nor when the operator looked leave, and their replacements join.
@@ -148,11 +151,15 @@ func (r *restore) isReady(id string) bool { return r.ready[id] }
 
 func (r *restore) askPreparations(members []*api.Member) map[string]*api.Preparation {
 	preparations := map[string]*api.Preparation{}
+	r.clocks = map[string]time.Duration{}
 	r.round(members, func(m *api.Member) (*api.Status, error) {
 		said, question := new(api.Preparation), &api.RestoreStepRequest{Target: shard.Identity(r.Fleet, r.plan.Shard, m)}
 		err := r.Net.Call(Endpoint(m), question, said, r.stepDeadline())
 		if err == nil {
 			preparations[m.GetId()] = said
+		}
+		if now := said.GetNowUnixMicros(); now != 0 {
+			r.clocks[m.GetId()] = time.UnixMicro(now).Sub(r.Sched.Wall())
 		}
 		return r.seen[m.GetId()], err
 	}).Linger(r.stepDeadline())
@@ -225,7 +232,7 @@ func (r *restore) fenceAll() (Answers, error) {
 // install returns the members that have the restored log, which are then the only ones that count as ready.
 func (r *restore) install(fenced Answers) (Answers, error) {
 	defer r.watch.lap("install")
-	r.order.AtUnixMicros = r.Sched.Wall().UnixMicro()
+	r.order.AtUnixMicros = r.shardsTime().UnixMicro()
 	members := slices.DeleteFunc(fenced.of(r.plan.Involved()), func(m *api.Member) bool { return !r.ready[m.GetId()] })
 	round := r.round(members, func(m *api.Member) (*api.Status, error) {
 		request := r.order.CloneVT()
@@ -240,4 +247,13 @@ func (r *restore) install(fenced Answers) (Answers, error) {
 		return nil, r.failure("restore", round)
 	}
 	return maps.Clone(round.Answers), nil
+}
+
+// shardsTime goes by the clock that gave the old history's commits their times. That is the primary's, for which the other members' median stands in.
+func (r *restore) shardsTime() time.Time {
+	ahead, known := r.clocks[r.plan.Record.GetPrimary()]
+	if others := slices.Sorted(maps.Values(r.clocks)); !known && len(others) > 0 {
+		ahead = others[len(others)/2]
+	}
+	return r.Sched.Wall().Add(ahead)
 }

@@ -32,6 +32,9 @@ type restoringFleet struct {
 	// installed names the replicas that have taken the data.
 	fenced, installed []string
 	committed         *api.Record
+	// ahead says how far some replicas' clocks are ahead, and madeAt is the time that the restore was given.
+	ahead  map[string]time.Duration
+	madeAt time.Time
 }
 
 func (f *restoringFleet) Reserve(store.Claim) (store.Reservation, error) { return f, nil }
@@ -56,6 +59,7 @@ func (f *restoringFleet) Call(to transport.Endpoint, request, answer transport.M
 		if index := f.prepared[to.Name]; index != 0 {
 			answer.(*api.Preparation).Prepared = &api.Prepared{Point: f.order.GetPoint(), Index: index, LastRestore: f.order.GetLastRestore()}
 		}
+		answer.(*api.Preparation).NowUnixMicros = time.Now().Add(f.ahead[to.Name]).UnixMicro()
 		return nil
 	case *api.FenceRequest:
 		replica.Token, f.fenced = request.GetChange().GetToken(), append(f.fenced, to.Name)
@@ -63,6 +67,7 @@ func (f *restoringFleet) Call(to transport.Endpoint, request, answer transport.M
 			f.atFence(replica)
 		}
 	case *api.InstallRequest:
+		f.madeAt = time.UnixMicro(request.GetAtUnixMicros())
 		replica.Position, f.installed = &api.Position{Term: 2, Index: request.GetPrepared().GetIndex()}, append(f.installed, to.Name)
 	}
 	proto.Merge(answer.(*api.Status), replica)
@@ -179,21 +184,7 @@ func TestARestoreReplacesNoLogUntilEveryWriteQuorumIsFenced(t *testing.T) {
 			f.scene.Record.Synced = []*api.Boot{{Replica: "a1"}}
 		}, "[] []", "a new term"},
 	} {
-		f := &restoringFleet{scene: serving("a1 b1 c1", "a1 b1 c1"), prepared: map[string]uint64{"a1": 3, "b1": 3, "c1": 3}}
-		for _, a := range f.scene.Answers {
-			a.Backups = new(api.Backups)
-		}
-		f.order = &api.RestoreRequest{Point: &api.RestorePoint{UnixMicros: 1}}
-		c.arrange(f)
-		turns := sched.NewReal()
-		tools := &repair.Tools{Sched: turns, Net: f, Directory: noSpecs{}, Global: f, Timing: f.scene.Timing}
-		var err error
-		if stopped := turns.Enter(func() {
-			err = tools.Restore(new(api.Repair), *f.scene.Planner, repair.Attempt{}, f.order)
-		}); stopped != nil {
-			t.Fatal(stopped)
-		}
-		turns.Stop()
+		f, err := runRestore(t, c.arrange)
 		outcome := fmt.Sprint(slices.Sorted(slices.Values(f.fenced)), slices.Sorted(slices.Values(f.installed)))
 		lacks := func(b *api.Boot) bool { return !slices.Contains(f.installed, b.GetReplica()) }
 		if slices.Contains(f.installed, f.committed.GetPrimary()) && !slices.ContainsFunc(f.committed.GetSynced(), lacks) {
@@ -204,5 +195,29 @@ func TestARestoreReplacesNoLogUntilEveryWriteQuorumIsFenced(t *testing.T) {
 		if outcome != c.outcome || !strings.Contains(fmt.Sprint(err), c.says) {
 			t.Errorf("when %s: got %s, with %v", name, outcome, err)
 		}
+	}
+}
+
+func runRestore(t *testing.T, arrange func(*restoringFleet)) (f *restoringFleet, err error) {
+	f = &restoringFleet{scene: serving("a1 b1 c1", "a1 b1 c1"), prepared: map[string]uint64{"a1": 3, "b1": 3, "c1": 3}}
+	for _, a := range f.scene.Answers {
+		a.Backups = new(api.Backups)
+	}
+	f.order = &api.RestoreRequest{Point: &api.RestorePoint{UnixMicros: 1}}
+	arrange(f)
+	turns := sched.NewReal()
+	defer turns.Stop()
+	tools := &repair.Tools{Sched: turns, Net: f, Directory: noSpecs{}, Global: f, Timing: f.scene.Timing}
+	if stopped := turns.Enter(func() { err = tools.Restore(new(api.Repair), *f.scene.Planner, repair.Attempt{}, f.order) }); stopped != nil {
+		t.Fatal(stopped)
+	}
+	return f, err
+}
+
+func TestARestoreIsTimedByThePrimarysClock(t *testing.T) {
+	began := time.Now()
+	f, err := runRestore(t, func(f *restoringFleet) { f.ahead = map[string]time.Duration{"a1": time.Hour} })
+	if err != nil || f.madeAt.Sub(began).Round(time.Hour) != time.Hour {
+		t.Errorf("a restore at %v was timed as %v, with %v", began, f.madeAt, err)
 	}
 }

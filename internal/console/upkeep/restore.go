@@ -42,6 +42,9 @@ type ShardRestore struct {
 	// Restored says that the shard serves the restored data, and Already that an earlier run did that.
 	Restored bool `json:"restored"`
 	Already  bool `json:"already"`
+	// ReturningLogins names the roles whose revoked logins or passwords will work again. Unless LoginsCompared, that is not known.
+	ReturningLogins []string `json:"returningLogins,omitempty"`
+	LoginsCompared  bool     `json:"loginsCompared"`
 	// Lost names the members that are taken to be gone for good.
 	Lost []string `json:"lost,omitempty"`
 
@@ -227,6 +230,7 @@ func (s *ShardRestore) agree(record *api.Record, said map[string]*api.Preparatio
 		for _, m := range record.GetCohort() {
 			if has(m.GetId()) {
 				s.Prepared = append(s.Prepared, m.GetId())
+				s.noteLogins(said[m.GetId()])
 			}
 		}
 		if micros := data.GetLastCommitUnixMicros(); micros != 0 {
@@ -235,6 +239,12 @@ func (s *ShardRestore) agree(record *api.Record, said map[string]*api.Preparatio
 		return true
 	}
 	return false
+}
+
+func (s *ShardRestore) noteLogins(said *api.Preparation) {
+	roles := slices.Concat(s.ReturningLogins, said.GetReturningLogins())
+	slices.Sort(roles)
+	s.ReturningLogins, s.LoginsCompared = slices.Compact(roles), s.LoginsCompared || said.GetLoginsCompared()
 }
 
 // stepAll sends a request to some replicas at once.

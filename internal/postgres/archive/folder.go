@@ -106,7 +106,10 @@ func (a *Archive) noteFolder(folder string) {
 // A file that it has refused, and that the folder lacks, is left to it.
 func (a *Archive) complete(ctx context.Context, name string, accepted bool, read func() ([]byte, error)) (stored bool, err error) {
 	var method archivecmd.Method
-	if a.locked(func() { method = a.cleared }); method.Kind != archivecmd.Copy {
+	var spared bool
+	if a.locked(func() { method, spared = a.cleared, a.mark.Spared == digest(a.cleared) }); spared {
+		return false, a.completeSpared(ctx, method, name, read)
+	} else if method.Kind != archivecmd.Copy {
 		return false, nil
 	}
 	content, err := read()

@@ -28,13 +28,17 @@ func identifier(name string) string { return `"` + strings.ReplaceAll(name, `"`,
 // literal relies on standard_conforming_strings, which a guard's sessions have on.
 func literal(text string) string { return `'` + strings.ReplaceAll(text, `'`, `''`) + `'` }
 
+func digestOf(wanted *api.Objects) string {
+	encoded, _ := wanted.MarshalVT() // it came in a message
+	return fmt.Sprintf("cellmend objects 1:%x", sha256.Sum256(encoded))
+}
+
 // ensure makes what is wanted, unless that was done before. Each of its steps can be repeated.
 func (k *Keeper) ensure(ctx context.Context, wanted *api.Objects) error {
 	if wanted == nil {
 		return nil
 	}
-	encoded, _ := wanted.MarshalVT() // it came in a message
-	digest := fmt.Sprintf("cellmend objects 1:%x", sha256.Sum256(encoded))
+	digest := digestOf(wanted)
 	if row, err := k.opts.Session.Row(ctx, server.Briefly+digestQuery); err != nil || slices.Contains(row, digest) {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cellmend/api"
@@ -43,6 +44,8 @@ type Options struct {
 type Keeper struct {
 	opts     Options
 	declared chan struct{}
+	// replayedSince is the term of the last restore after which a standby has been seen to have all that is declared.
+	replayedSince atomic.Uint64
 
 	mu sync.Mutex
 	// settled is what the present primary has made, or has failed to. It is nil until then.

@@ -8,8 +8,8 @@ import (
 	"cellmend/internal/postgres/pgbackrest"
 )
 
-// Job is a step that goes on in the background. A nil one has never begun.
-type Job struct {
+// job is a step that goes on in the background. A nil one has never begun.
+type job struct {
 	Progress pgbackrest.Progress
 
 	id     uint64
@@ -20,9 +20,9 @@ type Job struct {
 	ended   chan struct{}
 }
 
-// Begin starts the work that a request asks for, and names its first step.
-func Begin(ctx context.Context, request *api.RestoreStepRequest, step string, work func(context.Context, *Job) error) *Job {
-	j := &Job{id: request.GetId(), point: request.GetPoint(), ended: make(chan struct{})}
+// begin starts the work that a request asks for, and names its first step.
+func begin(ctx context.Context, request *api.RestoreStepRequest, step string, work func(context.Context, *job) error) *job {
+	j := &job{id: request.GetId(), point: request.GetPoint(), ended: make(chan struct{})}
 	ctx, j.cancel = context.WithCancel(ctx)
 	j.Progress.Begin(step)
 	go func() {
@@ -34,10 +34,10 @@ func Begin(ctx context.Context, request *api.RestoreStepRequest, step string, wo
 }
 
 // Serves reports whether it was begun for the request with that id.
-func (j *Job) Serves(id uint64) bool { return j != nil && j.id == id }
+func (j *job) Serves(id uint64) bool { return j != nil && j.id == id }
 
 // Running reports whether it has begun, and not ended.
-func (j *Job) Running() bool {
+func (j *job) Running() bool {
 	if j == nil {
 		return false
 	}
@@ -49,11 +49,8 @@ func (j *Job) Running() bool {
 	}
 }
 
-// Cancel has it end, and does not wait.
-func (j *Job) Cancel() { j.cancel() }
-
 // Stop returns once it has ended.
-func (j *Job) Stop() {
+func (j *job) Stop() {
 	if j != nil {
 		j.cancel()
 		<-j.ended
@@ -61,7 +58,7 @@ func (j *Job) Stop() {
 }
 
 // Report gives its work, or else any failure.
-func (j *Job) Report() *api.Preparation {
+func (j *job) Report() *api.Preparation {
 	report := new(api.Preparation)
 	if j.Running() {
 		report.Work = j.Progress.Work()

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"cellmend/api"
 	"cellmend/internal/postgres/pgbackrest"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
@@ -106,34 +105,6 @@ func (l Lineage) withArchived(timelines []uint32, history func(uint32) (string, 
 	return l, nil
 }
 
-// historyAt describes the history that was the shard's at a point: the last timeline that it is known to have had, and one that it stayed below.
-func (l Lineage) historyAt(point *api.RestorePoint) (known, bound uint32) {
-	for _, made := range l.Restores {
-		if !point.Latest() && point.GetUnixMicros() < made.At {
-			return made.Left, made.Timeline
-		}
-	}
-	return l.Timeline, math.MaxUint32
-}
-
-// descentAt picks the line of timelines that was the shard's at a point, from those of which the archive has WAL, in order.
-// The highest need not be the shard's, since a region that has been given up may go on archiving.
-func (l Lineage) descentAt(point *api.RestorePoint, timelines []uint32, history func(uint32) (string, error)) (descent, error) {
-	known, bound := l.historyAt(point)
-	below, _ := slices.BinarySearch(timelines, bound)
-	for _, timeline := range slices.Backward(timelines[:below]) {
-		text, err := history(timeline)
-		if err != nil {
-			return nil, err
-		}
-		line, err := parseDescent(timeline, text)
-		if err != nil || !slices.Contains(timelines, known) || slices.ContainsFunc(line, func(b Branch) bool { return b.Timeline == known }) {
-			return line, err
-		}
-	}
-	return nil, nil
-}
-
 // Cluster is what a replica keeps of its shard beside the data. It is zero if the replica has lost that.
 type Cluster struct {
 	System  uint64
@@ -151,10 +122,11 @@ func (c Cluster) within(contents pgbackrest.Contents) (Cluster, error) {
 	if c.System != 0 && c.System != contents.System {
 		return c, errors.New("the repository holds another cluster under this shard's name")
 	}
-	for _, b := range slices.Backward(contents.Backups) {
+	// The newest backup need not have the highest term, since a region that was given up goes on taking them.
+	for _, b := range contents.Backups {
 		encoded, _ := base64.RawURLEncoding.DecodeString(b.Notes[lineageNote]) // a backup that was taken by hand has none
 		if noted, err := DecodeLineage(encoded); err == nil && noted.Term > c.Lineage.Term {
-			return Cluster{contents.System, server.Secret(b.Notes[secretNote]), noted}, nil
+			c = Cluster{contents.System, server.Secret(b.Notes[secretNote]), noted}
 		}
 	}
 	if c.System == 0 {
@@ -208,4 +180,18 @@ func (d descent) between(from, to wal.LSN) []Branch {
 		}
 	}
 	return branches
+}
+
+// parting returns where a replica's own line, which has got to a later timeline, leaves this one. It is beyond any address if there is no such place.
+func (d descent) parting(own descent) wal.LSN {
+	at := wal.LSN(math.MaxUint64)
+	if own.at(at) <= d.at(at) {
+		return at
+	}
+	for _, branch := range slices.Concat(own, d) {
+		if branch.Begin >= own[0].Begin && own.at(branch.Begin) != d.at(branch.Begin) {
+			at = min(at, branch.Begin)
+		}
+	}
+	return at
 }

@@ -14,7 +14,7 @@ func TestATimeNamesTheHistoryThatTheShardHadThen(t *testing.T) {
 	parents := map[uint32]string{2: "1 0/1", 3: "1 0/1\n2 0/2", 4: "1 0/1\n2 0/3", 5: "4 0/5", 6: "5 0/6", 7: "4 0/7"}
 	l := Lineage{Timeline: 5, Restores: []Made{{To: 10, At: 100, Left: 2, Timeline: 3}, {To: 50, At: 200, Left: 3, Timeline: 4}}}
 	for micros, want := range map[int64]uint32{5: 2, 99: 2, 100: 3, 199: 3, 200: 6, 0: 6} {
-		line, err := l.descentAt(&api.RestorePoint{UnixMicros: micros}, []uint32{2, 3, 4, 5, 6, 7}, func(n uint32) (string, error) { return parents[n], nil })
+		line, err := l.descentAt(&api.RestorePoint{UnixMicros: micros}, l.whole(), []uint32{2, 3, 4, 5, 6, 7}, func(n uint32) (string, error) { return parents[n], nil })
 		if got := line.at(math.MaxUint64); got != want {
 			t.Errorf("at %d the timeline is %d (%v), want %d", micros, got, err, want)
 		}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/backupplan"
@@ -36,13 +37,15 @@ type Result struct {
 	Branches []Branch `json:"branches"`
 	End      wal.LSN  `json:"end"`
 	Ancestry string   `json:"ancestry"`
+	// Logins are those that the data admits, or nil if that is not known.
+	Logins server.Logins `json:"logins,omitempty"`
 }
 
 // Timeline is the one on which the log ends.
 func (r *Result) Timeline() uint32 { return r.Branches[len(r.Branches)-1].Timeline }
 
-// Message describes it for an agent. That of nil is nil.
-func (r *Result) Message() *api.Prepared {
+// message describes it for an agent. That of nil is nil.
+func (r *Result) message() *api.Prepared {
 	if r == nil {
 		return nil
 	}
@@ -56,6 +59,8 @@ func (r *Result) Message() *api.Prepared {
 // Replica is what a Preparer asks of the engine.
 type Replica interface {
 	Cluster() Cluster
+	// Line returns the timelines of its log, oldest first.
+	Line() []Branch
 	// Settings returns the operator's, each as name=value.
 	Settings() []string
 	// Archive returns once the archive has a transaction that is later than the call. It fails unless the replica leads.
@@ -72,6 +77,8 @@ type Options struct {
 	Programs string
 	// Dir is the Preparer's own home within that, so that neither's server is taken for a leftover of the other's.
 	Dir string
+	// ReadsLogins has a result list its logins, if the replica has data to compare them with.
+	ReadsLogins bool
 	// TurnFile is shared by the host's replicas. With none, the work waits for no turn.
 	TurnFile  string
 	FreeSpace func(dir string) (uint64, error)
@@ -83,7 +90,7 @@ type Preparer struct {
 	opts Options
 	// stepping guards the jobs, and is held to take the result.
 	stepping             sync.Mutex
-	archiving, preparing *Job
+	archiving, preparing *job
 
 	// mu guards the result, and is never held across I/O.
 	mu     sync.Mutex
@@ -98,7 +105,7 @@ func Open(life context.Context, opts Options) *Preparer {
 		p.result = nil
 	}
 	if left, _ := opts.Home.Exists(opts.Dir); left && p.result == nil {
-		p.preparing = Begin(life, nil, "deleting an unfinished restore", func(context.Context, *Job) error { return p.discard() })
+		p.preparing = begin(life, nil, "deleting an unfinished restore", func(context.Context, *job) error { return p.discard() })
 	}
 	return p
 }
@@ -135,8 +142,8 @@ func (p *Preparer) Step(life context.Context, request *api.RestoreStepRequest) (
 		}
 		if !p.archiving.Serves(request.GetId()) {
 			p.archiving.Stop()
-			archive := func(ctx context.Context, _ *Job) error { return p.opts.Replica.Archive(ctx) }
-			p.archiving = Begin(life, request, "archiving its last WAL", archive)
+			archive := func(ctx context.Context, _ *job) error { return p.opts.Replica.Archive(ctx) }
+			p.archiving = begin(life, request, "archiving its last WAL", archive)
 		}
 		return p.report(p.archiving), nil
 	case api.RestoreStep_RESTORE_STEP_PREPARE:
@@ -158,7 +165,7 @@ func (p *Preparer) plan(request *api.RestoreStepRequest) (*backupplan.Shard, err
 	return plan, nil
 }
 
-func (p *Preparer) report(j *Job) *api.Preparation {
+func (p *Preparer) report(j *job) *api.Preparation {
 	report := j.Report()
 	if report.GetWork() != nil {
 		return report
@@ -171,7 +178,7 @@ func (p *Preparer) report(j *Job) *api.Preparation {
 		}
 		lineage.Archived = result.Cluster.Lineage.Archived
 	}
-	report.Prepared, report.Lineage = result.Message(), lineage.Encode()
+	report.Prepared, report.Lineage, report.NowUnixMicros = result.message(), lineage.Encode(), time.Now().UnixMicro()
 	return report
 }
 
@@ -196,7 +203,7 @@ func (p *Preparer) prepare(life context.Context, request *api.RestoreStepRequest
 	}
 	last.Stop()
 	p.locked(func() { p.result = nil })
-	p.preparing = Begin(life, request, "reading the repository", func(ctx context.Context, j *Job) error {
+	p.preparing = begin(life, request, "reading the repository", func(ctx context.Context, j *job) error {
 		err := p.recover(ctx, plan, j)
 		if err != nil {
 			p.opts.Log.Warn("a restore could not be prepared", "to", point.Words(), "error", err)
@@ -208,7 +215,7 @@ func (p *Preparer) prepare(life context.Context, request *api.RestoreStepRequest
 	return nil
 }
 
-func (p *Preparer) recover(ctx context.Context, plan *backupplan.Shard, j *Job) error {
+func (p *Preparer) recover(ctx context.Context, plan *backupplan.Shard, j *job) error {
 	if err := p.discard(); err != nil {
 		return err
 	}
@@ -250,8 +257,8 @@ func (p *Preparer) Take(wanted *api.Prepared, use func(result *Result, dir strin
 	p.stepping.Lock()
 	defer p.stepping.Unlock()
 	result := p.Result()
-	if result == nil || !result.Message().Same(wanted) {
-		return NotPrepared()
+	if result == nil || !result.message().Same(wanted) {
+		return api.Refuse(api.Code_CODE_INVALID, "this replica has not prepared that data")
 	}
 	p.preparing.Stop()
 	p.preparing = nil
@@ -259,9 +266,4 @@ func (p *Preparer) Take(wanted *api.Prepared, use func(result *Result, dir strin
 		return err
 	}
 	return errors.Join(use(result, filepath.Join(p.opts.Dir, resultDir)), p.discard())
-}
-
-// NotPrepared is the refusal to put data in place that is not the data which is wanted.
-func NotPrepared() error {
-	return api.Refuse(api.Code_CODE_INVALID, "this replica has not prepared that data")
 }

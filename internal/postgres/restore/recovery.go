@@ -36,10 +36,14 @@ type recovery struct {
 	repo  pgbackrest.Repository
 	point *api.RestorePoint
 
-	// choose fills in the next four.
+	// life is the part of the shard's life in which the point may be.
+	life history
+	// open fills in the next three, and choose the two after them.
 	contents pgbackrest.Contents
 	cluster  Cluster
-	descent  descent
+	// timelines are those of which the archive has WAL, in order.
+	timelines []uint32
+	descent   descent
 	// backups are those that lead up to the point, oldest first.
 	backups []pgbackrest.Backup
 	// size is known once a backup has been copied.
@@ -55,6 +59,9 @@ func (r *recovery) instant() time.Time {
 }
 
 func (r *recovery) run(ctx context.Context) (*Result, error) {
+	if err := r.open(ctx); err != nil {
+		return nil, err
+	}
 	if err := r.choose(ctx); err != nil {
 		return nil, err
 	}
@@ -83,68 +90,86 @@ func (r *recovery) run(ctx context.Context) (*Result, error) {
 	return result, err
 }
 
-func (r *recovery) checkRoom(bytes uint64) error { return CheckRoom(r.opts.FreeSpace, r.home, bytes) }
-
-// CheckRoom fails unless a home's disk can take so many more bytes, and still has some to spare.
-func CheckRoom(freeSpace func(dir string) (uint64, error), home *server.Home, bytes uint64) error {
-	free, err := freeSpace(home.Name())
+// checkRoom fails unless the disk can take so many more bytes, and still has some to spare.
+func (r *recovery) checkRoom(bytes uint64) error {
+	free, err := r.opts.FreeSpace(r.home.Name())
 	if needed := bytes + spareRoom; err == nil && free < needed {
 		return fmt.Errorf("the new data needs %d MiB more beside the present data, and the disk has %d MiB free", needed>>20, free>>20)
 	}
 	return err
 }
 
-// choose finds the line of timelines that was the shard's at the point, and the backups on it that had ended by then.
-func (r *recovery) choose(ctx context.Context) error {
-	contents, err := r.repo.List(ctx)
-	if err != nil {
+// open reads what the repository has, and what it knows of the shard.
+func (r *recovery) open(ctx context.Context) (err error) {
+	if r.contents, err = r.repo.List(ctx); err != nil {
 		return err
 	}
-	oldest := slices.IndexFunc(contents.Backups, pgbackrest.Backup.Sound)
-	if r.contents = contents; oldest < 0 {
+	oldest := slices.IndexFunc(r.contents.Backups, pgbackrest.Backup.Sound)
+	if oldest < 0 {
 		return errors.New("the repository has no backup of this shard")
 	}
-	if err := r.findDescent(ctx); err != nil {
+	if earliest := r.contents.Backups[oldest].Ended.Add(time.Second); r.instant().Before(earliest) {
+		return fmt.Errorf("no backup leads up to %s. The oldest one allows a restore to %s or later", r.point.Words(), earliest.UTC().Format(time.RFC3339))
+	}
+	if r.cluster, err = r.opts.Replica.Cluster().within(r.contents); err != nil {
 		return err
 	}
-	for _, b := range contents.Backups {
-		if b.Sound() && r.descent.at(b.Stop-1) == b.Timeline && b.Ended.Unix() < r.instant().Unix() {
-			r.backups = append(r.backups, b)
-		}
+	var all []uint32
+	if r.timelines, all, err = r.repo.Timelines(ctx, r.contents); err != nil {
+		return err
 	}
-	if len(r.backups) > 0 {
-		return nil
-	}
-	return fmt.Errorf("no backup leads up to %s. The oldest one allows a restore to %s or later",
-		r.point.Words(), contents.Backups[oldest].Ended.Add(time.Second).UTC().Format(time.RFC3339))
+	r.cluster.Lineage, err = r.cluster.Lineage.withArchived(all, r.historyFiles(ctx))
+	r.life = r.cluster.Lineage.whole()
+	return err
 }
 
-func (r *recovery) findDescent(ctx context.Context) (err error) {
-	own := r.opts.Replica.Cluster()
-	if r.cluster, err = own.within(r.contents); err != nil {
+func (r *recovery) historyFiles(ctx context.Context) func(uint32) (string, error) {
+	return func(timeline uint32) (string, error) { return r.repo.History(ctx, r.contents, timeline) }
+}
+
+// choose finds the line of timelines that was the shard's at the point, and the backups on it that had ended by then.
+func (r *recovery) choose(ctx context.Context) (err error) {
+	if r.descent, err = r.cluster.Lineage.descentAt(r.point, r.life, r.timelines, r.historyFiles(ctx)); err != nil {
 		return err
 	}
-	withWAL, all, err := r.repo.Timelines(ctx, r.contents)
-	if err != nil {
-		return err
-	}
-	history := func(timeline uint32) (string, error) { return r.repo.History(ctx, r.contents, timeline) }
-	if r.cluster.Lineage, err = r.cluster.Lineage.withArchived(all, history); err != nil {
-		return err
-	}
-	if r.descent, err = r.cluster.Lineage.descentAt(r.point, withWAL, history); err != nil || len(r.descent) == 0 {
-		return err
+	if r.descent == nil {
+		return fmt.Errorf("the archive has nothing that the shard wrote after its last restore before %s: "+
+			"mend the archive, or give a time before that", r.point.Words())
 	}
 	// Only a replica's own ledger can tell the line of a region that was given up from one that a later waiver began.
-	if last, highest := r.descent.at(math.MaxUint64), slices.Max(withWAL); own.System == 0 && r.point.Latest() && last < highest {
+	empty := r.opts.Replica.Cluster().System == 0
+	if last, highest := r.descent.at(math.MaxUint64), slices.Max(r.timelines); empty && r.point.Latest() && last < highest {
 		return fmt.Errorf("the last backup leads to timeline %d, and the archive also has the later timeline %d, which does not go on from that. "+
 			"No replica is left that knows which was the shard's: restore the right one by hand, and adopt it", last, highest)
+	}
+	r.backups = slices.DeleteFunc(slices.Clone(r.contents.Backups), func(b pgbackrest.Backup) bool {
+		return !b.Sound() || r.descent.at(b.Stop-1) != b.Timeline || b.Ended.Unix() >= r.instant().Unix()
+	})
+	if len(r.backups) == 0 {
+		return fmt.Errorf("no backup leads up to %s in the history that the shard had then", r.point.Words())
 	}
 	return nil
 }
 
-// recover turns to an older backup if the newer one can't be replayed soundly.
-func (r *recovery) recover(ctx context.Context) (result *Result, err error) {
+// recover turns to the history that a break ended, if the point proves to be in that.
+func (r *recovery) recover(ctx context.Context) (*Result, error) {
+	result, err := r.recoverChosen(ctx)
+	earlier, found := errors.AsType[*beforeBreak](err)
+	if !found {
+		return result, err
+	}
+	r.life = earlier.life
+	if err = r.choose(ctx); err == nil {
+		result, err = r.recover(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w. As for those writes, %w", earlier, err)
+	}
+	return result, nil
+}
+
+// recoverChosen turns to an older backup if the newer one can't be replayed soundly.
+func (r *recovery) recoverChosen(ctx context.Context) (result *Result, err error) {
 	for _, backup := range slices.Backward(r.backups) {
 		result, err = r.recoverFrom(ctx, backup)
 		pastGap := r.point.GetStopsAtGap() && errors.Is(err, errGap)
@@ -176,65 +201,6 @@ func (r *recovery) recoverFrom(ctx context.Context, backup pgbackrest.Backup) (*
 		return nil, fmt.Errorf("replaying the archive: %w", err)
 	}
 	return r.makeLog(ctx, moment)
-}
-
-// findMoment reads the archive from a backup on, to find where the replay must stop. Given only the time, a server would go on until the next
-// commit, and so through all of a later DROP DATABASE but that. See journal/bugs/restore-replays-a-later-drop.md.
-func (r *recovery) findMoment(ctx context.Context, backup pgbackrest.Backup) (*wal.Moment, error) {
-	r.repo.Progress.Begin("searching the archive for the time")
-	moment, clones := &wal.Moment{Instant: r.instant(), Least: backup.Stop}, &wal.Clones{At: backup.Start}
-	archived, err := openArchived(ctx, r.repo, r.descent, r.size, backup.Start)
-	for err == nil && !moment.Passed {
-		var records []byte
-		if at := archived.at; at < backup.Stop {
-			if records, err = archived.read(ctx, backup.Stop); clones.Read(r.size, records) != 0 {
-				return nil, errCloneSpoiled
-			}
-		} else {
-			records, err = archived.read(ctx, math.MaxUint64)
-		}
-		moment.Read(r.size, records, archived.at-wal.LSN(len(records)))
-	}
-	switch {
-	case errors.Is(err, pgbackrest.ErrAbsent):
-		return moment, r.checkReached(ctx, archived, moment, err)
-	case err == nil && moment.End < backup.Stop:
-		return nil, fmt.Errorf("the backup %s has a transaction from after %s, so a clock has been set back", backup.Label, r.point.Words())
-	}
-	return moment, err
-}
-
-// checkReached is for a search that has come to an absent segment. It fails unless that is just where the point is.
-func (r *recovery) checkReached(ctx context.Context, archived *archivedWAL, moment *wal.Moment, absent error) error {
-	if moment.End < moment.Least {
-		return r.refuseGap(fmt.Errorf("%w within the last backup (%w)", errGap, absent), new(wal.Moment))
-	}
-	if r.point.GetStopsAtGap() || moment.Transaction.Equal(moment.Instant) {
-		return nil
-	}
-	switch err := archived.checkEnd(ctx, r.contents); {
-	case errors.Is(err, errGap):
-		return r.refuseGap(err, moment)
-	case err != nil || r.point.Latest():
-		return err
-	}
-	return fmt.Errorf("the archive ends before %s (%w)%s", r.point.Words(), absent, lastReached(moment))
-}
-
-func (r *recovery) refuseGap(gap error, reached *wal.Moment) error {
-	instead := "choose another time"
-	if r.point.Latest() {
-		instead = "add --stop-at-gap to give up all that came after them"
-	}
-	return fmt.Errorf("%w. Put the missing files back, or %s%s", gap, instead, lastReached(reached))
-}
-
-// lastReached ends a refusal with the latest time that can be restored to instead, if one is known.
-func lastReached(moment *wal.Moment) string {
-	if moment.Transaction.IsZero() {
-		return ""
-	}
-	return ". The last transaction that can be reached is of " + moment.Transaction.UTC().Format(time.RFC3339Nano)
 }
 
 func (r *recovery) replay(ctx context.Context, from wal.LSN, to *wal.Moment) error {
@@ -282,6 +248,9 @@ func (r *recovery) makeLog(ctx context.Context, to *wal.Moment) (*Result, error)
 	}
 	if result.Ancestry, err = r.repo.History(ctx, r.contents, result.Branches[0].Timeline); err != nil {
 		return nil, err
+	}
+	if r.opts.ReadsLogins && r.opts.Replica.Cluster().System != 0 {
+		result.Logins = r.readLogins(ctx, log, to)
 	}
 	return result, r.finish(ctx, log)
 }

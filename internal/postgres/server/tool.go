@@ -11,11 +11,17 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
+	"time"
+
+	"cellmend/internal/sched"
 )
 
 // bulkNiceness lets the machine's servers go ahead of a backup or a restore, for its processors and its disks.
 const bulkNiceness = 5
+
+const inspectPoll = 50 * time.Millisecond
 
 // Tool is a program on the PATH that works on a home's files at length.
 type Tool struct {
@@ -50,9 +56,44 @@ func (l *Launcher) GuardEnv(data string) []string {
 // the operator's and the data's own. The error has the server's last words. No other server of this home may be running.
 // The caller syncs the data. The server would begin by syncing the whole file system, which the machine's replicas share.
 func (l *Launcher) Recover(ctx context.Context, data string, settings, pinned []string, line func(string)) error {
+	// The primary's limit may have been any at the time. Replay with no clients takes no locks, so those tables stay small.
+	closed := []string{"hot_standby=off", "max_prepared_transactions=16384", "max_locks_per_transaction=10", "max_pred_locks_per_transaction=10"}
+	return l.runAside(ctx, data, "recovery.signal", syscall.SIGQUIT, settings, slices.Concat(pinned, closed), line)
+}
+
+// Inspect is Recover for a standby, which never ends its recovery. It calls ask until that succeeds, and then shuts the server down.
+func (l *Launcher) Inspect(ctx context.Context, data string, settings []string, ask func(context.Context, *Session) error) error {
+	control, err := l.controlFields(ctx, data)
+	if err != nil {
+		return err
+	}
+	pinned := []string{"primary_conninfo="}
+	for _, limit := range sharedLimits {
+		pinned = append(pinned, limit.setting+"="+control[limit.field])
+	}
+	ctx, end := context.WithCancel(ctx)
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		defer end()
+		session := l.connector.NewSession()
+		defer session.Close()
+		for err = ask(ctx, session); err != nil && sched.Rest(ctx, inspectPoll); {
+			err = ask(ctx, session)
+		}
+	})
+	ended := l.runAside(ctx, data, "standby.signal", syscall.SIGINT, settings, pinned, func(string) {})
+	end()
+	if asking.Wait(); err != nil {
+		return errors.Join(err, ended)
+	}
+	return nil
+}
+
+// runAside starts a server with a signal file, and sends it stop once ctx ends.
+func (l *Launcher) runAside(ctx context.Context, data, signalFile string, stop syscall.Signal, settings, pinned []string, line func(string)) error {
 	l.suit(ctx, data)
 	err := errors.Join(l.configure(data, settings), l.RemoveAll("run/.s.PGSQL.5432.lock"), l.RemoveBars(data),
-		l.allowTablespaces(data), l.Put(filepath.Join(data, "recovery.signal"), nil))
+		l.allowTablespaces(data), l.Put(filepath.Join(data, signalFile), nil))
 	if err != nil {
 		return err
 	}
@@ -62,12 +103,10 @@ func (l *Launcher) Recover(ctx context.Context, data string, settings, pinned []
 	}
 	// It shares the machine's memory with the replica's own server.
 	cmd := l.command(ctx, "postgres", l.arguments(data, slices.Concat(pinned, []string{
-		"hot_standby=off", "archive_mode=off", "lc_messages=C", "shared_buffers=128MB", "huge_pages=off", "fsync=off",
-		// The primary's limit may have been any at the time. Replay with no clients takes no locks, so those tables stay small.
-		"max_prepared_transactions=16384", "max_locks_per_transaction=10", "max_pred_locks_per_transaction=10",
+		"archive_mode=off", "lc_messages=C", "shared_buffers=128MB", "huge_pages=off", "fsync=off",
 	}))...)
 	cmd.ExtraFiles, cmd.SysProcAttr.Pdeathsig = []*os.File{marked}, syscall.SIGQUIT
-	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
+	cmd.Cancel = func() error { return cmd.Process.Signal(stop) }
 	var words lastWords
 	err = runByLine(cmd, func(text string) { _, _ = words.Write([]byte(text + "\n")); line(text) })
 	if err != nil && words.err() != nil {

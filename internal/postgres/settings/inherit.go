@@ -88,7 +88,7 @@ func (k *Keeper) settle(ctx context.Context, last note) error {
 	defer k.writing.Unlock()
 	before, err := k.read(k.overrides)
 	// The file of the note's author is at least as new as the note, unless it has been lost.
-	if err == nil && (last.Author != k.opts.Author || len(before) == 0) {
+	if err == nil && (last.Author != k.opts.Author() || len(before) == 0) {
 		err = k.inherit(ctx, last, before)
 	}
 	if err == nil {

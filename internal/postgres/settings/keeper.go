@@ -68,8 +68,8 @@ type Options struct {
 	Session *server.Session
 	// Data is the name of the server's data directory in the home.
 	Data string
-	// Author tells this replica from the shard's others.
-	Author string
+	// Author tells this replica's file of overrides from the others', and from the one that it had before a restore.
+	Author func() string
 	// Given has the settings from the replica's command line, as name=value.
 	Given []string
 	// LibraryColumns is SQL for two columns: the fields of this machine's Libraries.

@@ -144,7 +144,7 @@ func (k *Keeper) draftNote(ctx context.Context, last note) (own note, err error)
 		return own, err
 	}
 	has, had := k.home.ParseOverrides(k.opts.Data, file), k.home.ParseOverrides(k.opts.Data, last.Settings)
-	wroteLast, former := last.Author == k.opts.Author, last.former()
+	wroteLast, former := last.Author == k.opts.Author(), last.former()
 	// ALTER SYSTEM always leaves a comment, so a file that is missing or empty has been lost, and resets nothing.
 	if wroteLast && len(file) > 0 {
 		for name, value := range had {
@@ -155,7 +155,7 @@ func (k *Keeper) draftNote(ctx context.Context, last note) (own note, err error)
 	}
 	own.Settings, own.Former = server.OverrideLines(has), slices.Sorted(maps.Values(former))
 	if len(has)+len(former) > 0 {
-		own.Author = k.opts.Author
+		own.Author = k.opts.Author()
 	}
 	const mode = "archive_mode"
 	wanted := last.Unarchived || !wroteLast && enables(had[mode])

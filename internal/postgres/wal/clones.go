@@ -121,8 +121,8 @@ type blockRef struct {
 	used bool
 }
 
-// blocks passes visit each page that a record names.
-func (r *record) blocks(body fields, visit func(blockRef)) {
+// blocks passes visit each page that a record names, and returns what follows their headers.
+func (r *record) blocks(body fields, visit func(blockRef)) (rest fields) {
 	// The headers come first, and end where only the bytes that they announce are left.
 	le := binary.LittleEndian
 	var page blockRef
@@ -143,4 +143,5 @@ func (r *record) blocks(body fields, visit func(blockRef)) {
 		visit(page)
 		left -= before - len(body)
 	}
+	return body
 }

@@ -1,0 +1,129 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"cellmend/internal/postgres/pgbackrest"
+	"cellmend/internal/postgres/wal"
+)
+
+// findMoment reads the archive from a backup on, to find where the replay must stop. Given only the time, a server would go on until the next
+// commit, and so through all of a later DROP DATABASE but that. See journal/bugs/restore-replays-a-later-drop.md.
+func (r *recovery) findMoment(ctx context.Context, backup pgbackrest.Backup) (*wal.Moment, error) {
+	r.repo.Progress.Begin("searching the archive for the time")
+	moment, clones := &wal.Moment{Instant: r.instant(), Least: backup.Stop}, &wal.Clones{At: backup.Start}
+	archived, err := openArchived(ctx, r.repo, r.descent, r.size, backup.Start)
+	for err == nil && !moment.Final() {
+		var records []byte
+		if at := archived.at; at < backup.Stop {
+			if records, err = archived.read(ctx, backup.Stop); clones.Read(r.size, records) != 0 {
+				return nil, errCloneSpoiled
+			}
+		} else {
+			records, err = archived.read(ctx, math.MaxUint64)
+		}
+		moment.Read(r.size, records, archived.at-wal.LSN(len(records)))
+	}
+	switch {
+	case err != nil && !errors.Is(err, pgbackrest.ErrAbsent):
+	case !moment.Passed:
+		err = r.checkReached(ctx, archived, moment, err)
+	case moment.End < backup.Stop:
+		err = fmt.Errorf("the backup %s has a transaction from after %s, so a clock has been set back", backup.Label, r.point.Words())
+	default:
+		err = r.checkUnbroken(ctx, moment)
+	}
+	return moment, cmp.Or(err, r.checkOwnLine(moment), r.checkNoDrop(moment))
+}
+
+// checkOwnLine refuses a search that has gone on into writes which the shard has given up, only since the archive lacks the shard's own.
+func (r *recovery) checkOwnLine(moment *wal.Moment) error {
+	parting := r.descent.parting(r.opts.Replica.Line())
+	if ended := r.cluster.Lineage.historyAt(r.point, r.life).bound != math.MaxUint32; ended || moment.End <= parting && moment.Later < parting {
+		return nil
+	}
+	return fmt.Errorf("after %s the archive has only writes that the shard has given up, and none of its own: mend the archive, or give an earlier time", parting)
+}
+
+// checkNoDrop refuses a time at which a database was still there, and yet its DROP DATABASE had done what no rollback undoes.
+func (r *recovery) checkNoDrop(moment *wal.Moment) error {
+	before, dropping := moment.Dropping()
+	if !dropping || r.point.Latest() {
+		return nil
+	}
+	instead := "an earlier time"
+	if !before.IsZero() {
+		instead = before.UTC().Format(time.RFC3339Nano) + " or earlier"
+	}
+	return fmt.Errorf("a DROP DATABASE was under way at %s, so that database would be lost. To get it back, choose %s", r.point.Words(), instead)
+}
+
+// checkReached is for a search that has come to an absent segment. It fails unless that is just where the point is.
+func (r *recovery) checkReached(ctx context.Context, archived *archivedWAL, moment *wal.Moment, absent error) error {
+	if moment.End < moment.Least {
+		return r.refuseGap(fmt.Errorf("%w within the last backup (%w)", errGap, absent), new(wal.Moment))
+	}
+	if r.point.GetStopsAtGap() || moment.Transaction.Equal(moment.Instant) {
+		return nil
+	}
+	switch err := archived.checkEnd(ctx, r.contents); {
+	case errors.Is(err, errGap):
+		return r.refuseGap(err, moment)
+	case err != nil || r.point.Latest():
+		return err
+	}
+	return fmt.Errorf("the archive ends before %s (%w)%s", r.point.Words(), absent, lastReached(moment))
+}
+
+func (r *recovery) refuseGap(gap error, reached *wal.Moment) error {
+	instead := "choose another time"
+	if r.point.Latest() {
+		instead = "add --stop-at-gap to give up all that came after them"
+	}
+	return fmt.Errorf("%w. Put the missing files back, or %s%s", gap, instead, lastReached(reached))
+}
+
+// lastReached ends a refusal with the latest time that can be restored to instead, if one is known.
+func lastReached(moment *wal.Moment) string {
+	if moment.Transaction.IsZero() {
+		return ""
+	}
+	return ". The last transaction that can be reached is of " + moment.Transaction.UTC().Format(time.RFC3339Nano)
+}
+
+// beforeBreak means that the point is earlier than a promotion which did not go on from all that the shard had.
+// So the line that was searched may lack writes of that time.
+type beforeBreak struct {
+	// life is the shard's until then, and reached is how far the search got.
+	life    history
+	reached *wal.Moment
+}
+
+func (b *beforeBreak) Error() string {
+	return fmt.Sprintf("the shard may have had writes then that it gave up at %s%s", b.reached.Promoted.UTC().Format(time.RFC3339Nano), lastReached(b.reached))
+}
+
+// checkUnbroken is for a search that has come to a later record. It returns beforeBreak if that is the first after a break.
+// The archive shows a break too, if it has what was given up. No lineage need have been kept of that one, and no clock have been right.
+func (r *recovery) checkUnbroken(ctx context.Context, moment *wal.Moment) error {
+	if moment.Promoted.IsZero() || moment.Transaction.Equal(moment.Instant) {
+		return nil
+	}
+	line := r.descent.between(0, moment.Later+1)
+	opened := line[len(line)-1]
+	parent := r.descent.at(opened.Begin - 1)
+	life, broke := r.cluster.Lineage.before(parent, opened.Timeline)
+	names, err := r.repo.Segments(ctx, r.contents, wal.Files{Size: r.size, Timeline: parent}.Name(opened.Begin))
+	if err != nil {
+		return err
+	}
+	if broke || len(names) > 0 && names[0] < (wal.Files{Size: r.size, Timeline: opened.Timeline}).Name(0) {
+		return &beforeBreak{life, moment}
+	}
+	return nil
+}

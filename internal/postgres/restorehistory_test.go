@@ -1,0 +1,146 @@
+package postgres
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/backupplan"
+	"cellmend/internal/postgres/objects"
+	"cellmend/internal/shard"
+)
+
+// reaches checks that a restore to one time ends with the transaction of another.
+func (n *node) reaches(micros, lastCommit int64) {
+	n.t.Helper()
+	if said := n.restoreStep(api.RestoreStep_RESTORE_STEP_PREPARE, micros); said.GetPrepared().GetLastCommitUnixMicros() != lastCommit {
+		n.t.Fatalf("a restore to %d gave %v, want the commit of %d", micros, said, lastCommit)
+	}
+}
+
+func (n *node) refusesRestore(micros int64, want string) {
+	n.t.Helper()
+	if said := n.restoreStep(api.RestoreStep_RESTORE_STEP_PREPARE, micros); !strings.Contains(said.GetFailure(), want) {
+		n.t.Fatalf("a restore to %d gave %v, want a failure with %q", micros, said, want)
+	}
+}
+
+// waive has a follower lead term 2 without what its primary has written since it last heard. It returns that one's first commit, once it is archived.
+func waive(from, to *node, repository string) (file string, committed int64) {
+	cause := shard.WaivedCause
+	to.cause.Store(&cause)
+	failOver(from, to, 2)
+	return to.archiveRow(repository, "after")
+}
+
+func TestATimeBeforeAWaiverHasTheWritesThatItGaveUp(t *testing.T) {
+	t.Parallel()
+	a, b, _, repository := newBackedUpPair(t, backupplan.Plan{})
+	behind := b.newNode()
+	behind.copyFrom(b)
+	_, lost := a.archiveRow(repository, "lost")
+	a.archiveRow(repository, "lost too")
+	file, after := waive(a, behind, repository)
+	behind.reaches(lost, lost)
+	behind.reaches(after, after)
+	must(t, os.RemoveAll(filepath.Dir(file)))
+	behind.refusesRestore(0, "only writes that the shard has given up")
+}
+
+func TestARestoreIsUndoneThoughItsTimeWasNotedAsTooEarly(t *testing.T) {
+	t.Parallel()
+	a, b, stop, repository := newBackedUpPair(t, backupplan.Plan{})
+	early := a.commitTime("early")
+	_, late := a.archiveRow(repository, "late")
+	stop()
+	restoreTo(a, b, early, 2, time.Now().Add(-time.Hour))
+	a.archiveRow(repository, "after")
+	b.reaches(late, late)
+}
+
+func TestARestoreToTheMiddleOfADropDatabaseIsRefused(t *testing.T) {
+	t.Parallel()
+	a, b, _, repository := newBackedUpPair(t, backupplan.Plan{})
+	a.run("create database shop", "vacuum freeze") // which changes a database's row in place too
+	before := a.commitTime("before")
+	pid, err := strconv.Atoi(a.run("select pid from pg_stat_activity where backend_type = 'checkpointer'"))
+	must(t, err)
+	thaw := suspendProcess(t, pid)
+	dropping := a.connect().Exec(t.Context(), "drop database shop")
+	eventually(t, "the drop waits for a checkpoint", func() bool {
+		return a.run("select count(*) from pg_stat_activity where query like 'drop%' and wait_event ilike 'checkpoint%'") == "1"
+	})
+	during := a.commitTime("during")
+	thaw()
+	must(t, dropping.Close())
+	_, after := a.archiveRow(repository, "after")
+	b.refusesRestore(during, "a DROP DATABASE was under way")
+	b.reaches(before, before)
+	b.reaches(after, after)
+}
+
+func suspendProcess(t *testing.T, pid int) (resume func()) {
+	must(t, syscall.Kill(pid, syscall.SIGSTOP))
+	resume = sync.OnceFunc(func() { _ = syscall.Kill(pid, syscall.SIGCONT) })
+	t.Cleanup(resume)
+	return resume
+}
+
+func TestARestoreKeepsALateAlterSystemAndNamesTheLoginsThatReturn(t *testing.T) {
+	t.Parallel()
+	a, b, stop, repository := newBackedUpPair(t, backupplan.Plan{})
+	a.run("alter system set work_mem = '7MB'")
+	b.noted("7MB")
+	a.run(`create role leaver login password 'old'; create role app login password 'old'; create role barred login; create role timed login password 'old';
+		create role stays login password 'same' valid until 'infinity'; create role long_gone login; create role lapsed login password 'old' valid until '2020-01-01'`,
+		"vacuum full pg_authid", "drop role long_gone", "begin; create role never login; drop role stays; rollback")
+	to := a.commitTime("kept")
+	a.run("drop role leaver; alter role app password 'new'; alter role barred nologin; alter role timed valid until '2020-01-01'; alter role lapsed password 'new'")
+	a.archiveRow(repository, "wrong")
+	var said *api.Preparation
+	eventually(t, "the logins are compared", func() bool {
+		said = a.restoreStep(api.RestoreStep_RESTORE_STEP_PREPARE, to)
+		return said.GetLoginsCompared()
+	})
+	if got := said.GetReturningLogins(); !slices.Equal(got, []string{"app", "barred", "leaver", "timed"}) {
+		t.Errorf("the logins that return are %q", got)
+	}
+	stop()
+	restoreTo(a, b, to, 2, time.Now())
+	if got := a.run("show work_mem"); got != "7MB" {
+		t.Errorf("after the restore work_mem is %s", got)
+	}
+}
+
+func TestARestoredStandbyTakesNoPasswordThatTheDeclarationHasWithdrawn(t *testing.T) {
+	t.Parallel()
+	a, b, stop, repository := newBackedUpPair(t, backupplan.Plan{})
+	a.run("create role app login password '" + password + "'")
+	verifier := a.run("create role other password 'new'", "select rolpassword from pg_authid where rolname = 'other'")
+	_, to := a.archiveRow(repository, "kept")
+	stop()
+	// Only the standby has the declaration, so the primary is for ever about to apply it.
+	declaration := &api.Declaration{Revision: 1, Objects: &api.Objects{Roles: []*api.DeclaredRole{{Name: "app", Verifier: verifier}}}}
+	must(t, b.do(func() error { return b.engine.Features().Declarer.Declare(declaration) }))
+	restoreTo(a, b, to, 2, time.Now())
+	b.shows("kept")
+	eventually(t, "the old password is refused", func() bool {
+		_, err := b.dial("app", "")
+		if err == nil {
+			t.Fatal("the old password got in")
+		}
+		return strings.Contains(err.Error(), objects.ErrOldPassword.Error())
+	})
+	must(t, a.do(func() error { return a.engine.Features().Declarer.Declare(declaration) }))
+	eventually(t, "the server judges the password", func() bool {
+		_, err := b.dial("app", "")
+		return err != nil && strings.Contains(err.Error(), "password authentication failed")
+	})
+}

@@ -1,0 +1,17 @@
+# Revoked logins worked again after a restore
+
+**Found** by an outside check, by a model. It was in `92c9a090`.
+
+**What happened.** A declared role's old password got in at the standbys, for a moment after each restore. And a dropped role or an undeclared old password came back for good, of which the command said nothing.
+
+**Why.** Only a primary waited for the declared roles. Nothing compared the restored roles with the present ones.
+
+**The fix.** A restored standby holds, and then refuses, a declared role until it has replayed that role's password or the whole declaration.
+Other roles are data, and go back with the rest, since a wrong `DROP ROLE` may be the reason for the restore. Each member compares them, and the command names those that return, before it asks.
+
+The first try read the catalog's file, and found none of the roles: a recovery that ends with no new checkpoint does not write its buffers.
+So a standby is started on the prepared data, fed from the new log. A pause at a recovery target would have promoted a server that could not take sessions yet.
+
+**Cost.** A preparation starts one more server, which replays from the last checkpoint, for a minute at most. And one query for each such login until the standby has the declaration. Not measured. Memberships and privileges are not compared.
+
+**Tests.** `TestARestoredStandbyTakesNoPasswordThatTheDeclarationHasWithdrawn`, `TestARestoreKeepsALateAlterSystemAndNamesTheLoginsThatReturn`.
