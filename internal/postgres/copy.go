@@ -12,6 +12,8 @@ import (
 
 	"cellmend/internal/engine"
 	"cellmend/internal/engine/fileset"
+	"cellmend/internal/postgres/integrity"
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/slots"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
@@ -74,7 +76,7 @@ func (c giver) give(ctx context.Context) error {
 		return errChangedInCopy
 	}
 	book := *v.ledger
-	book.Eras, book.Sealed, book.Led = v.erasUpTo(v.end), v.end, false
+	book.Eras, book.Sealed, book.Led, book.Measured = v.erasUpTo(v.end), v.end, false, false
 	book.Stored = slots.Stored{Slots: v.slots.Set}
 	if err := e.unchanged(before); err != nil {
 		return err
@@ -107,11 +109,27 @@ func (c giver) giveBackup(ctx context.Context) (start wal.LSN, led bool, err err
 			giveUp(errChangedInCopy)
 		}
 	}, func(ctx context.Context) { giveUp(c.awaitShortDisk(ctx)) })
-	start, err = e.rebuilder.OfferBackup(ctx, c.offer.Within(ctx), closed)
+	backup, err := e.rebuilder.OfferBackup(ctx, c.offer.Within(ctx), closed)
+	if err == nil {
+		start, err = backup.Start, c.giveExtents(ctx, backup)
+	}
 	if v := e.look(); v.ledger == nil || v.Led != led {
 		err = errChangedInCopy
 	}
 	return start, led, cmp.Or(context.Cause(ctx), err)
+}
+
+// giveExtents gives what is known of the pages of a backup that has been read.
+func (c giver) giveExtents(ctx context.Context, backup *server.FileBackup) error {
+	var content []byte
+	err := c.offer.While(ctx, func() (err error) {
+		content, err = c.e.files.HandOver(ctx, backup.Start, backup.Zeros())
+		return err
+	}, c.e.rebuilder.Advances())
+	if err != nil {
+		return err
+	}
+	return c.offer.AddBytes(integrity.ExtentsFile, content)
 }
 
 // awaitShortDisk returns once ctx ends, or the log that has been held since the call is about to fill the disk.

@@ -264,3 +264,20 @@ func TestDatabaseThatIsDroppedDuringALookIsNoLoss(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The primary keeps the transaction's file while the commit waits, and a server that starts on a copy of that removes it.
+func TestACopyThatIsMadeWhileAPreparedTransactionCommitsIsSound(t *testing.T) {
+	t.Parallel()
+	a, _, stop := newPair(t)
+	a.run("begin; insert into t values ('paid'); prepare transaction 'p'", "checkpoint")
+	conn := a.connect()
+	stop()
+	begin(t, conn, "commit prepared 'p'")
+	eventually(t, "the commit waits", func() bool { return a.inside(waitingPids) != "" })
+	c := a.newNode()
+	c.copyFrom(a)
+	replicate(a, c)
+	c.hasReplayed(a)
+	looks(t, c)
+	c.shows("paid")
+}

@@ -18,7 +18,8 @@ func newChecker(e *Engine) *integrity.Checker {
 func (r checkedReplica) snapshot() integrity.Snapshot {
 	e, s := r.e, &r.e.server
 	now := integrity.Snapshot{
-		Log: e.log, End: e.end, Rewrites: e.rewrites, Sound: e.ledger != nil && e.ledger.Data == sound,
+		Log: e.log, End: e.end, Commit: e.commit, Rewrites: e.rewrites,
+		Sound: e.ledger != nil && e.ledger.Data == sound, Measured: e.ledger != nil && e.ledger.Measured,
 		Up: s.Up, CaughtUp: r.caughtUp(), Closed: s.Closed, Stopped: s.fault != "", Promoted: s.Promoted, Leading: e.leading,
 		Redo: s.Redo, Replayed: s.Replayed, Progress: e.steps + uint64(min(s.Replayed, s.resumeAt)),
 	}
@@ -57,6 +58,10 @@ func (r checkedReplica) Drain(ctx context.Context) error {
 
 func (r checkedReplica) NoteRedo(redo wal.LSN) {
 	r.e.get(func() { r.e.server.Redo = max(r.e.server.Redo, redo) })
+}
+
+func (r checkedReplica) NoteMeasured() error {
+	return r.e.amend(func(l *ledger) { l.Measured = true })
 }
 
 func (r checkedReplica) DropClients()              { r.e.front.Drop() }

@@ -78,6 +78,8 @@ type ledger struct {
 	// Unsignalled says that it has stopped leading, and its standby.signal has yet to be written.
 	Unsignalled bool      `json:"unsignalled,omitempty"`
 	Data        condition `json:"data"`
+	// Measured says that the list of what the data's files must hold has been stored, so that its loss is noticed.
+	Measured bool `json:"measured,omitempty"`
 }
 
 // erasUpTo returns the eras that have a record in a log that ends at end.

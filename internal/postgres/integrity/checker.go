@@ -30,10 +30,14 @@ type Snapshot struct {
 	// Log is nil if the replica has none. End is where its last record ends.
 	Log *wal.Log
 	End wal.LSN
+	// Commit is how much of it is known to have a write quorum.
+	Commit wal.LSN
 	// Rewrites counts the cuts and copies, which void a read that they overlap.
 	Rewrites int
 	// Sound says that the server's data reflects some beginning of the log.
 	Sound bool
+	// Measured says that NoteMeasured has been called since the data and its log were last replaced together.
+	Measured bool
 	// Up says that the server has answered, and CaughtUp that its catalog is as new as its files.
 	Up, CaughtUp bool
 	// Closed says that it replays, and takes no session. Stopped says that it has a fault.
@@ -65,6 +69,8 @@ type Replica interface {
 	Advance()
 	// NoteRedo gives the redo point of a server that can't be asked for it.
 	NoteRedo(wal.LSN)
+	// NoteMeasured durably notes, apart from the Checker's own files, that those exist.
+	NoteMeasured() error
 	// DropClients ends every client's session.
 	DropClients()
 	// CheckSync returns its argument, and marks the log as damaged if that is a failed sync.

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	extentsFile = "extents"
+	// ExtentsFile is beside the data.
+	ExtentsFile = "extents"
 	// While any of the files may have been written, all are measured every measureEvery, or after measureEach for each if that is longer.
 	measureEvery, measureEach = 2 * LookEvery, time.Millisecond
 )
@@ -28,6 +29,8 @@ const (
 type extents struct {
 	c     *Checker
 	files *server.Files
+	// awaited says that a whole copy waits for these.
+	awaited bool
 
 	// mu guards the rest once the server runs, against the scrubber.
 	mu    sync.Mutex
@@ -35,6 +38,8 @@ type extents struct {
 	// settled is how far least has grown with the log, and shrunk how far it has shrunk, in a log that had been cut so many times.
 	settled, shrunk wal.LSN
 	rewrites        int
+	// stored is where settled was when they were last stored or loaded. The next start reads the log from there.
+	stored wal.LSN
 	// behind says that there is more to settle, and learned that the scrubber has added pages in use.
 	unstored, behind, learned bool
 
@@ -80,7 +85,7 @@ func (c *Checker) checkStoppedFiles(ctx context.Context) (*extents, error) {
 		case err != nil:
 			return nil, fmt.Errorf("checking the server's files: %w", err)
 		case v.Sound:
-			c.needLog(x.settled)
+			c.needLog(x.stored)
 			return x, x.report(short)
 		case len(short) > 0:
 			// What emptied a file may have been in the tail that was cut, but a rewind would trust the file either way.
@@ -92,65 +97,92 @@ func (c *Checker) checkStoppedFiles(ctx context.Context) (*extents, error) {
 }
 
 func (x *extents) checkStopped(ctx context.Context, v Snapshot, start server.Start) ([]shortfall, error) {
-	known, err := x.load(v, start)
+	known, err := x.load(v, v.Measured && !start.Copied)
 	if err != nil {
 		return nil, err
 	}
-	if !known {
-		return nil, x.begin(v, start.Redo)
-	}
 	// The checkpoint of data that has diverged may not be in the log.
-	if v.Sound {
+	if known && v.Sound {
 		if err := x.settle(ctx, v, start.Redo, math.MaxInt64); err != nil {
+			return nil, err
+		}
+	}
+	// Data that has just been copied or rewound has its source's lengths.
+	if !known || start.Copied {
+		if err := x.begin(v, start.Redo); err != nil {
+			return nil, err
+		}
+	}
+	if !v.Measured {
+		if err := x.c.opts.Replica.NoteMeasured(); err != nil {
 			return nil, err
 		}
 	}
 	return x.shortfalls(ctx, maps.Keys(x.least), nil)
 }
 
-// load reports whether stored extents are those of this data. A label marks data that has just been copied or rewound.
-func (x *extents) load(v Snapshot, start server.Start) (known bool, err error) {
-	content, err := x.c.opts.Home.ReadFile(x.c.beside(extentsFile))
-	if errors.Is(err, fs.ErrNotExist) {
+// load reports whether there are stored extents that the log can bring up to date. If they are damaged, or are expected and gone, the
+// data is condemned. Whatever harmed them may have harmed that too, and nothing else could tell.
+func (x *extents) load(v Snapshot, expected bool) (known bool, err error) {
+	content, err := x.c.opts.Home.ReadFile(x.c.beside(ExtentsFile))
+	switch missing := errors.Is(err, fs.ErrNotExist); {
+	case missing && expected:
+		return false, x.c.Distrust("it has lost the list of what its files must hold")
+	case missing:
 		return false, nil
-	} else if err != nil {
+	case err != nil:
 		return false, err
 	}
 	var stored storedExtents
-	if sealed.Decode(extentsFile, content, &stored) != nil || start.Copied || stored.Settled < v.Log.Start() {
-		return false, nil //nolint:nilerr // the files are measured afresh
+	if err := sealed.Decode("the list of what its files must hold", content, &stored); err != nil {
+		return false, x.c.Distrust(err.Error())
 	}
-	x.least, x.settled, x.shrunk = wal.Extents{}, stored.Settled, 0
+	if stored.Settled < v.Log.Start() {
+		return false, nil
+	}
+	x.least, x.settled, x.stored, x.shrunk = wal.Extents{}, stored.Settled, stored.Settled, 0
 	for _, f := range stored.Files {
 		x.least[f.File] = f.Extent
 	}
 	return true, nil
 }
 
-// begin takes the files as they are for the least that they must hold.
+// begin takes the files as they are for the least that they must hold. It keeps which pages are in use, since that is the same in any data of this log.
 func (x *extents) begin(v Snapshot, redo wal.LSN) (err error) {
+	earlier, asOf := x.least, x.settled
 	if x.settled = redo; redo < v.Log.Start() {
 		x.settled = v.End
+	}
+	if asOf < v.Log.Size.Boundary(x.settled) {
+		earlier = nil // a record in between may have cut a file short
 	}
 	if x.least, err = x.files.Measure(); err != nil {
 		return x.c.opts.Replica.CheckSync(err)
 	}
+	for file, extent := range x.least {
+		extent.Used = earlier[file].Used.Below(extent.Pages)
+		x.least[file] = extent
+	}
 	x.unstored = true
 	return x.store()
+}
+
+func (x *extents) encode() []byte {
+	stored := storedExtents{Settled: x.settled}
+	for file, extent := range x.least {
+		stored.Files = append(stored.Files, storedExtent{file, extent})
+	}
+	return sealed.Encode(stored)
 }
 
 func (x *extents) store() error {
 	if !x.unstored {
 		return nil
 	}
-	stored := storedExtents{Settled: x.settled}
-	for file, extent := range x.least {
-		stored.Files = append(stored.Files, storedExtent{file, extent})
-	}
-	if err := x.c.opts.Home.Put(x.c.beside(extentsFile), sealed.Encode(stored)); err != nil {
+	if err := x.c.opts.Home.Put(x.c.beside(ExtentsFile), x.encode()); err != nil {
 		return x.c.opts.Replica.CheckSync(err)
 	}
-	x.unstored = false
+	x.unstored, x.stored = false, x.settled
 	return nil
 }
 
@@ -187,17 +219,18 @@ func (x *extents) keepUp(ctx context.Context) error {
 		x.c.opts.Replica.NoteRedo(v.Redo)
 	}
 	err := x.settle(ctx, v, v.Redo, LookEvery)
-	x.c.needLog(x.settled)
-	if err != nil || x.behind {
-		return err
+	// What is stored outlasts a rewind, so it must not rest on a tail that may yet be cut.
+	if err == nil && !x.behind && x.settled <= v.Commit {
+		err = x.store()
 	}
-	return x.store()
+	x.c.needLog(x.stored)
+	return err
 }
 
 // advance shows that the look is not stuck, and so nor is a server which has yet to start.
 func (x *extents) advance() {
 	x.c.locked(func() { x.c.steps++ })
-	if !x.c.opts.Replica.Snapshot().Up {
+	if x.awaited || !x.c.opts.Replica.Snapshot().Up {
 		x.c.opts.Replica.Advance()
 	}
 }

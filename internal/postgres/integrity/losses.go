@@ -36,6 +36,10 @@ func lostFile(file wal.File, name string) Loss {
 	return Loss{File: file, What: "it has lost the file " + name}
 }
 
+func invalidPage(files *server.Files, at wal.Page) Loss {
+	return Loss{File: at.File, What: fmt.Sprintf("block %d is invalid in the file %s", at.Block, files.Name(at))}
+}
+
 func (l Losses) why() string {
 	if i := slices.IndexFunc(l.Files, func(f Loss) bool { return f.Holds != "" }); i >= 0 && l.Why == "" {
 		return fmt.Sprintf("%v: %s, which holds %s", server.ErrDamaged, l.Files[i].What, l.Files[i].Holds)

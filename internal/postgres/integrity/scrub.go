@@ -2,7 +2,6 @@ package integrity
 
 import (
 	"context"
-	"fmt"
 	"hash/crc32"
 	"maps"
 	"math"
@@ -152,7 +151,7 @@ func (s *scrubber) review(ctx context.Context) error {
 	}
 	var found []Loss
 	for at := range steady {
-		found = append(found, Loss{File: at.File, What: fmt.Sprintf("block %d is invalid in the file %s", at.Block, s.files.Name(at))})
+		found = append(found, invalidPage(s.files, at))
 	}
 	maps.DeleteFunc(s.bad, func(at wal.Page, _ badPage) bool { return steady[at] })
 	return s.c.Amend(func(l *Losses) { l.add(found...) })

@@ -20,9 +20,9 @@ import (
 	"cellmend/internal/postgres/wal"
 )
 
-// OfferBackup gives a base backup under the name of the data's directory, and returns where its replay begins.
+// OfferBackup gives a base backup under the name of the data's directory, and returns it once it has been read.
 // A closed server is one that takes no session.
-func (r *Rebuilder) OfferBackup(ctx context.Context, offer *fileset.Offer, closed bool) (wal.LSN, error) {
+func (r *Rebuilder) OfferBackup(ctx context.Context, offer *fileset.Offer, closed bool) (*server.FileBackup, error) {
 	var backup *server.FileBackup
 	err := offer.While(ctx, func() (err error) {
 		if r.passClones(ctx); closed {
@@ -33,7 +33,7 @@ func (r *Rebuilder) OfferBackup(ctx context.Context, offer *fileset.Offer, close
 		return err
 	}, r.Advances())
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer backup.Close()
 	top := filepath.Base(r.opts.Data)
@@ -42,12 +42,12 @@ func (r *Rebuilder) OfferBackup(ctx context.Context, offer *fileset.Offer, close
 		return offer.Add(file)
 	}
 	if err := cmp.Or(offer.AddDir(top), backup.List(add)); err != nil {
-		return 0, err
+		return nil, err
 	}
 	if err := offer.AwaitTaken(); err != nil {
-		return 0, err
+		return nil, err
 	}
-	return backup.Start, backup.End(ctx, add)
+	return backup, backup.End(ctx, add)
 }
 
 // Advances returns a test of whether this replica has got on since the last, or its server is at work on a checkpoint.

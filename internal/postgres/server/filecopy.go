@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -46,11 +47,18 @@ type FileBackup struct {
 	label string
 	// relationName matches the file of a relation. Its groups are a temporary one's mark, the number, the fork and the segment.
 	relationName *regexp.Regexp
+
+	// mu guards zeros, which has the pages of tables and indexes that were read as all zeros.
+	mu    sync.Mutex
+	zeros map[wal.File]wal.Blocks
 }
 
 func (l *Launcher) newFileBackup(ctx context.Context, data string) *FileBackup {
 	pages, _ := l.OpenFiles(ctx, data)
-	return &FileBackup{dir: l.Dir, data: data, pages: pages, relationName: regexp.MustCompile(`^(t\d+_)?(\d+)(_[a-z]+)?(?:\.(\d+))?$`)}
+	return &FileBackup{
+		dir: l.Dir, data: data, pages: pages, zeros: map[wal.File]wal.Blocks{},
+		relationName: regexp.MustCompile(`^(t\d+_)?(\d+)(_[a-z]+)?(?:\.(\d+))?$`),
+	}
 }
 
 // BeginBackup has the running server of data begin one, with a checkpoint. It must be closed.
@@ -223,7 +231,33 @@ func (f liveFile) ReadAt(into []byte, offset int64) (int, error) {
 			return 0, err
 		}
 	}
+	f.noteZeros(into, offset)
 	return len(into), nil
+}
+
+func (f liveFile) noteZeros(pages []byte, offset int64) {
+	b := f.backup
+	file, ok := ParseFile(f.name)
+	if !ok || !file.IsRelation() || b.pages == nil {
+		return
+	}
+	for block := f.segment*b.pages.segmentPages + uint32(offset/PageSize); len(pages) >= PageSize; block, pages = block+1, pages[PageSize:] {
+		if isZeros(pages[:PageSize]) {
+			b.mu.Lock()
+			blocks := b.zeros[file]
+			blocks.Add(wal.Run{From: block, To: block + 1})
+			b.zeros[file] = blocks
+			b.mu.Unlock()
+		}
+	}
+}
+
+// Zeros returns the pages that have been read as all zeros since the last call. No checksum tells whether those were ever used.
+func (b *FileBackup) Zeros() (zeros map[wal.File]wal.Blocks) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	zeros, b.zeros = b.zeros, map[wal.File]wal.Blocks{}
+	return zeros
 }
 
 // read gives zeros for what has been removed or cut off since it was listed. Replay will do so again.

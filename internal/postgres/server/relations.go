@@ -153,7 +153,7 @@ func (f *Files) Measure() (wal.Extents, error) {
 	syncs.SetLimit(parallelSyncs)
 	for _, file := range f.List() {
 		pages, _, err := f.Pages(file)
-		if err != nil || pages == 0 {
+		if err != nil || pages == 0 || f.preparedHasEnded(file) {
 			continue // nothing is then expected of it
 		}
 		extents[file] = wal.Extent{Pages: pages}
@@ -168,6 +168,23 @@ func (f *Files) Measure() (wal.Extents, error) {
 		}
 	}
 	return extents, syncs.Wait()
+}
+
+// preparedHasEnded reports whether a file is that of a prepared transaction which pg_xact shows as committed or aborted.
+// A primary keeps such a file while it waits for its standby, and a server that starts on a copy of it removes it.
+func (f *Files) preparedHasEnded(file wal.File) bool {
+	const perByte, perPage, committed, aborted = 4, 4 * PageSize, 1, 2 // as in clog.c
+	if file.IsRelation() || file.Database != wal.Prepared {
+		return false
+	}
+	id, page := file.Number, file.Number/perPage
+	at := wal.Page{File: wal.File{Database: wal.CommitLog, Number: page / wal.StatusPages}, Block: page % wal.StatusPages}
+	statuses, _ := f.Read(at, make([]byte, PageSize)) // the server says so if it can't read them
+	if len(statuses) == 0 {
+		return false
+	}
+	status := statuses[id%perPage/perByte] >> (2 * (id % perByte)) & 3
+	return status == committed || status == aborted
 }
 
 func (f *Files) open(page wal.Page) (*os.File, error) { return f.openName(f.Name(page)) }

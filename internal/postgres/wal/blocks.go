@@ -53,3 +53,34 @@ func (b Blocks) Below(end uint32) (kept Blocks) {
 	}
 	return kept
 }
+
+// Remove changes the set in place, and reports whether it had the block.
+func (b *Blocks) Remove(block uint32) bool {
+	if !b.Has(block) {
+		return false
+	}
+	i := sort.Search(len(*b), func(i int) bool { return (*b)[i].To > block })
+	run := (*b)[i]
+	*b = slices.Delete(*b, i, i+1)
+	for _, rest := range []Run{{From: run.From, To: block}, {From: block + 1, To: run.To}} {
+		if rest.From < rest.To {
+			b.Add(rest)
+		}
+	}
+	return true
+}
+
+// Within returns a new set, of the blocks that another has too.
+func (b Blocks) Within(other Blocks) (both Blocks) {
+	for len(b) > 0 && len(other) > 0 {
+		if run := (Run{From: max(b[0].From, other[0].From), To: min(b[0].To, other[0].To)}); run.From < run.To {
+			both.Add(run)
+		}
+		if b[0].To < other[0].To {
+			b = b[1:]
+		} else {
+			other = other[1:]
+		}
+	}
+	return both
+}
