@@ -446,8 +446,12 @@ type Vitals struct {
 	Feeder string `protobuf:"bytes,52,opt,name=feeder,proto3" json:"feeder,omitempty"`
 	// With bulk_load: its write quorum's round trip while it held the load back, if that alone would make commits slow.
 	QuietRoundTripMicros uint32 `protobuf:"varint,53,opt,name=quiet_round_trip_micros,json=quietRoundTripMicros,proto3" json:"quiet_round_trip_micros,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// How long ago its log was last known to have every acknowledged write, or 0 if this run has never known that.
+	CompleteMicros uint64 `protobuf:"varint,70,opt,name=complete_micros,json=completeMicros,proto3" json:"complete_micros,omitempty"`
+	// This run has never been level with a primary that had a write quorum, so lag_micros is only the least that it can be.
+	LagUnknown    bool `protobuf:"varint,71,opt,name=lag_unknown,json=lagUnknown,proto3" json:"lag_unknown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Vitals) Reset() {
@@ -555,6 +559,20 @@ func (x *Vitals) GetQuietRoundTripMicros() uint32 {
 		return x.QuietRoundTripMicros
 	}
 	return 0
+}
+
+func (x *Vitals) GetCompleteMicros() uint64 {
+	if x != nil {
+		return x.CompleteMicros
+	}
+	return 0
+}
+
+func (x *Vitals) GetLagUnknown() bool {
+	if x != nil {
+		return x.LagUnknown
+	}
+	return false
 }
 
 // Follower is a replica as the primary that it follows sees it.
@@ -2353,7 +2371,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x04Link\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12*\n" +
 	"\x11round_trip_micros\x18\x02 \x01(\rR\x0froundTripMicros\x12\x1b\n" +
-	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\xfb\x02\n" +
+	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\xc5\x03\n" +
 	"\x06Vitals\x12\x1f\n" +
 	"\vsync_micros\x18\x01 \x01(\rR\n" +
 	"syncMicros\x12#\n" +
@@ -2367,7 +2385,10 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"lag_micros\x183 \x01(\x04R\tlagMicros\x12\x16\n" +
 	"\x06feeder\x184 \x01(\tR\x06feeder\x125\n" +
-	"\x17quiet_round_trip_micros\x185 \x01(\rR\x14quietRoundTripMicros\"M\n" +
+	"\x17quiet_round_trip_micros\x185 \x01(\rR\x14quietRoundTripMicros\x12'\n" +
+	"\x0fcomplete_micros\x18F \x01(\x04R\x0ecompleteMicros\x12\x1f\n" +
+	"\vlag_unknown\x18G \x01(\bR\n" +
+	"lagUnknown\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfe\x14\n" +

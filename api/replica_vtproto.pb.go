@@ -80,6 +80,8 @@ func (m *Vitals) CloneVT() *Vitals {
 	r.LagMicros = m.LagMicros
 	r.Feeder = m.Feeder
 	r.QuietRoundTripMicros = m.QuietRoundTripMicros
+	r.CompleteMicros = m.CompleteMicros
+	r.LagUnknown = m.LagUnknown
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -632,6 +634,12 @@ func (this *Vitals) EqualVT(that *Vitals) bool {
 		return false
 	}
 	if this.QuietRoundTripMicros != that.QuietRoundTripMicros {
+		return false
+	}
+	if this.CompleteMicros != that.CompleteMicros {
+		return false
+	}
+	if this.LagUnknown != that.LagUnknown {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1559,6 +1567,25 @@ func (m *Vitals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LagUnknown {
+		i--
+		if m.LagUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.CompleteMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompleteMicros))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.QuietRoundTripMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuietRoundTripMicros))
@@ -3490,6 +3517,12 @@ func (m *Vitals) SizeVT() (n int) {
 	if m.QuietRoundTripMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuietRoundTripMicros))
 	}
+	if m.CompleteMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CompleteMicros))
+	}
+	if m.LagUnknown {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4725,6 +4758,45 @@ func (m *Vitals) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteMicros", wireType)
+			}
+			m.CompleteMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompleteMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LagUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

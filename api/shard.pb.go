@@ -642,6 +642,8 @@ type Record struct {
 	Site *Site `protobuf:"bytes,50,opt,name=site,proto3" json:"site,omitempty"`
 	// The latest promotions, oldest first. Each record inherits them.
 	Forks []*Fork `protobuf:"bytes,51,rep,name=forks,proto3" json:"forks,omitempty"`
+	// The latest term that a promotion or a waiver began with no proof that it had every acknowledged write. Each record inherits it.
+	LossyTerm uint64 `protobuf:"varint,70,opt,name=lossy_term,json=lossyTerm,proto3" json:"lossy_term,omitempty"`
 	// The replica with an adopted primary's data, if no replica is known to have led yet. No other leads before it has.
 	Founder       string `protobuf:"bytes,72,opt,name=founder,proto3" json:"founder,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -795,6 +797,13 @@ func (x *Record) GetForks() []*Fork {
 		return x.Forks
 	}
 	return nil
+}
+
+func (x *Record) GetLossyTerm() uint64 {
+	if x != nil {
+		return x.LossyTerm
+	}
+	return 0
 }
 
 func (x *Record) GetFounder() string {
@@ -1365,7 +1374,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12\x16\n" +
 	"\x06engine\x18\x04 \x01(\tR\x06engine\x12\x12\n" +
 	"\x04slot\x18\x05 \x01(\rR\x04slot\x12\x14\n" +
-	"\x05slots\x18\x06 \x01(\rR\x05slots\"\xe0\x04\n" +
+	"\x05slots\x18\x06 \x01(\rR\x05slots\"\xff\x04\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -1386,7 +1395,9 @@ const file_shard_proto_rawDesc = "" +
 	"\rhosts_checked\x18( \x01(\bR\fhostsChecked\x12\x16\n" +
 	"\x06former\x18) \x03(\tR\x06former\x12%\n" +
 	"\x04site\x182 \x01(\v2\x11.cellmend.v1.SiteR\x04site\x12'\n" +
-	"\x05forks\x183 \x03(\v2\x11.cellmend.v1.ForkR\x05forks\x12\x18\n" +
+	"\x05forks\x183 \x03(\v2\x11.cellmend.v1.ForkR\x05forks\x12\x1d\n" +
+	"\n" +
+	"lossy_term\x18F \x01(\x04R\tlossyTerm\x12\x18\n" +
 	"\afounder\x18H \x01(\tR\afounder\"\x92\x01\n" +
 	"\x04Site\x12+\n" +
 	"\x06region\x18\x01 \x01(\v2\x13.cellmend.v1.RegionR\x06region\x12'\n" +

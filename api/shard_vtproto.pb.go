@@ -165,6 +165,7 @@ func (m *Record) CloneVT() *Record {
 	r.Origin = m.Origin.CloneVT()
 	r.HostsChecked = m.HostsChecked
 	r.Site = m.Site.CloneVT()
+	r.LossyTerm = m.LossyTerm
 	r.Founder = m.Founder
 	if rhs := m.Cohort; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
@@ -697,6 +698,9 @@ func (this *Record) EqualVT(that *Record) bool {
 				return false
 			}
 		}
+	}
+	if this.LossyTerm != that.LossyTerm {
+		return false
 	}
 	if this.Founder != that.Founder {
 		return false
@@ -1328,6 +1332,13 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.LossyTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossyTerm))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.Forks) > 0 {
 		for iNdEx := len(m.Forks) - 1; iNdEx >= 0; iNdEx-- {
@@ -2198,6 +2209,9 @@ func (m *Record) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LossyTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossyTerm))
 	}
 	l = len(m.Founder)
 	if l > 0 {
@@ -3834,6 +3848,25 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossyTerm", wireType)
+			}
+			m.LossyTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossyTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 72:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Founder", wireType)

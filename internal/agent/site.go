@@ -119,7 +119,7 @@ func (v *siteSurvey) judge(line *api.SiteShard) {
 		line.Reason = next.GetPrimary() + " would lead though " + cmp.Or(primary.GetDamage(), primary.GetMisordered())
 	}
 	longest := shard.LongestLog(shown.GetReplicas()).GetStatus()
-	line.LagBytes, line.BehindMicros = longest.GetVitals().GetLagBytes(), max(longest.GetHaltedMicros(), longest.GetVitals().GetLagMicros())
+	line.LagBytes, line.BehindMicros = longest.GetVitals().GetLagBytes(), longest.GetVitals().GetCompleteMicros()
 	line.Lossless = repair.Answers(seen.Answers).HoldEveryWrite(record, exposed)
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cellmend/internal/engine"
+	"cellmend/internal/transport"
 )
 
 // A deposed primary returns at each of many moments while its successor is loaded over slow links, and so sometimes sends only heartbeats.
@@ -32,4 +33,23 @@ func TestAReturningPrimaryNeverCommitsItsDeadTail(t *testing.T) {
 			t.Errorf("it applied its tail when it returned at moment %d", moment)
 		}
 	}
+}
+
+func TestALongerLogOfAnotherHistoryIsNotLevel(t *testing.T) {
+	c, old, next, f := serving(t)
+	c.isolate(old)
+	old.pour(64<<10, 1<<10)
+	c.world.Run(time.Second)
+	c.changeTerm(2, next, f)
+	next.mustWrite("second")
+	c.lose = func(p transport.Packet) bool { return p.Method == "FetchRequest" && p.Caller.Name == old.member.Host }
+	old.mend()
+	c.world.Run(10 * time.Second)
+	if old.position().Index <= next.position().Index {
+		t.Fatalf("its log ends at %v, and the primary's at %v", old.position(), next.position())
+	}
+	c.never(10*time.Second, "it says that it is level", func() bool {
+		vitals := old.status().Vitals
+		return min(vitals.LagMicros, vitals.CompleteMicros) < uint64(9*time.Second/time.Microsecond)
+	})
 }

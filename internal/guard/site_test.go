@@ -153,3 +153,22 @@ func TestAFarReplicaSaysHowFarItIsBehind(t *testing.T) {
 		c.world.Run(time.Minute)
 	}
 }
+
+func TestASiteIsNotLevelWithAPrimaryThatHasNoQuorum(t *testing.T) {
+	c, _, site := withSite(t)
+	c.within(2*time.Second, "the site has all", allHave(site, "first"))
+	c.replicas[1].process.Stop()
+	c.replicas[2].process.Stop()
+	c.world.Run(30 * time.Second)
+	for _, r := range site {
+		const least = uint64(25 * time.Second / time.Microsecond)
+		if vitals := r.status().Vitals; vitals.LagMicros < least || vitals.CompleteMicros < least || vitals.LagUnknown {
+			t.Errorf("%s says %v", r.member.Id, vitals)
+		}
+	}
+	site[0].restart()
+	c.world.Run(5 * time.Second)
+	if vitals := site[0].status().Vitals; vitals.LagMicros == 0 || vitals.CompleteMicros != 0 || !vitals.LagUnknown {
+		t.Errorf("after a restart it says %v", vitals)
+	}
+}

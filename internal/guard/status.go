@@ -4,6 +4,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/engine"
 	"cellmend/internal/guard/env"
+	"cellmend/internal/guard/staleness"
 	"cellmend/internal/shard"
 	"cellmend/internal/version"
 )
@@ -148,6 +149,9 @@ func (r *reporter) vitals(state engine.State) *api.Vitals {
 	vitals := &api.Vitals{
 		SyncMicros: env.Micros(sync), ReceivedBytes: r.receiver.Received(), Links: r.links.Links(),
 		Crowded: state.Crowded, BulkLoad: state.BulkLoad, SlackMs: env.Millis(r.Slack()),
+	}
+	if age := r.staleness.Staleness(r.promise.Position().Index, r.Sched.Now()); age != staleness.Unknown {
+		vitals.CompleteMicros = uint64(max(age.Microseconds(), 1))
 	}
 	if r.leader != nil {
 		vitals.CommitMicros = env.Micros(max(r.leader.CommitTime(), sync))

@@ -61,6 +61,8 @@ type node struct {
 	halted atomic.Uint64
 	// cause is that of its newest record.
 	cause atomic.Pointer[string]
+	// lossyTerm is that of its record.
+	lossyTerm atomic.Uint64
 	// used is how much of a roomy disk is taken.
 	used atomic.Uint64
 	// checkpoints counts those that a session has asked of its servers, once each has begun.
@@ -97,7 +99,7 @@ type openGate struct{ node *node }
 func (openGate) Changed() {}
 
 func (g openGate) Status() *api.Status {
-	return &api.Status{Proven: true, HaltedMicros: g.node.halted.Load(), Record: &api.Record{Cause: *cmp.Or(g.node.cause.Load(), new(string))}}
+	return &api.Status{Proven: true, HaltedMicros: g.node.halted.Load(), Record: &api.Record{LossyTerm: g.node.lossyTerm.Load(), Cause: *cmp.Or(g.node.cause.Load(), new(string))}}
 }
 
 func (g openGate) Horizon() engine.Horizon {

@@ -13,14 +13,15 @@ import (
 
 // Lead implements engine.Engine. A standby's sessions end, and a kept primary's wait for the term's write quorum.
 func (e *Engine) Lead(term uint64) error {
-	waived := e.gate.Status().GetRecord().GetCause() == shard.WaivedCause
+	record := e.gate.Status().GetRecord()
 	return e.change("promoting the server", func() error {
 		var suspended bool
 		e.get(func() { suspended = e.relaying.suspended })
-		p := &promotion{e: e, term: term, waived: waived, from: e.look()}
+		p := &promotion{e: e, term: term, waived: record.GetCause() == shard.WaivedCause, from: e.look()}
 		if p.from.ledger == nil || p.from.Led != suspended || p.from.Data != sound {
 			return errors.New("it has no data that is ready")
 		}
+		p.lossy = p.from.position(p.from.end).Term < record.GetLossyTerm()
 		ctx, cancel := sched.WhileAdvancing(e.life, e.t.Lead(), p.progress)
 		defer cancel()
 		open := p.promote

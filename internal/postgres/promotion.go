@@ -38,6 +38,8 @@ type promotion struct {
 	term uint64
 	// waived says that an operator has accepted a loss.
 	waived bool
+	// lossy says that the log may lack acknowledged writes, whose positions this term would use again.
+	lossy bool
 	// from is the log before the term.
 	from view
 
@@ -91,6 +93,9 @@ const openingQuery = `select set_config('synchronous_commit', 'local', true), pg
 // has written meanwhile is the new term's, and needs that term's write quorum.
 func (p *promotion) resume(ctx context.Context) error {
 	e, end := p.e, p.from.end
+	if p.lossy && p.from.slots.Set.AnyValid() {
+		return errors.New("its logical slots must be made invalid, which takes a restart of the server")
+	}
 	kept := era{Term: p.term, Timeline: p.from.eraAt(end).Timeline, Begin: end, Kept: true}
 	if err := e.amend(func(l *ledger) { l.Eras = append(l.erasUpTo(end), kept) }); err != nil {
 		return err
@@ -120,6 +125,11 @@ func (p *promotion) endStandbySessions(ctx context.Context) error {
 // restoreSlots gives a standby that is about to be promoted its shard's slots, which takes a restart. The caller holds changing.
 func (p *promotion) restoreSlots(ctx context.Context) error {
 	e := p.e
+	if p.lossy {
+		if err := e.slots.GiveUp(); err != nil {
+			return err
+		}
+	}
 	v := e.look()
 	set := v.slots.Set
 	if set == nil {

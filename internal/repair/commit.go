@@ -31,6 +31,9 @@ func (c *termChange) commit(next *api.Record, synced Answers) error {
 	if c.plan.Waiver.endsPlaces() {
 		shard.NoteFork(next, synced.longest())
 	}
+	if w := c.plan.Waiver; w != nil && !w.Lossless && (c.plan.promotes() || !c.seen.HoldEveryWrite(c.plan.Record, c.lock.Reopened())) {
+		next.LossyTerm = next.GetTerm()
+	}
 	if !c.lock.Held() {
 		return ErrLeaseLost
 	}

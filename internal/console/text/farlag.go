@@ -33,7 +33,11 @@ func (p *page) farReplicas(r *api.ShardReport) {
 		if status.GetStreaming() {
 			source = cmp.Or(vitals.GetFeeder(), status.GetRecord().GetPrimary())
 		}
-		rows = append(rows, []string{s.GetMember().GetId(), size(vitals.GetLagBytes()), lagSeconds(vitals.GetLagMicros()), source})
+		seconds := lagSeconds(vitals.GetLagMicros())
+		if vitals.GetLagUnknown() {
+			seconds = "unknown"
+		}
+		rows = append(rows, []string{s.GetMember().GetId(), size(vitals.GetLagBytes()), seconds, source})
 	}
 	p.table("FAR-REPLICA LAG-BYTES LAG-SECONDS FED-BY", rows)
 }

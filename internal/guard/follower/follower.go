@@ -140,6 +140,7 @@ func (f *Follower) Restart() {
 	f.streaming, f.askedAt = false, time.Time{}
 	if f.pauses == 0 && shard.Primary(record) != nil && record.GetPrimary() != f.ID() {
 		run := f.run
+		f.lag.Begin(f.Sched.Now())
 		if f.Confirmer.Fresh(f.confirmed) && f.mayStream() {
 			f.beginStream(f.confirmed)
 		}

@@ -15,8 +15,9 @@ func (f *Follower) Describe(status *api.Status) {
 
 // DescribeLag fills in how far it is behind, and where its entries come from.
 func (f *Follower) DescribeLag(vitals *api.Vitals) {
-	index, inTouch := f.Promise.Position().Index, f.Detector.Verdict() == api.Contact_CONTACT_OK
-	vitals.LagBytes, vitals.LagMicros = f.lag.Bytes(index), uint64(f.lag.Age(index, inTouch, f.Sched.Now()).Microseconds())
+	index, inTouch := f.Promise.Position().Index, f.streaming && f.Detector.Verdict() == api.Contact_CONTACT_OK
+	age, known := f.lag.Age(index, inTouch, f.Sched.Now())
+	vitals.LagBytes, vitals.LagMicros, vitals.LagUnknown = f.lag.Bytes(index), uint64(age.Microseconds()), !known
 	vitals.Feeder = f.latestTaker.Feeder()
 }
 
@@ -48,7 +49,7 @@ func (f *Follower) PrimaryShutOut() bool { return f.streaming && !f.primaryOpen 
 func (f *Follower) HearPrimary(said *api.Trouble, endIndex uint64) {
 	if endIndex > 0 {
 		f.sourceIndex = endIndex
-		f.lag.Hear(endIndex, f.Sched.Now())
+		f.lag.Hear(endIndex)
 		f.noteFetching()
 	}
 	was := f.ofPrimary

@@ -63,6 +63,7 @@ func (f *Follower) stream(record *api.Record, current func() bool) error {
 	}
 	f.latestTaker = s.taker
 	defer f.Giver.Moved.Broadcast()
+	f.lag.Doubt()
 	if s.unanswered {
 		// What was lost may have been too large for the link.
 		if s.unanswered = false; s.sourceIndex > s.Promise.Position().Index {
@@ -237,6 +238,9 @@ func (s *stream) noteBatch(made transfer.Request, position shard.Position, batch
 	if s.noteAgreement(batch); s.agrees() && batch.GetCommit() > 0 && !batch.GetCutOff() && !batch.GetDiverged() {
 		s.horizon = engine.Horizon{Commit: batch.GetCommit(), At: made.Began.Add(env.FromMicros(batch.GetHeldMicros()))}
 		s.Staleness.Note(s.horizon.Commit, s.horizon.At)
+		s.lag.Confirm(end, now)
+	} else {
+		s.lag.Doubt()
 	}
 	s.primaryOpen = !batch.GetShutOut()
 	s.HearPrimary(batch.GetTrouble(), end)

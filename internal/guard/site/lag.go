@@ -12,22 +12,34 @@ const weighedBytes = 64 << 20
 
 // Lag measures how far a follower is behind its primary. The zero value has heard nothing.
 type Lag struct {
-	// ends has where the primary's log ended at each time, as far as that was heard. The first time was since.
+	// ends has where the primary's log ended at each time, as far as that was confirmed. The measuring began at since.
 	ends  staleness.History
 	since time.Time
-	end   uint64
+	// end is the latest that was heard, and confirmed says that no doubt has come since one was confirmed.
+	end       uint64
+	confirmed bool
 	// bytes and indexes are those of the latest chunks, since an index need not count bytes.
 	bytes, indexes uint64
 }
 
-// Hear takes the end of the primary's log.
-func (l *Lag) Hear(end uint64, now time.Time) {
+// Begin says that the replica has a primary to follow.
+func (l *Lag) Begin(now time.Time) {
 	if l.since.IsZero() {
 		l.since = now
 	}
-	l.end = end
+}
+
+// Hear takes the end of the primary's log. By itself that can show that the follower is behind, but never that it is level.
+func (l *Lag) Hear(end uint64) { l.end = end }
+
+// Confirm takes the end of a primary that has a write quorum, and of whose log the follower's is a prefix.
+func (l *Lag) Confirm(end uint64, now time.Time) {
+	l.confirmed = true
 	l.ends.Note(end, now)
 }
+
+// Doubt says that either may no longer be so.
+func (l *Lag) Doubt() { l.confirmed = false }
 
 // Weigh takes a whole chunk, which may be nil.
 func (l *Lag) Weigh(chunk *api.Chunk) {
@@ -48,9 +60,11 @@ func (l *Lag) Bytes(index uint64) uint64 {
 
 // Age is how long ago the primary was last known to have nothing beyond an index. It is zero for a follower
 // that has all and is in touch, and grows for one that is out of touch, since the primary may be writing.
-func (l *Lag) Age(index uint64, inTouch bool, now time.Time) time.Duration {
-	if l.since.IsZero() || inTouch && index >= l.end {
-		return 0
+// If it is not known, it is the least that it can be.
+func (l *Lag) Age(index uint64, inTouch bool, now time.Time) (age time.Duration, known bool) {
+	if l.since.IsZero() || inTouch && l.confirmed && index >= l.end {
+		return 0, l.confirmed
 	}
-	return min(l.ends.Staleness(index, now), now.Sub(l.since))
+	age = l.ends.Staleness(index, now)
+	return min(age, now.Sub(l.since)), age != staleness.Unknown
 }

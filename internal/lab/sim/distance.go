@@ -17,7 +17,7 @@ const (
 	Fed       State = "entries taken from a neighbour at a far site"
 )
 
-// withDistance gives a sixth of the seeds long links and clients that keep them busy, and a sixth a far site.
+// withDistance gives a sixth of the seeds long links and clients that keep them busy, and a sixth a far site. A quarter get a bulk load.
 func withDistance(s Scenario) Scenario {
 	g := &generator{Rand: rand.New(rand.NewPCG(s.Seed, 0xfa5)), Scenario: s}
 	if shape := &g.Shape; shape.Latency > 0 && g.IntN(2) == 0 {
@@ -28,6 +28,7 @@ func withDistance(s Scenario) Scenario {
 		shape.FarCells = "xy"
 		shape.Observers += oneOf(g.Rand, "xx", "xy", "xxy")
 	}
+	g.Shape.BulkLoad = g.IntN(4) == 0
 	return g.Scenario
 }
 

@@ -27,6 +27,7 @@ type watchedEngine struct {
 
 func (e *watchedEngine) State() engine.State {
 	state := e.DB.State()
+	state.BulkLoad = e.leading && e.replica.shard.shape.BulkLoad
 	state.Report(engine.Unready, e.unready)
 	state.Report(engine.Damaged, e.damage)
 	if e.damage != "" {

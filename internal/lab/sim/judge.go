@@ -426,6 +426,9 @@ func (j *judge) mustHold(o opening, p shard.Position) {
 		return
 	}
 	j.reached(WritesLost)
+	if j.recordOf(o.term).GetLossyTerm() <= p.Term && j.owed(p, o.term) != p {
+		j.fail(P5, "entry %v was given up, and the record of term %s does not say that any may have been", p, shard.FormatTerm(o.term))
+	}
 	if p = j.owed(p, o.term); p.Index > 0 && !o.holds(p) {
 		j.fail(P5, "entry %v was acknowledged, and %s opened term %s without it, at %v", p, o.replica, shard.FormatTerm(o.term), o.end)
 	}

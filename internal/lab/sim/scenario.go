@@ -53,6 +53,8 @@ type Shape struct {
 	Latency, SyncTime, RequestEvery time.Duration
 	// Steady gives every packet a third of Latency at least, and two thirds at most, as distance does.
 	Steady bool `json:",omitempty"`
+	// BulkLoad has each primary report one, so that it sometimes holds its entries back to time its links.
+	BulkLoad bool `json:",omitempty"`
 	// Step, unless it is zero, puts all replicas, hosts and agents on one processor, and is the cost of each step there.
 	Step time.Duration
 	// Processors is what each host paces its work by. It is 8 if it is zero.

@@ -49,6 +49,25 @@ func (k *Keeper) clashing(v View, set *Set) (names []string) {
 	return names
 }
 
+// GiveUp makes every slot invalid, for a promotion that may lack acknowledged writes. A consumer may have read those, and would then skip
+// the new changes that take their positions. Each chunk of the term carries the result, so a failover can't bring a slot back.
+func (k *Keeper) GiveUp() error {
+	set := k.Offer().Set
+	if !set.AnyValid() {
+		return nil
+	}
+	var body setBody
+	for _, slot := range set.slots() {
+		body.Slots = append(body.Slots, sharedSlot{State: slot.State.Invalidated()})
+		k.logLoss(slot.State, "its consumer may have read writes that the shard has given up")
+	}
+	return k.Take(k.replica.View().Stored, newSet(body, set.Confirmed))
+}
+
+func (k *Keeper) logLoss(state server.SlotState, cause string) {
+	k.log.Error("a logical slot is lost: drop it, and have its consumer start again", "slot", state.Name(), "cause", cause)
+}
+
 // NeedsPlanting reports whether the server lacks some of the shard's slots. It reads them only as it starts.
 func (k *Keeper) NeedsPlanting() bool {
 	set := k.Offer().Set
@@ -105,7 +124,7 @@ func (k *Keeper) restoreSlot(v View, slot sharedSlot, state server.SlotState, ob
 		obstacle = "its consumer has acknowledged changes that the log no longer has"
 	}
 	if obstacle != "" {
-		k.log.Error("a logical slot is lost: drop it, and have its consumer start again", "slot", state.Name(), "cause", obstacle)
+		k.logLoss(state, obstacle)
 		return k.home.PutSlot(k.data, state.Invalidated())
 	}
 	if slot.SnapshotName != "" {

@@ -67,6 +67,11 @@ func (s *Set) Names() (names []string) {
 	return names
 }
 
+// AnyValid reports whether a consumer could read from any of the slots.
+func (s *Set) AnyValid() bool {
+	return slices.ContainsFunc(s.slots(), func(slot sharedSlot) bool { return slot.State.Valid() })
+}
+
 func namesOf(states []server.SlotState) (names []string) {
 	for _, state := range states {
 		names = append(names, state.Name())
