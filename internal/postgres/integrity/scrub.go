@@ -154,5 +154,8 @@ func (s *scrubber) review(ctx context.Context) error {
 		found = append(found, invalidPage(s.files, at))
 	}
 	maps.DeleteFunc(s.bad, func(at wal.Page, _ badPage) bool { return steady[at] })
+	if len(found) > 0 {
+		defer s.c.opts.Home.Lull.Stir(server.FilesChanged) // the Check, which asks the catalog, may be asleep
+	}
 	return s.c.Amend(func(l *Losses) { l.add(found...) })
 }
