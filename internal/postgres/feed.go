@@ -116,7 +116,7 @@ func (s *source) Next(ctx context.Context, timeline uint32, at wal.LSN) (stream.
 		return stream.Piece{}, err
 	}
 	e.get(func() {
-		if e.server.sent = to; to == until {
+		if e.server.sent, e.server.lockStuck = to, s.clones.Locks.Stuck; to == until {
 			e.server.feed.caughtUp()
 		}
 	})

@@ -30,6 +30,8 @@ type serverState struct {
 	// sent and flushed are how far its WAL receiver has been fed, and has got. By that receiver's word, replay has got to reported.
 	sent, flushed, reported wal.LSN
 	feed                    feedPace
+	// lockStuck is wal.Locks.Stuck, for as much as it has been fed.
+	lockStuck wal.LSN
 	// promoting says that it has been told to promote.
 	promoting bool
 	// parting asks the supervisor for a clean shutdown when it is stopped.
@@ -195,7 +197,7 @@ func (r runner) run(ctx context.Context, fallback *settings.Fallback) (fault sup
 	// A promotion goes ahead once the server has been fed, and needs the process then.
 	e.set(func() {
 		e.news.catalog = e.end // any of the log that it has yet to replay may change the catalog
-		e.server.watcher, e.server.templates = watcher, files.Templates
+		e.server.watcher, e.server.templates, e.server.lockStuck = watcher, files.Templates, clones.Locks.Stuck
 		e.server.process, e.server.subscriptions, e.server.resumeAt = process, subscriptions.NewGuard(e.home, e.session, e.opts.Log), e.replayLimit
 	})
 	helpers.start(ctx, func(ctx context.Context) { r.feed(ctx, listener, clones) }, watcher.TryLogins,

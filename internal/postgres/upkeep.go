@@ -22,7 +22,7 @@ type housekeeper struct{ e *Engine }
 func (h housekeeper) keepHouse(ctx context.Context) error {
 	e := h.e
 	var watchers task
-	watchers.start(ctx, (&auditor{e: e}).run, h.keepPulse, e.slots.Run, e.settings.Run, e.backups.run,
+	watchers.start(ctx, (&auditor{e: e}).run, h.keepPulse, h.freeDeadLocks, e.slots.Run, e.settings.Run, e.backups.run,
 		func(ctx context.Context) { e.access.Run(ctx, &e.home.Lull) })
 	defer watchers.stop()
 	var tended time.Time

@@ -20,8 +20,9 @@ const (
 type Clones struct {
 	// At is the boundary up to which it has read.
 	At LSN
-	// Created takes the same records, so that the log is read only once ahead of its replay.
+	// Created and Locks take the same records, so that the log is read only once ahead of its replay.
 	Created Creations
+	Locks   Locks
 	clones  []clone
 }
 
@@ -51,7 +52,9 @@ func (c *Clones) Read(s SegmentSize, records []byte) (made LSN) {
 				c.clones = append(c.clones, clone{at: c.At, template: body.number()})
 			}
 		}
-		c.Created.note(&r, cursor{size: s, data: data, at: c.At})
+		here := cursor{size: s, data: data, at: c.At}
+		c.Created.note(&r, here)
+		c.Locks.note(&r, here)
 		c.At = r.end
 	}
 }

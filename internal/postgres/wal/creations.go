@@ -53,7 +53,7 @@ func (n *Creations) note(r *record, c cursor) {
 	}
 	switch {
 	case r.header[recordManagerAt] == xactManager:
-		r.dropped(c, func(file File) {
+		r.ending(c).dropped(func(file File) {
 			if file.IsRelation() {
 				n.files[file] = c.at
 			}

@@ -145,7 +145,7 @@ func (x Extents) grow(r *record, at LSN, body fields) {
 func (x Extents) shrink(r *record, c cursor, body fields, settled bool) {
 	switch manager := r.header[recordManagerAt]; {
 	case manager == xactManager:
-		r.dropped(c, func(file File) { delete(x, file) })
+		r.ending(c).dropped(func(file File) { delete(x, file) })
 	case r.is(storageManager, createInfo):
 		if file, _, first := body.created(); first {
 			delete(x, file)
@@ -195,37 +195,6 @@ func (x Extents) remakeDatabase(body fields, cloned bool) {
 		}
 	}
 	maps.Copy(x, clones)
-}
-
-// dropped passes visit the files that a commit or an abort removes.
-func (r *record) dropped(c cursor, visit func(File)) {
-	switch info := r.header[recordInfoAt]; info & xactOperation {
-	case commitInfo, abortInfo, commitPreparedInfo, abortPreparedInfo:
-		if info&hasMoreInfo == 0 {
-			return
-		}
-		body := fields(c.gather(nil, r.length())[recordHeader:])
-		if !body.skipHeaders() {
-			return
-		}
-		body.take(8) // the time
-		has := body.number()
-		if has&hasDatabase != 0 {
-			body.take(8)
-		}
-		if has&hasSubtransactions != 0 {
-			body.skipList(4)
-		}
-		if has&hasFiles != 0 {
-			for range min(int(body.number()), len(body)) {
-				visit(body.file())
-			}
-		}
-		// Where the rest names a prepared transaction depends on the server's version, so any number there may be its ID.
-		for operation := info & xactOperation; len(body) >= 4 && (operation == commitPreparedInfo || operation == abortPreparedInfo); {
-			visit(File{Database: Prepared, Number: body.number()})
-		}
-	}
 }
 
 // Boundary returns the end of the record before one that begins at an address. A page's header may lie between.
