@@ -24,7 +24,7 @@ func (r *replicaView) heard() bool {
 func soundStatus(record *api.Record, primary bool) *api.Status {
 	return &api.Status{
 		Record: record, Token: &api.Token{Term: record.GetTerm()}, Position: &api.Position{Term: record.GetTerm(), Index: 1}, AppliedIndex: 1,
-		Proven: true, Leading: primary, Serving: primary, Streaming: !primary, Contact: api.Contact_CONTACT_OK,
+		HasClientData: true, Proven: true, Leading: primary, Serving: primary, Streaming: !primary, Contact: api.Contact_CONTACT_OK,
 		Settings: &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: !primary},
 	}
 }

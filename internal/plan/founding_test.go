@@ -72,3 +72,14 @@ func TestAMemberThatMayHaveAdoptedDataIsDroppedOnlyByName(t *testing.T) {
 	f.refuse(groups, "this would retire s0001-a1")
 	f.apply(groups, 1, 1, "s0001-a1")
 }
+
+func TestOneSilentHostMayHaveAllOfAShardThatIsBeingAdopted(t *testing.T) {
+	const groups = "{name: x, shards: 1, engine: postgres}"
+	f := newFleet(t)
+	f.apply(groups, 1, 3)
+	specs, _ := f.stored()
+	f.stopHostsOf(specs[0].GetCohort()[:1])
+	f.emptyStores()
+	f.world.Run(5 * time.Second)
+	f.refuse(groups, "may have forgotten s0001")
+}

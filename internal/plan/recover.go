@@ -169,5 +169,9 @@ func (p *planner) checkNew(name string, g Group, have int, file File, state Stat
 			"If `cellmend remove` took the others, name them, as in --removed %s. If their hosts are down, start those. "+
 			"If they are new, apply the file without them first", have, g.Shards, g.Name, name)
 	}
+	// Until its first record, all of an adopted shard's data may be on one host.
+	if placed := len(p.replicas[name]) > 0; placed && p.cfg.Kind(g.engine()).Adopts && state.Unsettled && state.Epoch > 0 && len(state.Unheard) > 0 {
+		return &unheard{name, state.Unheard}
+	}
 	return checkHeard(name, file, state)
 }

@@ -73,6 +73,8 @@ type ledger struct {
 	slots.Stored
 	// Restores are those that led to this history, oldest first.
 	Restores []restore.Made `json:"restores,omitempty"`
+	// Founding says that the data was adopted, and its first primary has yet to pass on its slots, settings and access rules.
+	Founding bool `json:"founding,omitempty"`
 	// Led says that the server was told to promote, so pg_wal may be ahead of the log.
 	Led bool `json:"led"`
 	// Unsignalled says that it has stopped leading, and its standby.signal has yet to be written.

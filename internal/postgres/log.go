@@ -34,6 +34,7 @@ type preface struct {
 	Eras     []era         `json:"eras,omitempty"`
 	Archived archive.Mark  `json:"archived,omitzero"`
 	Slots    *slots.Set    `json:"slots,omitempty"`
+	Founding bool          `json:"founding,omitempty"`
 	// Backlog and SlotWAL are given only with the first era too.
 	Backlog map[string][]byte `json:"backlog,omitempty"`
 	SlotWAL adopt.SlotWAL     `json:"slot_wal,omitempty"`
@@ -42,7 +43,7 @@ type preface struct {
 // encode gives what comes before a chunk's records: a version, the preface's length, and the preface if there is one.
 func (head preface) encode() []byte {
 	var text []byte
-	if len(head.Eras) > 0 || head.Archived.Kept() || head.Slots != nil {
+	if len(head.Eras) > 0 || head.Archived.Kept() || head.Slots != nil || head.Founding {
 		text, _ = json.Marshal(head) // of plain fields
 	}
 	return append(binary.BigEndian.AppendUint32([]byte{versionOf(head.Eras)}, uint32(len(text))), text...)
@@ -52,7 +53,7 @@ func (head preface) encode() []byte {
 func (v view) prefaceOf(from, to wal.LSN) []byte {
 	eras := v.erasUpTo(to)[1:]
 	first, _ := slices.BinarySearchFunc(eras, from, func(era era, at wal.LSN) int { return cmp.Compare(era.Begin, at) })
-	return preface{Eras: eras[first:], Archived: v.archived, Slots: v.slots.After(from)}.encode()
+	return preface{Eras: eras[first:], Archived: v.archived, Slots: v.slots.After(from), Founding: v.Founding}.encode()
 }
 
 func decodeChunk(data []byte) (head preface, records []byte, err error) {
@@ -142,8 +143,9 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 			return cmp.Or(err, engine.ErrNeedsCopy)
 		}
 		defer e.busy()()
-		if eras := append(v.erasUpTo(from), head.Eras...); !slices.Equal(eras, v.Eras) {
+		if eras := append(v.erasUpTo(from), head.Eras...); !slices.Equal(eras, v.Eras) || v.Founding && !head.Founding {
 			err := e.amend(func(l *ledger) {
+				l.Founding = l.Founding && head.Founding
 				if l.Eras = eras; len(head.Eras) > 0 {
 					l.Followed = eras[len(eras)-1].Begin
 				}

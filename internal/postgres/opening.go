@@ -23,6 +23,9 @@ func (p *promotion) keepOpening(ctx context.Context) {
 	if e.await(ctx, func() bool { return e.commits.Serving() && e.objects.Ready() && e.settings.Debt.Ready() }) != nil {
 		return
 	}
+	if p.finishFounding(ctx) != nil {
+		return
+	}
 	// The guard's own login is spared these waits of a client's.
 	_ = e.access.Check(ctx) // the audit reports what is wrong with the rules
 	e.sequences.Load().AwaitUsual(ctx)

@@ -137,7 +137,7 @@ func (f founder) found(dir string, control server.Control, term uint64, secret s
 	}
 	book := ledger{
 		System: control.System, Secret: secret, SegmentSize: control.SegmentSize, Ancestry: string(ancestry), Sealed: log.End(), Data: sound,
-		Eras: []era{{Term: term, Timeline: control.Timeline, Begin: control.Checkpoint}},
+		Eras: []era{{Term: term, Timeline: control.Timeline, Begin: control.Checkpoint}}, Founding: dir == adopted,
 	}
 	err = errors.Join(e.home.Put(filepath.Join(dir, ledgerFile), book.encode()), e.home.Put(filepath.Join(data, standbyFile), nil))
 	if err := errors.Join(err, e.home.SyncTree(dir)); err != nil {

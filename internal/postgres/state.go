@@ -33,7 +33,7 @@ func (r reporter) reportLog(state *engine.State) {
 	e := r.e
 	state.End = e.ledger.position(e.end)
 	state.Durable, state.Terms = e.ledger.position(e.durable()), e.ledger.termsUpTo(e.end)
-	state.HasClientData = len(e.ledger.erasUpTo(e.end)) > 1 || len(e.ledger.Restores) > 0
+	state.HasClientData = len(e.ledger.erasUpTo(e.end)) > 1 && !e.ledger.Founding || len(e.ledger.Restores) > 0
 	state.Founder = e.adoptedPrimary && !state.HasClientData
 	switch {
 	case e.server.fault != "" || e.ledger.Data != sound:

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"cellmend/api"
+	"cellmend/internal/repair"
 )
 
 func TestAnAdoptedPrimaryLeadsBeforeAnyOtherReplica(t *testing.T) {
@@ -18,6 +19,9 @@ func TestAnAdoptedPrimaryLeadsBeforeAnyOtherReplica(t *testing.T) {
 
 	s.Spec.NeverPromote, s.Record = nil, s.Answers["a1"].GetRecord()
 	s.Record.Founder = first.GetFounder()
+	if got := repair.Prospects(s.Record, s.Spec, nil, func(m *api.Member) bool { return m.GetId() == "a1" }); got != repair.FailsOver {
+		t.Errorf("without its primary, a healthy shard in its first term %s", got)
+	}
 	delete(s.Answers, "a1")
 	s.expect(t, "it dies before it has led", s.Elect(), "; waiting for a1")
 	s.Answers["b1"].HasClientData = true

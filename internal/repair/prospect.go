@@ -23,7 +23,7 @@ func Prospects(record *api.Record, spec *api.Spec, holds Holds, lost func(*api.M
 	answers := Answers{}
 	for _, m := range record.GetCohort() {
 		if !lost(m) {
-			answers[m.GetId()] = &api.Status{Proven: true}
+			answers[m.GetId()] = &api.Status{Proven: true, HasClientData: true}
 		}
 	}
 	if shard.HasQuorum(record, answers.has) {

@@ -7,11 +7,14 @@ It took `never-promote` on the old primary's cell, or a restart of the agents in
 
 **Cause:** those things reach the other replicas only once their holder has led. The planner merely preferred that replica, and only while its log was empty.
 
-**Fix:** the replica says that it is the founder until it has led, and the first record names it. Until some replica shows a promotion in its log, no other may lead without a waiver.
+**Fix:** the replica says that it is the founder until it has led, and the first record names it. No other may lead without a waiver until the founder has passed those things on, with a write quorum.
+Each replica's ledger has a mark until then, which the preface of a later chunk clears. Clients wait for that too.
 If `never-promote` bars it, the bootstrap is refused before any server stops.
 
-**Cost:** a shard whose adopted primary dies between the first record and its promotion waits for it, or for `failover --accept-data-loss`. Records have a new, optional field.
+**Cost:** a shard whose adopted primary dies between the first record and its opening waits for it, or for `failover --accept-data-loss`. Records, ledgers and prefaces each have a new, optional field.
 
-**Not closed:** the founder shares these things just after its promotion, not with it. A loss of its machine in between was not tried.
+**What failed:** the first fix let go at the founder's promotion. A tester, a model, then lost the slot and the rule by a kill just after that, and with no fault by a drain.
+That fix also made `drain` refuse throughout an adopted shard's first term, since forecasts use made-up statuses, and those looked as if nobody had led.
 
-**Tests:** `TestAnAdoptedPrimaryLeadsBeforeAnyOtherReplica`, `TestRunningClusterIsAdoptedWithNoCopyAndCanBeHandedBack`, and the case of this name.
+**Tests:** `TestAnAdoptedPrimaryLeadsBeforeAnyOtherReplica`, `TestAStandbyOfAdoptedDataMayLeadOnlyOnceItHasThePrimarysSlots`, the case of this name,
+`founder-dies-just-after-its-promotion`, `drain-in-an-adoption-drops-the-rules` and `adopted-primary-cannot-be-drained`.

@@ -11,6 +11,9 @@
 
 The other way was to have `adopt` write a note to a store. It runs with no certificate, on MySQL too, and the note would be lost with the store. A rule that needs no note has neither problem.
 
+**What failed:** a tester, a model, still got an empty shard when every store was lost too. So after a reopening, `apply` does not make such a shard while it has placed replicas and any host is down.
+
 **Cost:** a new PostgreSQL or MySQL shard that loses a host before its first term waits for that host or an operator.
 
-**Tests:** `TestAMemberThatMayHaveAdoptedDataIsReplacedOnlyByAnOperator`, `TestAMemberThatMayHaveAdoptedDataIsDroppedOnlyByName`, and the case of this name.
+**Tests:** `TestAMemberThatMayHaveAdoptedDataIsReplacedOnlyByAnOperator`, `TestAMemberThatMayHaveAdoptedDataIsDroppedOnlyByName`,
+`TestOneSilentHostMayHaveAllOfAShardThatIsBeingAdopted`, the case of this name, and `stores-lost-in-an-adoption-start-an-empty-shard`.

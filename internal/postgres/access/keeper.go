@@ -155,6 +155,14 @@ func (k *Keeper) Check(ctx context.Context) error {
 	return errors.Join(wrong, k.own.rules.Unhonoured())
 }
 
+// Share fails unless a primary's catalog has the rules that are in force.
+func (k *Keeper) Share(ctx context.Context) error {
+	if wrong := k.Check(ctx); !k.shared() {
+		return errors.Join(errors.New("the access rules have not been passed on"), wrong)
+	}
+	return nil
+}
+
 // judge notes whether the rules in force let anybody in.
 func (k *Keeper) judge(sets []hba.Rules) {
 	for _, rules := range sets {
