@@ -252,7 +252,10 @@ func testRestoreUnderTheSameName(t *testing.T) {
 		t.Fatalf("refusals left %s rows", rows)
 	}
 
+	idle := b.connect(t, "s0001")
+	b.awaitSurvey(t, idle)
 	b.run("restore", "s0001", "--yes", "--to", afterB)
+	expectFarewell(t, idle, "can't go on")
 	afterE := b.write("s0001", "e")
 	if slots := b.ask("s0001", "select count(*) from pg_replication_slots where slot_name = 'feed'"); slots != "0" {
 		t.Error("a slot of the old history is left")

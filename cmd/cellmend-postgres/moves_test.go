@@ -398,15 +398,19 @@ func (d door) testPipelinedCalls(t *testing.T) {
 	expectValue(t, d.connect(t, "s0001"), "select string_agg(n::text, ' ' order by n) from payments where payer = 'calls'", "397 398 399")
 }
 
+func (d door) awaitSurvey(t *testing.T, conn *pgx.Conn) {
+	awaitText(t, func() string {
+		return d.psql(t, "s0001", fmt.Sprintf(`select 'surveyed' from pg_stat_activity where pid = %d and state = 'idle'
+			and query like '%%gateway reads%%' and state_change < now() - interval '1s'`, conn.PgConn().PID()))
+	}, "surveyed")
+}
+
 func (d door) testIdleThroughFailover(t *testing.T) {
 	conn, check := d.statefulSession(t)
 	listener, ended := execute(t, d.connect(t, "s0001"), "listen news"), d.connect(t, "s0001")
 	amid := execute(t, d.connect(t, "s0001"), "begin", "insert into payments values ('amid', 1)")
 	for _, conn := range []*pgx.Conn{conn, listener, ended} {
-		awaitText(t, func() string {
-			return d.psql(t, "s0001", fmt.Sprintf(`select 'surveyed' from pg_stat_activity where pid = %d and state = 'idle'
-				and query like '%%cellmend%%' and state_change < now() - interval '1s'`, conn.PgConn().PID()))
-		}, "surveyed")
+		d.awaitSurvey(t, conn)
 	}
 	d.psql(t, "s0001", fmt.Sprintf("select pg_terminate_backend(%d)", ended.PgConn().PID()))
 	expectFarewell(t, ended, "administrator command")

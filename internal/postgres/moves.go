@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"cellmend/api"
@@ -11,6 +12,7 @@ import (
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/relogin"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/shard"
 )
 
 // moves is the engine's part in moving its clients to another primary. It is an engine.Quiescer and a front.Usher.
@@ -50,6 +52,8 @@ type ticket struct {
 	// Defaults is the digest from roleQuery. A backend keeps those that it began with, so a new one must have the same.
 	Defaults string
 	Proof    relogin.Proof
+	// Term is the shard's at the login.
+	Term uint64
 }
 
 func holderOf(client front.Client) string {
@@ -76,12 +80,13 @@ func (m moves) readRole(ctx context.Context, client front.Client) (verifier, def
 }
 
 func (m moves) BeginTicket(ctx context.Context, client front.Client) func(relogin.Proof) (string, error) {
+	record, stopped := m.record()
 	_, defaults, unread := m.readRole(ctx, client)
 	return func(proof relogin.Proof) (string, error) {
-		if unread != nil {
-			return "", unread
+		if err := errors.Join(unread, stopped); err != nil {
+			return "", err
 		}
-		plain, _ := json.Marshal(ticket{holderOf(client), defaults, proof}) // it has only text and bytes
+		plain, _ := json.Marshal(ticket{holderOf(client), defaults, proof, record.GetTerm()}) // it has only plain values
 		return sealedTicket.Seal(plain, m.secret())
 	}
 }
@@ -92,6 +97,9 @@ func (m moves) RedeemTicket(ctx context.Context, client front.Client, sealed str
 	plain, err := sealedTicket.Open(sealed, secret)
 	if err != nil || secret == "" || json.Unmarshal(plain, &t) != nil || t.Holder != holderOf(client) {
 		return key, fmt.Errorf("%w: this shard gave no such ticket for this gateway, role and database", front.ErrForbidden)
+	}
+	if err := m.checkUnbrokenSince(t.Term); err != nil {
+		return key, err
 	}
 	verifier, defaults, err := m.readRole(ctx, client)
 	if err != nil {
@@ -107,6 +115,22 @@ func (m moves) RedeemTicket(ctx context.Context, client front.Client, sealed str
 		return key, fmt.Errorf("%w: %w", front.ErrForbidden, err)
 	}
 	return key, nil
+}
+
+// checkUnbrokenSince refuses a session that could see its own commits vanish, or rows that it has read.
+func (m moves) checkUnbrokenSince(term uint64) error {
+	record, err := m.record()
+	var restored uint64
+	m.e.get(func() { restored = m.e.ledger.lastRestore().Term })
+	if err == nil && max(restored, shard.LastBreak(record)) > term {
+		return fmt.Errorf("%w: the shard has been restored, or has given up writes, since it logged in", front.ErrForbidden)
+	}
+	return err
+}
+
+func (m moves) record() (record *api.Record, _ error) {
+	err := m.e.opts.Sched.Enter(func() { record = m.e.gate.Status().GetRecord() })
+	return record, err
 }
 
 // secret is empty while the replica has no data.

@@ -17,7 +17,8 @@ const markRows = `select 'code', '', pg_catalog.concat(pg_catalog.count(*), ' ',
 			where setrole in (0, usesysid) and setdatabase in (0, datid)
 		)), '', 6 from pg_catalog.pg_stat_get_activity(pg_catalog.pg_backend_pid())`
 
-const marksQuery = signature + `select kind, name, value, types from (` + markRows + `) found (kind, name, value, types, rank)`
+const marksQuery = `/* cellmend's gateway notes how this session began, so that it can outlast its primary */
+select kind, name, value, types from (` + markRows + `) found (kind, name, value, types, rank)`
 
 // sessionQuery takes the possible names of custom settings, and maxState. The encoding comes first, since the rest is in it,
 // and the role last, since it may lack the right to the others. A role is given by its present name, not the one that was typed.
