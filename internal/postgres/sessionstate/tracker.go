@@ -167,7 +167,9 @@ func (t *Tracker) takeBind(body []byte, last bool) {
 		case len(bind.Parameters[at]) > overlap:
 			t.names.unknowable = errComputedName
 		default:
-			t.names.add(appendLower(nil, bind.Parameters[at]), naming.scope)
+			name := appendLower(nil, bind.Parameters[at])
+			t.names.add(name, naming.scope)
+			t.asynchronous = t.asynchronous || string(name) == "synchronous_commit"
 		}
 	}
 }

@@ -81,6 +81,9 @@ func TestOnlyTheParametersOfSetConfigAreTakenForNames(t *testing.T) {
 	if got := tracker.summary(); got != "app.x" {
 		t.Errorf("got %q", got)
 	}
+	if !tracker.send(3, bind("sets", "Synchronous_Commit")).asynchronous {
+		t.Error("a parameter that names synchronous_commit was missed")
+	}
 	if got := tracker.send(3, &pgproto3.Parse{Query: "prepare p as select set_config($1, '', false)"}).summary(); got != "stays" {
 		t.Errorf("after a PREPARE, got %q", got)
 	}

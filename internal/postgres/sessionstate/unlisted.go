@@ -50,7 +50,7 @@ var (
 		`|(?:on|function|procedure)\s)`)
 	// bringsCode matches a DO block, and the making of a function, which may be dropped again before any survey.
 	bringsCode = regexp.MustCompile(commandStart + `(?:do|create)\b`)
-	loads      = regexp.MustCompile(commandStart + `load\b`)
+	loads      = regexp.MustCompile(commandStart + `load` + blank + `*(?:e?'|\$|u&)`)
 )
 
 // unlistedInCode is unlistedCall for a function or a DO block, which may also execute text that comes from a parameter or a table.
@@ -64,10 +64,21 @@ func unlistedInCode(source []byte) error {
 // unlistedInRequest is unlistedCall for a client's own message.
 func unlistedInRequest(text []byte) error {
 	switch {
-	case bytes.Contains(text, []byte("load")) && loads.Match(text):
+	case hasWord(text, "load") && loads.Match(text):
 		return errLoaded
-	case bytes.Contains(text, []byte("execute")) && bringsCode.Match(text):
+	case hasWord(text, "execute") && bringsCode.Match(text):
 		return unlistedInCode(text)
 	}
 	return unlistedCall(text)
+}
+
+// hasWord spares a request the patterns if it has the word only at the end of a longer one, as in payload.
+func hasWord(text []byte, word string) bool {
+	for {
+		before, after, found := bytes.Cut(text, []byte(word))
+		if !found || len(before) == 0 || !inWord(before[len(before)-1]) {
+			return found
+		}
+		text = after
+	}
 }
