@@ -10,5 +10,5 @@ func LastBreak(r *api.Record) (term uint64) {
 	for _, fork := range r.GetForks() {
 		term = fork.GetTerm()
 	}
-	return term
+	return max(term, r.GetLossyTerm())
 }
