@@ -278,6 +278,15 @@ func ask(ctx context.Context, client *http.Client, other config.StoreMember) (s 
 	return s, json.NewDecoder(io.LimitReader(response.Body, maxStanding)).Decode(&s)
 }
 
+// was reports whether a listed member is an earlier self of this one. A member gets its name only once it has run,
+// so a try that was cut short is known by having no other member's address.
+func (m *member) was(listed *pb.Member) bool {
+	at := func(each config.StoreMember) bool {
+		return slices.Equal(listed.GetPeerURLs(), urls(each.Peer).StringSlice())
+	}
+	return listed.GetName() == m.self.Name || at(m.self) || listed.GetName() == "" && !slices.ContainsFunc(m.all, at)
+}
+
 // replace removes this member's old self, if it is listed, and adds a new one.
 func (m *member) replace(ctx context.Context, rest *etcd.Client) (beginning, error) {
 	own := urls(m.self.Peer).StringSlice()
@@ -289,7 +298,7 @@ func (m *member) replace(ctx context.Context, rest *etcd.Client) (beginning, err
 			return err
 		}
 		for _, old := range listed.GetMembers() {
-			if old.GetName() == m.self.Name || slices.Equal(old.GetPeerURLs(), own) {
+			if m.was(old) {
 				if _, err := cluster.MemberRemove(ctx, &pb.MemberRemoveRequest{ID: old.GetID()}); err != nil {
 					return err
 				}
