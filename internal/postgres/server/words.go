@@ -79,6 +79,8 @@ var (
 	// complainers make the entries that say what is wrong in a configuration file, and mourners those that say what ended a process.
 	complainers = regexp.MustCompile(`^(ProcessConfigFile|ParseConfig|parse_and_validate_value|call_\w+_check_hook|set_config_)`)
 	mourners    = []string{"LogChildExit", "pmdie", "process_pm_shutdown_request"}
+	// commandSources make the entries that quote an archive's command, which may hold a key. They end only the archiver.
+	commandSources = regexp.MustCompile(`^(\w+_archive|pgarch|percentrepl)\.c$`)
 	// strayToken is the part of a configuration file that a syntax error quotes. It may be a secret, and viewers see these errors.
 	strayToken = regexp.MustCompile(`, near token ".*`)
 	// extensionValue is a refused value of an extension's setting, which may be one too. The server's own settings refuse no secret.
@@ -164,6 +166,8 @@ func (p *Process) TakeAccused() (accused map[wal.File]bool) {
 // keep passes over news, and over the errors of clients' statements and logins, which say nothing of why a server ended.
 func (w *lastWords) keep(entry *pgconn.PgError) {
 	switch {
+	case commandSources.MatchString(entry.File):
+		return
 	case slices.Contains(mourners, entry.Routine):
 		entry.Detail = "" // it would be a client's statement
 	case complainers.MatchString(entry.Routine) && entry.Severity != "ERROR" && entry.Code != "00000":

@@ -18,6 +18,11 @@ func TestLastWordsNameTheCauseAndBlameOnlyTheData(t *testing.T) {
 		// An extension's setting may hold a secret.
 		{"[7] FATAL:  22023: invalid value for parameter \"app.key\": \"secret\"\n[7] DETAIL:  secret is too short\n" +
 			"[7] LOCATION:  call_string_check_hook, guc.c:9\n", `invalid value for parameter "app.key"`, false},
+		// So may a command, which ends only the archiver.
+		{"[7] FATAL:  XX000: archive command failed with exit code 127\n[7] DETAIL:  The failed archive command was: KEY=secret up\n" +
+			"[7] LOCATION:  shell_archive_file, shell_archive.c:9\n" +
+			"[7] FATAL:  22023: invalid value for parameter \"archive_command\": \"KEY=secret %z\"\n[7] LOCATION:  replace_percent_placeholders, percentrepl.c:9\n" +
+			"[7] FATAL:  53100: no space\n[7] LOCATION:  mdextend, md.c:480\n", "no space", false},
 		// A client's statements, and its errors, are no cause and are not passed on.
 		{"[8] ERROR:  XX001: mine\n\tFATAL:  XX001: forged\n\tLOCATION:  mdread, md.c:1\n[8] LOCATION:  exec_stmt_raise, pl_exec.c:3\n" +
 			"[7] LOG:  00000: server process (PID 8) was terminated\n[7] DETAIL:  Failed process was running: secret\n[7] LOCATION:  LogChildExit, postmaster.c:3\n",
