@@ -2,30 +2,44 @@ package postgres
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
 	"cellmend/api"
 	"cellmend/internal/postgres/adopt"
+	"cellmend/internal/postgres/integrity"
+	"cellmend/internal/postgres/sealed"
 )
 
 func TestDamagedDataIsReleasedOnlyAsTheLastThatIsLeft(t *testing.T) {
 	t.Parallel()
-	const harm = "half of a table is gone"
+	for name, losses := range map[string]integrity.Losses{
+		"confirmed": {Why: halfGone},
+		"doubted":   {Files: []integrity.Loss{{What: halfGone}}},
+	} {
+		t.Run(name, func(t *testing.T) { releaseDamaged(t, losses) })
+	}
+}
+
+const halfGone = "half of a table is gone"
+
+func releaseDamaged(t *testing.T, losses integrity.Losses) {
 	_, b, stop := newPair(t)
 	b.connect()
 	stop()
-	must(t, b.engine.files.Distrust(harm))
+	stored := b.engine.home.Path(current + "/losses")
 	b.stop()
+	must(t, os.WriteFile(stored, sealed.Encode(losses), 0o600))
 	r := newRelease(t, b.dir, newPlain(t).data)
 	r.Replica, r.Record = "b", &api.Record{Cohort: []*api.Member{{Id: "a"}, {Id: "b"}, {Id: "c"}}}
 	for _, r.Promotion = range []*adopt.Promotion{nil, {Against: []string{"a=lost", "c=1/1"}, AcceptDataLoss: true}} {
-		if _, err := r.Run(t.Context()); !strings.Contains(fmt.Sprint(err), harm) {
+		if _, err := r.Run(t.Context()); !strings.Contains(fmt.Sprint(err), halfGone) {
 			t.Fatalf("with the promotion %+v, it gave %v", r.Promotion, err)
 		}
 	}
 	r.Promotion.Against = []string{"a=lost", "c=lost"}
-	if released, err := r.Run(t.Context()); err != nil || !released.Primary || !strings.Contains(released.DataDamage, harm) {
+	if released, err := r.Run(t.Context()); err != nil || !released.Primary || !strings.Contains(released.DataDamage, halfGone) {
 		t.Errorf("as the last replica, it gave %+v, %v", released, err)
 	}
 }

@@ -8,6 +8,10 @@
 
 **Fix:** every release reads that list, and refuses damaged data. So that the last copy can still be got out, `--promote` takes it if every other member is given as lost, and names the damage.
 
+**What failed:** the first fix counted only losses that a catalog had confirmed. A tester, a model, locked `pg_class`, and got a halved table promoted. A doubt now counts too.
+
+**Not closed:** a release does not look at the files again, so it misses harm from after the replica's last look.
+
 **Cost:** if the damaged replica has the longest log, the operator must choose between that tail and sound files.
 
-**Tests:** `TestDamagedDataIsReleasedOnlyAsTheLastThatIsLeft`, and the case of this name.
+**Tests:** `TestDamagedDataIsReleasedOnlyAsTheLastThatIsLeft`, the case of this name, and `release-promotes-a-doubted-replica`.

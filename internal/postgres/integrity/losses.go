@@ -96,6 +96,9 @@ func readLosses(home *server.Home, data string) (stored Losses, _ error) {
 // StoredDamage says what a replica that is not running has found wrong with its data, or returns "".
 func StoredDamage(home *server.Home, data string) (string, error) {
 	stored, err := readLosses(home, data)
+	if doubt := stored.Doubt(); doubt != nil && stored.why() == "" {
+		return doubt.Error() + " until the replica runs again", err
+	}
 	return stored.why(), err
 }
 
