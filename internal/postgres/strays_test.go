@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"testing"
+
+	"cellmend/internal/postgres/wal"
 )
 
 // straysOf returns the pages of a table with 2,000 rows, as a crash could leave them under a number that the log does not name.
@@ -98,4 +100,20 @@ func TestAPromotionPassesOverTheNumbersThatACrashMayHaveUsed(t *testing.T) {
 	eventually(t, "a checkpoint is beyond them", func() bool {
 		return b.run("checkpoint", fmt.Sprintf("select next_oid::bigint > %d + 2 * 8192 from pg_control_checkpoint()", before)) == "t"
 	})
+}
+
+// A disk that loses the end of the log may keep the server's own WAL, which that replays before it is fed.
+func TestATableThatTheServerHasAlreadyReplayedIsNotEmptied(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	b.hasReplayed(a)
+	from := b.engine.look().end
+	file := b.path(a.run("create table paid as select generate_series(1, 100)", "select pg_relation_filepath('paid')"))
+	b.hasReplayed(a)
+	v := b.engine.look()
+	_, err := b.engine.rebuilder.Feedable(t.Context(), v.log, &wal.Clones{At: from}, from, v.end, v.end)
+	must(t, err)
+	if pages, err := os.ReadFile(file); len(pages) == 0 {
+		t.Errorf("its file is empty: %v", err)
+	}
 }

@@ -17,7 +17,7 @@ The successor gave the same number out again, and replay of a creation keeps a f
 ## Fix
 
 No server replays the record that makes a relation while its data has anything under that number. The guard reads the log ahead of the server in any case.
-Before each start it empties the files of the creations that are in the log since the redo point, and later it does so just before it feeds each one. It leaves out a file that an earlier record has yet to remove.
+Before each start it empties the files of the creations that are in the log since the redo point, and later it does so just before it feeds each one. It leaves out a file that an earlier record has yet to remove, or [whose record the server already has](torn-log-empties-a-live-table.md).
 So it does not matter whether a crash, a copy, a rewind or an earlier release left the stray file.
 
 A restore replays the archive with no guard. So each promotion also draws 16,384 OIDs in the background, and the numbers of stray files in that primary's backups are not given out again.

@@ -29,12 +29,16 @@ func (r *Rebuilder) clearStopped(created *wal.Creations) error {
 // clearRunning makes way for the creations before to, and returns how far a server that has been fed up to at may be fed.
 func (r *Rebuilder) clearRunning(ctx context.Context, created *wal.Creations, at, to wal.LSN) (wal.LSN, error) {
 	var relations []server.NewRelation
-	for _, c := range created.Found {
-		if c.At >= to {
-			break
+	left := created.Found
+	for ; len(left) > 0 && left[0].At < to; left = left[1:] {
+		c := left[0]
+		if stray, err := r.meetsStray(c, at); err != nil {
+			return 0, err
+		} else if !stray {
+			continue
 		}
 		// Until replay has made the clone, its directory may be another database's, or lack a stray file of the template's.
-		if c.Cloned != 0 && (r.has(c.File) || r.has(c.Origin)) {
+		if c.Cloned != 0 {
 			if c.At > at {
 				to = c.At
 				break
@@ -48,8 +52,18 @@ func (r *Rebuilder) clearRunning(ctx context.Context, created *wal.Creations, at
 	if err := r.makeWay(relations); err != nil {
 		return 0, err
 	}
-	created.Found = created.Found[len(relations):]
+	created.Found = left
 	return to, nil
+}
+
+// meetsStray reports whether a creation has a file in its way. If the log has lost its end and taken that again, the server
+// may have replayed the record from its own WAL. The file is then the new relation's own.
+func (r *Rebuilder) meetsStray(c wal.Creation, fed wal.LSN) (bool, error) {
+	if c.At < fed || !r.has(c.File) && !r.has(c.Origin) {
+		return false, nil
+	}
+	known, err := r.opts.Replica.Snapshot().Log.Size.ChangesAfter(r.serverWAL(), c.At)
+	return !known, err
 }
 
 func (r *Rebuilder) has(file wal.File) bool {
