@@ -84,7 +84,7 @@ func SmallServer() []string {
 	settings := []string{
 		"innodb_buffer_pool_size=64M", "innodb_log_buffer_size=4M", "innodb_redo_log_capacity=32M",
 		"innodb_use_native_aio=0", "innodb_read_io_threads=1", "innodb_write_io_threads=1", "innodb_purge_threads=1",
-		"innodb_page_cleaners=1", "innodb_doublewrite_pages=16", "innodb_log_writer_threads=0", "replica_parallel_workers=1",
+		"innodb_page_cleaners=1", "innodb_doublewrite_pages=16", "innodb_log_writer_threads=0",
 	}
 	const unneeded = `accounts_size hosts_size users_size digests_size error_size session_connect_attrs_size max_digest_length
 		events_stages_history_size events_statements_history_size events_transactions_history_size events_waits_history_size

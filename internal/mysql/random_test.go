@@ -1,0 +1,81 @@
+package mysql
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"strings"
+	"testing"
+
+	"cellmend/internal/mysql/server"
+)
+
+var randomSeeds = flag.Int("seeds", 1, "how many seeds TestRandomStatementsLeaveReplicasAlike tries")
+
+// expand takes one of the choices in each {a|b}.
+func expand(random *rand.Rand, pattern string) string {
+	for innermost := regexp.MustCompile(`\{[^{}]*\}`); strings.Contains(pattern, "{"); {
+		pattern = innermost.ReplaceAllStringFunc(pattern, func(group string) string {
+			choices := strings.Split(group[1:len(group)-1], "|")
+			return choices[random.IntN(len(choices))]
+		})
+	}
+	return pattern
+}
+
+const (
+	anyTable, anyID, anyColumn = "{a|b|c}", "{1|2|3|4}", "{id|up|v}"
+	anyRule                    = " on delete {cascade|cascade|set null|restrict} on update {cascade|cascade|set null|restrict}"
+	anyJoin                    = anyTable + " x {join|left join|straight_join} " + anyTable + " y on y.{up|up|id} = x.{id|id|up}"
+
+	randomTables = `drop database d; create database d; use d;
+		create table a (id int auto_increment primary key, up int, v int unique{|, foreign key (up) references a (id)` + anyRule + `});
+		create table b (id int primary key, up int, v int, foreign key (up) references a ({id|v})` + anyRule + `);
+		create table c (id int, up int, v int, primary key (id), foreign key (up) references {a|b} (id)` + anyRule + `);
+		create table e (id int auto_increment primary key, v int unique, s varchar(9) collate utf8mb4_bin, at timestamp null);
+		insert into a values (1, null, 1), (2, 1, 2), (3, {1|2}, 3), (4, {null|3}, 4);
+		insert into b select id, {id|1 + id % 2}, v from a; insert into c select id, {id|1 + id % 3}, v from a;
+		insert into e (v, s, at) values (1, 'é', '2020-01-01 23:00'), (null, null, null), (0, '7', now())`
+
+	randomSetting = `set {div_precision_increment = {4|9}|default_week_format = {0|3}|time_zone = {'-08:00'|system|default}|sql_mode = {''|default}` +
+		`|insert_id = 50|auto_increment_increment = {1|3}|timestamp = {99999|default}|foreign_key_checks = {0|1|1}|names {latin1|utf8mb4}` +
+		`|lc_time_names = {de_DE|en_US}|transaction_isolation = 'READ-COMMITTED'|explicit_defaults_for_timestamp = {0|1}}`
+	randomWrite = `{delete {|ignore} {x|y|x, y|y, x} from ` + anyJoin + ` where x.id {=|<=} ` + anyID +
+		`|update {|ignore} ` + anyJoin + ` set x.` + anyColumn + ` = x.id + {1|10}, y.` + anyColumn + ` = y.id + {1|10} where x.id {=|<=} ` + anyID +
+		`|delete {|ignore} from ` + anyTable + ` where id {=|>} ` + anyID +
+		`|update {|ignore} ` + anyTable + ` set ` + anyColumn + ` = id + {1|10}` +
+		`|{replace|insert ignore} into ` + anyTable + ` values (` + anyID + `, ` + anyID + `, ` + anyID + `)` +
+		`|insert into ` + anyTable + ` values (` + anyID + `, null, ` + anyID + `) on duplicate key update ` + anyColumn + ` = 9` +
+		`|{replace|insert ignore} into e (v, at) values (` + anyID + `, '2021-01-03 22:00')}`
+	randomValue      = `({v / 7|week(at)|date(at)|monthname(at)|now(6)|concat(s, 'é')|connection_id()|unix_timestamp(at)})`
+	randomDefinition = `{alter table e {add {m|n} varchar(40) collate utf8mb4_bin {default ` + randomValue + `|as ` + randomValue + ` stored}|drop {m|n}` +
+		`|modify id {int|bigint auto_increment}|modify id int, {add n|modify v} serial{|, auto_increment = 1}|modify at {datetime|timestamp not null}` +
+		`|convert to charset latin1 collate latin1_bin|force}{|, algorithm = copy}|create table f (primary key (id)) select * from e|create table f like e` +
+		`|drop table f|optimize table e}`
+)
+
+func TestRandomStatementsLeaveReplicasAlike(t *testing.T) {
+	t.Parallel()
+	const rounds, statements = 20, 15
+	for seed := range uint64(*randomSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			p, random := newPair(t, fourAppliers), rand.New(rand.NewPCG(seed, 0))
+			for range rounds {
+				conn, end := p.primary.session()
+				for i := range statements {
+					statement := expand(random, "{"+randomSetting+"|"+randomWrite+"|"+randomDefinition+"|begin; "+randomWrite+"; "+randomWrite+"; commit}")
+					if i == 0 {
+						statement = expand(random, randomTables)
+					}
+					_, err := conn.ExecContext(t.Context(), statement)
+					if t.Log(statement, err); err != nil && (i == 0 || server.Refusal(err) == 0) {
+						t.FailNow()
+					}
+				}
+				end()
+				p.expectAlike()
+			}
+		})
+	}
+}
