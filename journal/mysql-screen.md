@@ -21,3 +21,21 @@ The port keeps a command until it is whole. If it has DDL, `PREPARE`, `EXECUTE` 
 The intake applies the same rules to the binlog, where a refusal costs a failover. That is left for text which a query computes within one command.
 
 `LOCK INSTANCE FOR BACKUP` could stop every DDL inside the server until the guard had looked at it. It was not tried, since letting one statement through lets all waiting ones through.
+
+## Cost
+
+One run each, with one Python client on a lab of three replicas, on four shared cores and tmpfs, MySQL 8.4.2.
+
+| Milliseconds for each | Before | After |
+| --- | --- | --- |
+| `SELECT 1` | 0.39 | 0.39 |
+| `INSERT` | 0.93 | 0.97 |
+| `CALL` | 0.51 | 0.51 |
+| `CREATE TABLE` | 4.5 | 10.1 |
+| `CREATE TABLE ... SELECT`, among 1,000 tables | 4.7 | 18.7 |
+
+## What it does not do
+
+Replicas still do not compare their tables, so a mistake in the lists goes unnoticed. Rows can be compared only at the same entry of the log. That needs marks in the log, and a snapshot that holds up the table's next `ALTER`.
+
+`TestRandomStatementsLeaveReplicasAlike` compares them in tests, and takes `-seeds`. It found no difference in 40 seeds on 8.4 and 20 on 9.6, of 300 commands each, but for how `SHOW CREATE TABLE` spells a copied column's collation.

@@ -82,6 +82,8 @@ func TestWhatFollowersWouldRunDifferentlyIsRefusedAtNoCost(t *testing.T) {
 		"set innodb_ft_enable_stopword = 0|create table n (id int primary key, b text, fulltext (b))":     "innodb_ft_enable_stopword",
 		"set innodb_ft_enable_stopword = 0|optimize table t, texts":                                       "innodb_ft_enable_stopword",
 		"set innodb_ft_enable_stopword = 0|truncate texts":                                                "innodb_ft_enable_stopword",
+		"set sql_quote_show_create = 0|create table n (primary key (id)) select 1 id, 5 `2024`":           "sql_quote_show_create",
+		"set names latin1|create table n (primary key (id)) select 1 id, 2 as 'Gr\xf6\xdfe'":              "character set",
 		"set old_alter_table = 1|alter table t force":                                                     "old_alter_table",
 		"set time_zone = system|alter table t add c datetime default now()":                               "time_zone",
 		"create temporary table own like t|create table n like own":                                       "temporary",
@@ -98,6 +100,10 @@ func TestWhatFollowersWouldRunDifferentlyIsRefusedAtNoCost(t *testing.T) {
 
 	if err := p.primary.send("set sql_mode = ansi_quotes", `alter table "counted" modify "id" int, add "k" serial`); server.Refusal(err) != 1592 {
 		t.Fatalf("with names in double quotes it ended with %v", err)
+	}
+
+	if err := p.primary.send("set sql_mode = ansi", "create table n (id int primary key) charset latin1 select 1 id"); server.Refusal(err) != 1592 {
+		t.Fatalf("under ANSI it ended with %v", err)
 	}
 
 	// A driver's own prepared statement is judged when it is run, and the session outlasts the refusal.
@@ -139,6 +145,9 @@ func TestOrdinaryMigrationsAreAccepted(t *testing.T) {
 			"update t set v = 7 / 3|truncate texts|insert into texts values (1, '; alter table thirds force')",
 		"create temporary table own like t|alter table own add c int default (connection_id())|" +
 			"create table copied (primary key (id)) select id, accent, slash from odd|drop table copied|create table similar like odd",
+		"create procedure report() begin create temporary table w like t; delete from w; " +
+			"CREATE TABLE `report` (\n  `id` int primary key\n) ENGINE=InnoDB; end|call report",
+		"create table counts (primary key (id)) select id, count(*) from odd group by id",
 		"create procedure later() begin do 1; alter table t add c int default (connection_id()); end",
 	} {
 		if err := p.primary.send(strings.Split(statements, "|")...); err != nil {
@@ -181,9 +190,10 @@ func TestAnAlterBesideAGrantHoldsNothingUp(t *testing.T) {
 	defer cancel()
 	var clients sync.WaitGroup
 	for statements, times := range map[string]int{
-		"alter table d.t add n int; alter table d.t drop n":  30,
-		"alter table d.counted modify id int auto_increment": 60,
-		"grant select on other.* to app":                     300,
+		"alter table d.t add n int; alter table d.t drop n":                                        30,
+		"alter table d.counted modify id int auto_increment":                                       60,
+		"alter table d.counted comment 'x'; alter table d.counted modify id bigint auto_increment": 30,
+		"grant select on other.* to app":                                                           300,
 	} {
 		conn, end := p.primary.session()
 		clients.Go(func() {

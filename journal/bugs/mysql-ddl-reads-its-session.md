@@ -16,3 +16,6 @@ My own trials found that plain `INSERT` differs too. An applier computes stored 
 Even a `SELECT` leaves its precision in the server's cache of open tables, for the next writer.
 
 [The new screen](../mysql-screen.md) refuses all of these at the port. The tests are in `internal/mysql/screen_test.go`, and run each statement in six ways.
+
+A tester, a model, then found two variables that I had wrongly listed as harmless. Under the mode `ANSI`, the definition that `CREATE TABLE ... SELECT` logs has no character set, and without `sql_quote_show_create` it may not parse.
+The tester also found two needless failovers: for a column named by a string, and for a procedure that creates a table after using a temporary one. All four are fixed, and are in the same tests.

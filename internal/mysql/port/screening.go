@@ -146,7 +146,7 @@ func (s *session) logBranch() {
 	if answered, _ := s.tracker.Standing(); !answered || s.judging {
 		return
 	}
-	xid := s.screen.Unlogged()
+	xid := s.screen.Answered()
 	if xid == "" || !s.tracker.Succeeded() {
 		return
 	}

@@ -40,8 +40,9 @@ func bytesOf(literal syntax.Phrase, dialect syntax.Dialect) string {
 // NoteLogged is told of each XA PREPARE in the binlog, by the id of its session.
 func (s *Screen) NoteLogged(id uint32) { s.locked(func() { delete(s.preparing, id) }) }
 
-// Unlogged is asked once a command has been answered. It returns the XID that the command was to prepare if the binlog lacks that, or "".
-func (s *Session) Unlogged() (xid binlog.XID) {
+// Answered is called once a command has been answered. It returns the XID that the command was to prepare if the binlog lacks that, or "".
+func (s *Session) Answered() (xid binlog.XID) {
+	s.endTurn()
 	if xid, s.branch = s.branch, ""; xid != "" {
 		s.screen.locked(func() {
 			if !s.screen.preparing[s.id] {

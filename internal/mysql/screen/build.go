@@ -14,6 +14,8 @@ type build struct {
 	// definition is what it says of columns, keys and options.
 	definition syntax.Phrase
 	alters     bool
+	// creates is the name, in lower case, of the table that a CREATE TABLE makes.
+	creates string
 	// like says that it is a CREATE TABLE ... LIKE, and query is all of a CREATE TABLE ... SELECT after the name.
 	like  bool
 	query syntax.Phrase
@@ -30,7 +32,10 @@ func buildOf(statement syntax.Phrase) (b build, ok bool) {
 	named := []syntax.Phrase{rest.From(1)}
 	switch {
 	case verb.Is("create") && rest.At(0).Is("table"):
-		return creationOf(rest.Skip("table", "if", "not", "exists")), true
+		name := rest.Skip("table", "if", "not", "exists")
+		b = creationOf(name)
+		b.creates = lowerName(name)
+		return b, true
 	case verb.Is("alter") && rest.At(0).Is("table"):
 		_, b.definition = tableAt(rest[1:])
 		b.alters = true

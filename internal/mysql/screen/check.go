@@ -30,16 +30,23 @@ func (s *Screen) Check(ctx context.Context, logged binlog.Statement) error {
 	}
 	dialect := dialectOf(client)
 	client.Schema, statement = logged.Schema, slices.Collect(dialect.Tokens(dialect.Decode(logged.Text)))
+	b, _ := buildOf(statement)
+	var spelledOut bool
+	s.locked(func() { spelledOut = slices.Contains(s.spelledOut[logged.Thread], b.creates) })
 	switch rewritten := strings.HasPrefix(logged.Text, "CREATE TABLE "); {
 	case rewritten && strings.HasSuffix(logged.Text, " START TRANSACTION"):
 		if err := judgeRewritten(logged.Text, client); err != nil {
 			return err
 		}
-	case rewritten && logged.UsesSession && strings.Contains(logged.Text, "\n) ENGINE=") && !statement.Has("charset"):
+	// Within a procedure, an earlier statement may have been the one that used the session.
+	case rewritten && logged.UsesSession && !spelledOut && inServersLayout(logged.Text) && !statement.Has("charset"):
 		return errLikeTemporary
 	}
-	b, _ := buildOf(statement)
 	return b.judge(client, func(table binlog.Table) (server.Shape, error) { return s.shapeAtCommit(ctx, table) })
+}
+
+func inServersLayout(creation string) bool {
+	return strings.Contains(creation, "` (\n  `") || strings.Contains(creation, "\" (\n  \"")
 }
 
 func (s *Screen) clientAtCommit(ctx context.Context, id uint32) (server.Client, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -81,6 +82,10 @@ func judgeRewritten(definition string, client server.Client) error {
 	dialect := dialectOf(client)
 	inUTF8 := dialect.Charset == "" && strings.HasPrefix(client.Own["character_set_connection"], "utf8")
 	switch {
+	case slices.Contains(strings.Split(strings.ToUpper(client.Own["sql_mode"]), ","), "ANSI"):
+		return errors.New("under the sql_mode ANSI, followers would get the new table without its options: " + remedy)
+	case canonical(client.Own["sql_quote_show_create"]) != "1":
+		return errors.New("with sql_quote_show_create off, followers could misread the names in the new table: " + remedy)
 	case !inUTF8 && strings.ContainsFunc(definition, func(r rune) bool { return r > unicode.MaxASCII }):
 		return errors.New("followers would read the new table's definition in the wrong character set: run SET NAMES utf8mb4, or " + remedy)
 	case dialect.NoBackslashEscapes && strings.Contains(definition, `\`):

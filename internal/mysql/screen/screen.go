@@ -18,6 +18,8 @@ const maxKept = 1024
 type Screen struct {
 	// The port's questions may wait, so Check has a connection apart, and one from which it watches that.
 	forPort, forCheck, lookout *server.Catalog
+	// turn is full while a session has it.
+	turn chan struct{}
 	// questions are those of Check, which may outlast it.
 	questions  sync.WaitGroup
 	procedures memo[[]procedure]
@@ -31,6 +33,8 @@ type Screen struct {
 	// zones has those that sessions have set, and preparing the sessions whose last XA PREPARE the binlog has not shown.
 	zones     map[uint32]string
 	preparing map[uint32]bool
+	// spelledOut has the tables that each session's latest command creates from their whole definitions.
+	spelledOut map[uint32][]string
 }
 
 // askedShape has nil until the answer has come.
@@ -39,6 +43,7 @@ type askedShape struct{ known *server.Shape }
 // Open connects to a server. The caller must Close it.
 func Open(ctx context.Context, session *server.Session) (s *Screen, err error) {
 	s = &Screen{shapes: map[binlog.Table]*askedShape{}, foreseen: map[uint32]server.Client{}}
+	s.turn, s.spelledOut = make(chan struct{}, 1), map[uint32][]string{}
 	s.zones, s.preparing = map[uint32]string{}, map[uint32]bool{}
 	for _, catalog := range []**server.Catalog{&s.forPort, &s.forCheck, &s.lookout} {
 		if *catalog, err = session.OpenCatalog(ctx); err != nil {

@@ -16,6 +16,7 @@ type Session struct {
 	// id is its server's for it.
 	id       uint32
 	follower bool
+	hasTurn  bool
 	// changed has those variables of readBy that it has ever set.
 	changed []string
 	// temporary has the names of its temporary tables, and prepared the texts that PREPARE has named and that concern the screen.
@@ -33,8 +34,10 @@ func (s *Screen) NewSession(id uint32, follower bool) *Session {
 
 // Close is called once the client has left.
 func (s *Session) Close() {
+	s.endTurn()
 	s.screen.locked(func() {
 		delete(s.screen.foreseen, s.id)
+		delete(s.screen.spelledOut, s.id)
 		delete(s.screen.zones, s.id)
 		delete(s.screen.preparing, s.id)
 	})
@@ -60,7 +63,8 @@ func (s *Session) Concerns(text string) bool {
 		case token.Kind == syntax.Unclosed, verb.Is("set") && token.IsName() && (readBy()[token.Lower()] != "" || token.Lower() == zoneVariable):
 			return true
 		case !first:
-		case token.Is("alter", "create", "drop", "truncate", "optimize", "repair", "prepare", "execute", "call", "xa", "analyze", unknown):
+		case token.Is("alter", "create", "drop", "truncate", "optimize", "repair", "prepare", "execute", "call", "xa", "analyze", unknown),
+			token.Is("grant", "revoke", "rename"):
 			return true
 		case !several && !token.Is("set"):
 			return false
@@ -80,6 +84,9 @@ func (s *Session) Judge(ctx context.Context, text string) error {
 	if errors.Is(err, errOtherDialect) {
 		s.temporary = temporary
 		err = newWalk(ctx, s, w.asked).command(text)
+	}
+	if err != nil {
+		s.endTurn()
 	}
 	return err
 }

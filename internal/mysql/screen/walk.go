@@ -31,6 +31,9 @@ type walk struct {
 	// defined has the procedures that it has created so far. Redefines says that it may change any definition.
 	defined   map[string]procedure
 	redefines bool
+	// created has the tables whose whole definitions it has.
+	created     []string
+	awaitedTurn bool
 }
 
 // scope is where a statement runs.
@@ -52,6 +55,7 @@ func (w *walk) command(text string) error {
 	if w.asked != nil {
 		in.dialect = dialectOf(*w.asked)
 	}
+	w.screen.locked(func() { delete(w.screen.spelledOut, w.id) })
 	if err := w.settleZone(); err != nil {
 		return err
 	}
@@ -115,6 +119,9 @@ func (w *walk) statement(statement syntax.Phrase, in *scope) error {
 		}
 	}
 	w.redefines = w.redefines || verb.Is("create", "alter", "drop") && !rest.At(0).Is("temporary") && in.callers == nil
+	if changesAccounts(statement) {
+		w.takeTurn()
+	}
 	b, builds := buildOf(statement)
 	switch {
 	case w.follower && verb.Is("analyze", "optimize", "repair", "xa") && !rest.At(0).Is("recover"):
@@ -179,7 +186,14 @@ func (w *walk) build(b build, in scope) error {
 			return err
 		}
 	}
-	return b.judge(client, func(table binlog.Table) (server.Shape, error) { return w.screen.askShape(w.ctx, table) })
+	if b.creates != "" && !b.like {
+		w.created = append(w.created, b.creates)
+		w.screen.locked(func() { w.screen.spelledOut[w.id] = w.created })
+	}
+	return b.judge(client, func(table binlog.Table) (server.Shape, error) {
+		w.takeTurn()
+		return w.screen.askShape(w.ctx, table)
+	})
 }
 
 // judgeCopy foresees what the server will write for a CREATE TABLE ... SELECT: its own definitions, and those of the columns that it names.
@@ -190,10 +204,15 @@ func (w *walk) judgeCopy(b build, client server.Client) error {
 		return unchecked(err)
 	}
 	parts := slices.Clone(names)
-	for _, token := range b.definition {
+	// A string among the selected values may name its column.
+	selected, _, _ := b.query.Cut("from")
+	for _, token := range selected {
 		parts = append(parts, token.Text)
 	}
-	every := b.query.Has("*", "table")
+	var every bool
+	for i, token := range b.query {
+		every = every || token.Is("table") || token.Is("*") && !b.query.At(i-1).Is("(")
+	}
 	for _, column := range columns {
 		if every || slices.Contains(names, strings.ToLower(column.Name)) {
 			parts = append(parts, column.Name, column.Type, column.Texts)
