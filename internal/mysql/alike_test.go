@@ -98,6 +98,8 @@ func TestAPreparedTransactionThatChangedNothingOutlastsAFailover(t *testing.T) {
 	if err := p.primary.send("xa prepare 'z'"); server.Refusal(err) == 0 {
 		t.Fatalf("it ended with %v", err)
 	}
+	// So must one in a comment that only a later server would run.
+	must(t, p.primary.send("/*!99000 xa prepare 'z' */"))
 	p.failOver()
 	for _, xid := range append(xids, "'z'") {
 		p.primary.write("xa commit " + xid)

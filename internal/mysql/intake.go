@@ -48,6 +48,8 @@ type intake struct {
 	waiting []waitingEntry
 	// acknowledged is where, in the server's binlog, the last entry with a write quorum ends.
 	acknowledged binlog.Position
+	// prepared has the XA transactions that the binlog has prepared, and has not ended.
+	prepared map[binlog.XID]bool
 }
 
 type waitingEntry struct {
@@ -156,6 +158,9 @@ func (in *intake) check(transaction []byte) ([]byte, error) {
 		return transaction, in.checkStatement(statement)
 	case found && contents.Prepares():
 		in.screen.NoteLogged(thread)
+		in.e.get(func() { in.prepared[statement.XID()] = true })
+	case found:
+		in.e.get(func() { delete(in.prepared, statement.XID()) })
 	}
 	if own := in.screen.ZoneOf(thread); own != "" && zone == "" {
 		var usual string

@@ -6,6 +6,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/server"
 )
 
@@ -37,7 +38,7 @@ func (w *watcher) beginIntake(ctx context.Context) error {
 	if err := w.marks.Verify(); err != nil {
 		return err
 	}
-	in := &intake{run: w.run, permit: make(chan uint64, 1), unsynced: newBell()}
+	in := &intake{run: w.run, permit: make(chan uint64, 1), unsynced: newBell(), prepared: map[binlog.XID]bool{}}
 	name, err := w.process.Show(ctx, "server_uuid")
 	if err != nil {
 		return err
@@ -47,6 +48,13 @@ func (w *watcher) beginIntake(ctx context.Context) error {
 	}
 	if in.acknowledged, err = w.process.BinlogEnd(ctx); err != nil {
 		return err
+	}
+	inherited, err := w.process.Prepared(ctx)
+	if err != nil {
+		return err
+	}
+	for _, xid := range inherited {
+		in.prepared[xid] = true
 	}
 	// A follower that had been made writable may have taken a write since its last probe.
 	seen, err := w.process.Compare(ctx, server.RoleSettings(false))

@@ -169,6 +169,11 @@ func (b backend) Interrupt(ctx context.Context, id uint32) error {
 func (b backend) Screen() *screen.Screen { return b.screen }
 
 func (b backend) LogBranch(ctx context.Context, xid binlog.XID) error {
+	// The port may have misread its command, and a transaction that has rows must never be replaced.
+	var logged bool
+	if b.e.get(func() { logged = b.intake == nil || b.intake.prepared[xid] }); logged {
+		return nil
+	}
 	return b.writer.LogBranch(ctx, xid)
 }
 
