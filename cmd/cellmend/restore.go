@@ -131,7 +131,7 @@ func describePrepared(w io.Writer, s *upkeep.ShardRestore) {
 		fmt.Fprintf(w, "%s is prepared, up to a transaction of %s\n", s.Shard, s.LastCommit.Format(time.RFC3339Nano))
 	}
 	if len(s.Lost) > 0 {
-		fmt.Fprintf(w, "%s goes on without the members that do not answer: %s\n", s.Shard, strings.Join(s.Lost, ", "))
+		fmt.Fprintf(w, "%s goes on without the replicas that do not answer: %s\n", s.Shard, strings.Join(s.Lost, ", "))
 	}
 	if len(s.ReturningLogins) > 0 {
 		fmt.Fprintf(w, "%s will admit these roles again, as they were before their logins or passwords were revoked: %q\n", s.Shard, s.ReturningLogins)

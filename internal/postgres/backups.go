@@ -68,6 +68,7 @@ func (k *backupKeeper) Snapshot() (now backups.Snapshot) {
 	k.e.get(func() { now.Serving = k.e.leading && k.e.commits.Serving() })
 	now.System, now.Notes, now.Repository = v.cluster().System, v.cluster().Notes(), v.archived.Repository
 	now.Timeline, now.Restores = v.cluster().Lineage.Timeline, v.cluster().Lineage.Restores
+	now.SegmentSize = v.forArchive().Size
 	now.Archived = func(from wal.LSN) []string { return v.forArchive().Past(from, v.archived) }
 	now.Took = func(b pgbackrest.Backup) bool {
 		return v.ledger != nil && b.Timeline >= v.lastRestore().Timeline && b.Timeline == v.TimelineAt(b.Stop)

@@ -98,6 +98,31 @@ func TestFilesThatAreDamagedBeforeOrDuringABackupGiveNone(t *testing.T) {
 	}
 }
 
+func TestABackupThatACloneHasSpoiledTakesNoGoodOnesPlace(t *testing.T) {
+	t.Parallel()
+	a, _, _, _ := newBackedUpPair(t, backupplan.Plan{KeepFull: 1})
+	a.run("create database shop")
+	// A lock holds the backup's end up.
+	holder := a.connect()
+	a.run(`create function public.held() returns bool language sql as 'select pg_catalog.pg_advisory_xact_lock(1) is not null'`,
+		`set allow_system_table_mods = on; alter function pg_backup_stop rename to true_backup_stop;
+		create function pg_catalog.pg_backup_stop(wait_for_archive bool default true, out lsn pg_lsn, out labelfile text, out spcmapfile text)
+			language sql as 'select public.held(); select * from pg_catalog.true_backup_stop($1)'`)
+	query(t, holder, "select pg_advisory_lock(1)")
+	var cloned bool
+	report := a.askForBackup(true, func(string) {
+		if !cloned && query(t, holder, "select count(*) from pg_locks where locktype = 'advisory' and not granted") == "1" {
+			cloned = true
+			a.run("create database copy template shop strategy file_copy")
+			a.within("shop", "create table public.t ()")
+			query(t, holder, "select pg_advisory_unlock(1)")
+		}
+	})
+	if kept := report.GetBackups(); !strings.Contains(report.GetFailure(), "FILE_COPY") || len(kept) != 1 || kept[0].GetRequest() != 0 {
+		t.Errorf("the report is %v", report)
+	}
+}
+
 func TestOnlyARelationsBadPageFailsABackupAndTheNextOneIsTaken(t *testing.T) {
 	t.Parallel()
 	a, b, _, _ := newBackedUpPair(t, backupplan.Plan{})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"cellmend/api"
@@ -69,6 +70,7 @@ func restoredLedger(result *restore.Result, lineage restore.Lineage, made restor
 		// The old history's timelines look skipped from this one. The archive must keep their true history files.
 		Archived: archive.Mark{Segment: result.SegmentSize.Floor(result.End), Timeline: taken, Checked: true},
 	}
+	copy(book.Archived.Forks[:], lineage.Forks)
 	for _, branch := range result.Branches {
 		book.Eras = append(book.Eras, era{Term: made.Term, Timeline: branch.Timeline, Begin: branch.Begin})
 	}
@@ -99,6 +101,7 @@ func (v view) cluster() restore.Cluster {
 		return restore.Cluster{}
 	}
 	lineage := restore.Lineage{Restores: v.Restores}
+	lineage.Forks = slices.DeleteFunc(v.archived.Forks[:], func(timeline uint32) bool { return timeline == 0 })
 	lineage.Timeline, lineage.Term = v.upTo(v.end).lastNumbered()
 	return restore.Cluster{System: v.System, Secret: v.Secret, Lineage: lineage}
 }

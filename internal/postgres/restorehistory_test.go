@@ -54,6 +54,24 @@ func TestATimeBeforeAWaiverHasTheWritesThatItGaveUp(t *testing.T) {
 	behind.refusesRestore(0, "only writes that the shard has given up")
 }
 
+func TestARestoreIsRefusedIfTheArchiveLacksEitherSideOfAWaiver(t *testing.T) {
+	t.Parallel()
+	a, b, stop, repository := newBackedUpPair(t, backupplan.Plan{})
+	kept := a.commitTime("kept")
+	b.hasReplayed(a)
+	stop()
+	between := time.Now().UnixMicro()
+	file, _ := waive(a, b, repository)
+	b.reaches(kept, kept)
+	b.refusesRestore(between, "may have had writes then that it gave up")
+
+	if failure := b.askForBackup(false).GetFailure(); failure != "" {
+		t.Fatal(failure)
+	}
+	must(t, os.RemoveAll(filepath.Dir(file)))
+	b.refusesRestore(0, "gap: it lacks the WAL of the backup")
+}
+
 func TestARestoreIsUndoneThoughItsTimeWasNotedAsTooEarly(t *testing.T) {
 	t.Parallel()
 	a, b, stop, repository := newBackedUpPair(t, backupplan.Plan{})

@@ -31,7 +31,7 @@ func (e *Engine) openSettings() (err error) {
 		Author: settingsReplica{e}.author, Given: e.opts.Settings, LibraryColumns: collation.LibraryColumns, Log: e.opts.Log,
 	})
 	e.objects = objects.New(objects.Options{
-		Home: e.home, Session: e.session, Wanted: e.settings.Objects,
+		Home: e.home, Session: e.session, Wanted: e.settings.Objects, NoneWanted: e.settings.DeclaresNoObjects,
 		AwaitQuorum: settingsReplica{e}.AwaitQuorum, Changed: settingsReplica{e}.Changed, Log: e.opts.Log,
 	})
 	return err

@@ -23,6 +23,8 @@ type restore struct {
 	// order is what each member is sent, but for its token. ready says which of them have prepared that data.
 	order *api.InstallRequest
 	ready map[string]bool
+	// registered lists the shard's replicas, members or not.
+	registered []*api.Member
 	// clocks says how far each member's database is ahead of this agent's clock.
 	clocks map[string]time.Duration
 }
@@ -52,7 +54,7 @@ func (p Planner) restore(order *api.RestoreRequest) *Plan {
 // Restore puts the data that a shard's members have prepared in the place of the shard's.
 func (t *Tools) Restore(entry *api.Repair, p Planner, try Attempt, order *api.RestoreRequest) error {
 	r := &restore{termChange: &termChange{Tools: t, Attempt: try, plan: *p.restore(order), watch: t.stopwatch(entry), seen: p.Answers}}
-	entry.OldPrimary = p.Record.GetPrimary()
+	entry.OldPrimary, r.registered = p.Record.GetPrimary(), Members(p.Registered)
 	// A waived member keeps its place unless a replacement takes that. It is then retired if it returns, with its data.
 	for _, reg := range p.Registered {
 		if m := reg.GetMember(); r.plan.joins(m) && len(Without(r.plan.Involved(), m.GetId())) < len(r.plan.Involved()) {
@@ -101,12 +103,13 @@ func (r *restore) checkConsent(order *api.RestoreRequest, answers Answers) error
 	if order.GetLost() {
 		waived = r.plan.Waiver.Replicas
 	}
+	givenUp := slices.Concat(waived, order.GetShown().GetReplicas())
 	tookPart := slices.ContainsFunc(record.GetSynced(), func(b *api.Boot) bool { return slices.Contains(waived, b.GetReplica()) })
 	switch shown := order.GetShown(); {
 	case shown != nil && shown.GetTerm() != record.GetTerm() && tookPart:
 		return errors.New("a member that was taken for lost has since taken part in a new term")
 	case order.GetPoint().Latest():
-		return cmp.Or(shard.CheckNoneHasMore(answers, r.order.GetPrepared()), shard.CheckAllSeen(record, answers, waived))
+		return cmp.Or(shard.CheckNoneHasMore(answers, r.order.GetPrepared()), shard.CheckAllSeen(record, r.registered, answers, givenUp))
 	case slices.Contains(waived, record.GetPrimary()):
 		return shard.CheckPrimaryGone(record, answers)
 	}

@@ -161,6 +161,15 @@ func TestARestoreReplacesNoLogUntilEveryWriteQuorumIsFenced(t *testing.T) {
 			toLatest(f)
 			delete(f.scene.Answers, "c1")
 		}, "[] []", "add --lost"},
+		"a silent observer may have more than the archive": {func(f *restoringFleet) {
+			toLatest(f)
+			f.scene.Registered, _ = f.Registered("")
+		}, "[] []", "d1 does not answer"},
+		"a silent observer is given up for the archive": {func(f *restoringFleet) {
+			toLatest(f)
+			f.scene.Registered, _ = f.Registered("")
+			f.order.Lost, f.order.Shown = true, &api.Waiver{Term: 1, Replicas: []string{"d1"}}
+		}, "[a1 b1 c1] [a1 b1 c1] leads", "<nil>"},
 		"a silent member is given up for the archive": {func(f *restoringFleet) {
 			toLatest(f)
 			delete(f.scene.Answers, "c1")

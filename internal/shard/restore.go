@@ -25,12 +25,13 @@ func CheckPrimaryGone(record *api.Record, answers map[string]*api.Status) error 
 	return nil
 }
 
-// CheckAllSeen fails if a member may have writes, or be taking them, that the answers do not show. The operator has given up the waived ones.
-func CheckAllSeen(record *api.Record, answers map[string]*api.Status, waived []string) error {
+// CheckAllSeen fails if a member or another known replica may have writes, or be taking them, that the answers do not show.
+// The operator has given up the waived ones.
+func CheckAllSeen(record *api.Record, known []*api.Member, answers map[string]*api.Status, waived []string) error {
 	if err := CheckPrimaryGone(record, answers); err != nil {
 		return err
 	}
-	for _, m := range record.GetCohort() {
+	for _, m := range slices.Concat(record.GetCohort(), known) {
 		if id := m.GetId(); answers[id] == nil && !slices.Contains(waived, id) {
 			return fmt.Errorf("%s does not answer, and may have more than the archive does. If it is gone for good, add --lost", id)
 		}

@@ -13,6 +13,9 @@ If so it begins again on the history that the break ended. If the archive lacks 
 A replica also compares the archive's line with its own. If its own has gone on where the archive has only another, no point beyond that place is accepted.
 Neither rule needs a note or a second clock, so both hold for breaks that earlier builds made.
 
+If the lost writes were never archived, nothing there shows the break. So the primary of a promoted site, or of a waiver, notes its timeline in the archive's mark, which travels with the log and the backups.
+A time in the outage before such a promotion is then refused, even if nothing was lost. The mark has the last eight, and lacks a waiver whose primary never served.
+
 **Cost.** A restore that turns to the ended history copies the backup twice. Not measured.
 
-**Test.** `TestATimeBeforeAWaiverHasTheWritesThatItGaveUp`.
+**Tests.** `TestATimeBeforeAWaiverHasTheWritesThatItGaveUp`, `TestARestoreIsRefusedIfTheArchiveLacksEitherSideOfAWaiver`.

@@ -10,9 +10,10 @@ And it ran on a held shard whose primary had died, though both followers had eve
 **The fix.** The agent checks the consent before the lock, and again on the answers to the fence. The command makes the same checks before it asks.
 
 - `latest` is refused if any replica, member or not, has a longer log of the same history, and any has sound files.
-- It is refused while a member is silent, unless `--lost` gives that one up, or while a replica is in touch with a silent primary.
+- It is refused while a member or an observer is silent, unless `--lost` gives that one up, or while a replica is in touch with a silent primary.
 - `--lost` covers only the members that the command named, and is refused if one has since taken part in a new term.
 
+The first version passed over silent observers, and a tester, a model, lost a site's writes that way.
 Logs with no sound files anywhere do not stop it, since that is the loss which it is for. A time can still be given in every case.
 
 **Cost.** `latest` with a dead member now needs `--lost`. A refusal at the fence leaves the shard to the next term change. Not measured.

@@ -45,7 +45,7 @@ type ShardRestore struct {
 	// ReturningLogins names the roles whose revoked logins or passwords will work again. Unless LoginsCompared, that is not known.
 	ReturningLogins []string `json:"returningLogins,omitempty"`
 	LoginsCompared  bool     `json:"loginsCompared"`
-	// Lost names the members that are taken to be gone for good.
+	// Lost names the replicas that are taken to be gone for good.
 	Lost []string `json:"lost,omitempty"`
 
 	// lastRestore is the term of the restore that began the history which is to be replaced, or 0.
@@ -113,10 +113,17 @@ func answersOf(seen *api.Inspection) map[string]*api.Status {
 	return answers
 }
 
-// noteLost fixes the members that the operator is asked to give up, so that one which falls silent later keeps its place.
+func replicasOf(seen *api.Inspection) (replicas []*api.Member) {
+	for _, s := range seen.GetReplicas() {
+		replicas = append(replicas, s.GetMember())
+	}
+	return replicas
+}
+
+// noteLost fixes the replicas that the operator is asked to give up, so that one which falls silent later keeps its place.
 func (s *ShardRestore) noteLost(seen *api.Inspection) {
 	answers := answersOf(seen)
-	for _, m := range seen.GetRecord().GetCohort() {
+	for _, m := range replicasOf(seen) {
 		if answers[m.GetId()] == nil {
 			s.Lost = append(s.Lost, m.GetId())
 		}
@@ -132,9 +139,9 @@ func (r *Restoring) checkLatest(ctx context.Context, s *ShardRestore) error {
 		if err := shard.CheckNoneHasMore(answers, s.data); err != nil {
 			return err
 		}
-		err := shard.CheckAllSeen(report.GetInspection().GetRecord(), answers, s.Lost)
+		err := shard.CheckAllSeen(report.GetInspection().GetRecord(), replicasOf(report.GetInspection()), answers, s.Lost)
 		if err != nil && time.Since(began) < failoverTime {
-			return waitFor("every member of %s: %v", s.Shard, err)
+			return waitFor("every replica of %s: %v", s.Shard, err)
 		}
 		return err
 	})

@@ -36,6 +36,8 @@ type Replica interface {
 	HoldLog() (release func())
 	// Settings returns, each as name=value, those of --set and then those of the fleet file.
 	Settings() (given, declared []string)
+	// Forked reports whether acknowledged writes may have been given up where the log's present timeline begins.
+	Forked(begin wal.LSN) bool
 	// CheckSync returns its argument, and marks the data as damaged if that is a failed sync.
 	CheckSync(error) error
 }

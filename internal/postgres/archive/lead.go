@@ -39,6 +39,9 @@ func (a *Archive) Lead(ctx context.Context, timeline uint32, begin wal.LSN) {
 	}
 	a.spareOldMethod(s.method)
 	r := a.inheritArrears(timeline, begin)
+	if a.replica.Forked(begin) {
+		a.noteFork(timeline)
+	}
 	var reviewed time.Time
 	var idle, reconfigured bool
 	rounds := a.home.Lull.Rounds(server.SettingsChanged)
@@ -61,6 +64,14 @@ func (a *Archive) Lead(ctx context.Context, timeline uint32, begin wal.LSN) {
 			a.log.Warn("tending the WAL archive failed", "error", a.replica.CheckSync(err))
 		}
 	}
+}
+
+// noteFork tells the followers, since the archive does not show that writes were lost unless it has them.
+func (a *Archive) noteFork(timeline uint32) {
+	a.locked(func() {
+		copy(a.mark.Forks[1:], a.mark.Forks[:])
+		a.mark.Forks[0], a.term.unpublished = timeline, true
+	})
 }
 
 // spareOldMethod lets a method that would be refused go on running, if the last primary was of version 0.3.

@@ -22,6 +22,8 @@ type Mark struct {
 	Folder string `json:"folder,omitzero"`
 	// Repository stands for the declared repository in which a primary last found the shard's cluster.
 	Repository string `json:"repository,omitzero"`
+	// Forks are the timelines of the latest promotions that may have given up acknowledged writes, newest first, and then zeros.
+	Forks [8]uint32 `json:"forks,omitzero"`
 	// Checked is false in a mark from version 0.3, which ran any command. Spared is the digest
 	// of the command that was then in use, which goes on running so that an upgrade stops no archive.
 	Checked bool   `json:"checked,omitzero"`

@@ -31,8 +31,9 @@ type Snapshot struct {
 	// Took reports whether a backup is of the present history, and not from before a restore, or of writes that a waiver gave up.
 	Took func(pgbackrest.Backup) bool
 	// Timeline is the primary's, and Restores are those that the shard has had, oldest first.
-	Timeline uint32
-	Restores []restore.Made
+	Timeline    uint32
+	Restores    []restore.Made
+	SegmentSize wal.SegmentSize
 	// Archived names the segments, from that of an address on, that the archive should have by now.
 	Archived func(from wal.LSN) []string
 	// Repository is what NoteRepository was last told, here or on an earlier primary.

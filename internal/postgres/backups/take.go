@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"cellmend/internal/postgres/pgbackrest"
+	"cellmend/internal/postgres/restore"
 )
 
 // attemptNote tells a backup from those of any other primary that writes to the repository.
@@ -82,6 +83,10 @@ func (r *round) check(ctx context.Context, b pgbackrest.Backup) error {
 		} else if len(files) > 0 {
 			return fmt.Errorf("the backup found pages whose checksums are wrong: %s. They are in %s", damageRemedy, strings.Join(files, ", "))
 		}
+	}
+	r.progress.Begin("checking the backup's WAL")
+	if err := restore.CheckBackup(ctx, r.repository(), r.opts.Replica.Snapshot().SegmentSize, b); err != nil {
+		return fmt.Errorf("the backup could not be restored, so it must be taken again: %w", err)
 	}
 	return r.verifyFiles(ctx)
 }

@@ -17,7 +17,9 @@ import (
 
 const (
 	// The digest is the comment on template0, which no dump has.
-	digestQuery = "select shobj_description(oid, 'pg_database') from pg_database where datname = 'template0'"
+	digestQuery  = "select shobj_description(oid, 'pg_database') from pg_database where datname = 'template0'"
+	clearDigest  = "comment on database template0 is null"
+	digestPrefix = "cellmend objects 1:"
 	// asOwner keeps the guard's own role, which a release drops, from owning anything.
 	asOwner = "set lock_timeout = '1s'; set default_transaction_read_only = off;" +
 		"select set_config('role', rolname, false) from pg_authid where oid = 10; set search_path = public"
@@ -30,13 +32,13 @@ func literal(text string) string { return `'` + strings.ReplaceAll(text, `'`, `'
 
 func digestOf(wanted *api.Objects) string {
 	encoded, _ := wanted.MarshalVT() // it came in a message
-	return fmt.Sprintf("cellmend objects 1:%x", sha256.Sum256(encoded))
+	return fmt.Sprintf("%s%x", digestPrefix, sha256.Sum256(encoded))
 }
 
 // ensure makes what is wanted, unless that was done before. Each of its steps can be repeated.
 func (k *Keeper) ensure(ctx context.Context, wanted *api.Objects) error {
 	if wanted == nil {
-		return nil
+		return k.forget(ctx)
 	}
 	digest := digestOf(wanted)
 	if row, err := k.opts.Session.Row(ctx, server.Briefly+digestQuery); err != nil || slices.Contains(row, digest) {
@@ -47,6 +49,10 @@ func (k *Keeper) ensure(ctx context.Context, wanted *api.Objects) error {
 		return err
 	}
 	defer conn.Close(ctx)
+	// If this fails half way, the last declaration is no longer in force either.
+	if _, err := server.Row(ctx, conn, clearDigest); err != nil {
+		return err
+	}
 	if err := makeRoles(ctx, conn, wanted.GetRoles()); err != nil {
 		return err
 	}
@@ -59,6 +65,23 @@ func (k *Keeper) ensure(ctx context.Context, wanted *api.Objects) error {
 		return err
 	}
 	return k.opts.AwaitQuorum(ctx)
+}
+
+// forget notes that nothing is declared, so that what was is made again if it returns. A replica that has yet to be told knows no such thing.
+func (k *Keeper) forget(ctx context.Context) error {
+	if !k.opts.NoneWanted() {
+		return nil
+	}
+	if row, err := k.opts.Session.Row(ctx, server.Briefly+digestQuery); err != nil || row == nil || !strings.HasPrefix(row[0], digestPrefix) {
+		return err
+	}
+	conn, err := k.enter(ctx, server.UsualDatabase)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	_, err = server.Row(ctx, conn, clearDigest)
+	return err
 }
 
 func (k *Keeper) enter(ctx context.Context, database string) (*pgconn.PgConn, error) {

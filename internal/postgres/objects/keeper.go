@@ -33,6 +33,8 @@ type Options struct {
 	Session *server.Session
 	// Wanted returns what is declared, or nil. The pointer changes only with the declaration. It must not wait.
 	Wanted func() *api.Objects
+	// NoneWanted reports whether there is a declaration, and it has no objects.
+	NoneWanted func() bool
 	// AwaitQuorum returns once all that the server has committed has a write quorum.
 	AwaitQuorum func(context.Context) error
 	// Changed says that Ready or Report may give another answer. It is called with no lock held.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 
@@ -52,8 +53,9 @@ func (a *archivedWAL) fetch(ctx context.Context) error {
 // errGap means that the archive goes on beyond a segment that it lacks.
 var errGap = errors.New("the archive has a gap")
 
-// checkEnd is for a reader that has found a segment absent. It returns errGap if the archive has a later one of the same line.
-func (a *archivedWAL) checkEnd(ctx context.Context, of pgbackrest.Contents) error {
+// checkEnd is for a reader that has found a segment absent. It returns errGap if the archive has a later one of the same line,
+// or has had one for a backup on a later timeline, below a bound.
+func (a *archivedWAL) checkEnd(ctx context.Context, of pgbackrest.Contents, bound uint32) error {
 	absent := a.name(a.next - wal.LSN(a.files.Size))
 	names, err := a.repo.Segments(ctx, of, absent)
 	if err != nil {
@@ -65,6 +67,11 @@ func (a *archivedWAL) checkEnd(ctx context.Context, of pgbackrest.Contents) erro
 	for _, name := range slices.Backward(names) {
 		if _, start, _ := a.files.Size.ParseName(name); name == a.name(start) {
 			return fmt.Errorf("%w: it lacks %s, and goes on up to %s", errGap, absent, name)
+		}
+	}
+	for _, b := range of.Backups {
+		if b.Timeline > a.descent.at(math.MaxUint64) && b.Timeline < bound {
+			return fmt.Errorf("%w: it lacks the WAL of the backup %s, from %s on", errGap, b.Label, absent)
 		}
 	}
 	return nil
@@ -96,4 +103,28 @@ func (a *archivedWAL) fetchRest(ctx context.Context, unread error) error {
 		return fmt.Errorf("the archive is damaged: %w", unread)
 	}
 	return a.fetch(ctx)
+}
+
+// readBackup reads the WAL that a backup needs, from its start on, and passes use the records with their first boundary.
+func (a *archivedWAL) readBackup(ctx context.Context, b pgbackrest.Backup, use func(records []byte, at wal.LSN)) error {
+	for clones := (&wal.Clones{At: b.Start}); a.at < b.Stop; {
+		at := a.at
+		records, err := a.read(ctx, b.Stop)
+		if err != nil {
+			return err
+		} else if clones.Read(a.files.Size, records) != 0 {
+			return errCloneSpoiled
+		}
+		use(records, at)
+	}
+	return nil
+}
+
+// CheckBackup fails unless the archive has the WAL that a backup needs, and that can be replayed on its files.
+func CheckBackup(ctx context.Context, repo pgbackrest.Repository, size wal.SegmentSize, b pgbackrest.Backup) error {
+	archived, err := openArchived(ctx, repo, descent{{Timeline: b.Timeline}}, size, b.Start)
+	if err == nil {
+		err = archived.readBackup(ctx, b, func([]byte, wal.LSN) {})
+	}
+	return errors.Join(err, repo.Home.RemoveAll(fetchedDir))
 }

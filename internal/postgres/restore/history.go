@@ -38,7 +38,7 @@ func (l Lineage) before(parent, timeline uint32) (_ history, broke bool) {
 			return history{known: made.Left, bound: made.Timeline}, true
 		}
 	}
-	return history{known: parent, bound: timeline}, false
+	return history{known: parent, bound: timeline}, slices.ContainsFunc(l.Forks, opened)
 }
 
 // descentAt picks the line of timelines that was the shard's at a point, from those of which the archive has WAL, in order.

@@ -59,6 +59,8 @@ type Lineage struct {
 	Archived uint32 `json:"archived,omitempty"`
 	// Restores are oldest first.
 	Restores []Made `json:"restores,omitempty"`
+	// Forks are the timelines of the latest promotions that may have given up acknowledged writes: those of a site, or under a waiver.
+	Forks []uint32 `json:"forks,omitempty"`
 }
 
 // Encode gives the lineage as it travels.

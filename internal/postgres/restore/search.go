@@ -16,17 +16,14 @@ import (
 // commit, and so through all of a later DROP DATABASE but that. See journal/bugs/restore-replays-a-later-drop.md.
 func (r *recovery) findMoment(ctx context.Context, backup pgbackrest.Backup) (*wal.Moment, error) {
 	r.repo.Progress.Begin("searching the archive for the time")
-	moment, clones := &wal.Moment{Instant: r.instant(), Least: backup.Stop}, &wal.Clones{At: backup.Start}
+	moment := &wal.Moment{Instant: r.instant(), Least: backup.Stop}
 	archived, err := openArchived(ctx, r.repo, r.descent, r.size, backup.Start)
+	if err == nil {
+		err = archived.readBackup(ctx, backup, func(records []byte, at wal.LSN) { moment.Read(r.size, records, at) })
+	}
 	for err == nil && !moment.Final() {
 		var records []byte
-		if at := archived.at; at < backup.Stop {
-			if records, err = archived.read(ctx, backup.Stop); clones.Read(r.size, records) != 0 {
-				return nil, errCloneSpoiled
-			}
-		} else {
-			records, err = archived.read(ctx, math.MaxUint64)
-		}
+		records, err = archived.read(ctx, math.MaxUint64)
 		moment.Read(r.size, records, archived.at-wal.LSN(len(records)))
 	}
 	switch {
@@ -71,7 +68,7 @@ func (r *recovery) checkReached(ctx context.Context, archived *archivedWAL, mome
 	if r.point.GetStopsAtGap() || moment.Transaction.Equal(moment.Instant) {
 		return nil
 	}
-	switch err := archived.checkEnd(ctx, r.contents); {
+	switch err := archived.checkEnd(ctx, r.contents, r.cluster.Lineage.historyAt(r.point, r.life).bound); {
 	case errors.Is(err, errGap):
 		return r.refuseGap(err, moment)
 	case err != nil || r.point.Latest():

@@ -91,6 +91,12 @@ func (k *Keeper) Locale() string { return k.declaration.Load().Locale }
 // Objects returns the declared roles and databases, or nil.
 func (k *Keeper) Objects() *api.Objects { return k.declaration.Load().Objects }
 
+// DeclaresNoObjects tells a declaration with no roles or databases from the lack of any declaration.
+func (k *Keeper) DeclaresNoObjects() bool {
+	d := k.declaration.Load()
+	return d.Revision != 0 && d.Objects == nil
+}
+
 // Declared says how the server stands to its declaration.
 func (k *Keeper) Declared() *api.Declared {
 	report := k.report.Load()
