@@ -18,7 +18,7 @@ Each took one switchover, and gave no error. Now the gateway reads the state bac
 | `lastval()` gave a login trigger's draw. | The new backend's login runs that trigger. | The restore ends with `DISCARD SEQUENCES`. Whatever else the trigger leaves shows in the comparison. |
 | A second move dropped a library's setting. | It is hidden in a backend that has not loaded the library. | The gateway remembers each name that it has seen. |
 | A custom setting ignored a reload. | The server's value was restored as the session's own. | Only a value that a reset would change is restored. |
-| Its last commits were gone, with `synchronous_commit` off. | A planned move was taken to keep them. | Such a session never moves. |
+| Its last commits were gone, with `synchronous_commit` off. | A planned move was taken to keep them. | Such a session never moves. My first fix also ended those that had only turned the setting on. |
 | A `Bind` found no unnamed statement, or could have found another. | The gateway went by messages that the server had skipped after an error. | It knows what became of the last such message. |
 | A module's memory was gone, if its name began with `lib`. | It passed for a system library. | Those must have a version after `.so`, or be in the system's directories. |
 | It had defaults that were changed in the moment of its new login. | They were checked only before that. | The backend's own view of them is compared too. |

@@ -68,7 +68,7 @@ const codeQuery = signature + `with recursive code (id, name, language, source) 
 			pg_catalog.lower(case when prosqlbody is null then prosrc else pg_catalog.pg_get_function_sqlbody(oid) end)
 		from pg_catalog.pg_proc where oid >= 16384 and prolang > 13
 	), risky as (
-		select id, source from code where source ~ '` + unlistedCalls + `' or language <> 14 and source ~ 'execute'
+		select id, source from code where source ~ '` + unlistedCalls + `|synchronous_commit' or language <> 14 and source ~ 'execute'
 	), reached (id, source) as (
 		select id, source from code where $1 = '*' or name in (select pg_catalog.unnest(pg_catalog.string_to_array($1, ' ')))
 			or name !~ '^[a-z_][a-z0-9_]*$' or id in (select refobjid from pg_catalog.pg_depend where refclassid = 1255)

@@ -210,9 +210,11 @@ func (s *Survey) takeCode(kind string, source []byte) error {
 	case "clause":
 		t.names.add(source, forTransaction)
 	case "reached":
+		t.scanCommits(source)
 		return unlistedInCode(source)
 	case "expression", "function":
 		if kind == "expression" {
+			t.scanCommits(source)
 			t.names.unknowable = cmp.Or(t.names.unknowable, unlistedCall(source))
 		}
 		if t.scanSettings(source) != nil {

@@ -16,6 +16,10 @@ const maxWhole, overlap = 64 << 10, 1 << 10
 // hasSensitiveLiteral matches SQL with a string that may be a time or have an escape. Settings decide how such a one is read.
 var hasSensitiveLiteral = regexp.MustCompile(`(?i)^[^']*(?:'[^']*'[^']*)*'[^']*(?:[\d\\]|today|tomorrow|yesterday)|\$\pL*\$`)
 
+// staysSynchronous matches the uses of that setting which only read it, or after which a commit still waits for a standby.
+var staysSynchronous = regexp.MustCompile(`(?:show +|reset +|current_setting *\( *')synchronous_commit` +
+	`|synchronous_commit(?:\s*=|\s+to|'\s*,)\s*'?(?:on|true|remote_write|remote_apply|default)\b`)
+
 // Tracker follows one client's requests. The zero value is a new session's.
 type Tracker struct {
 	names names
@@ -25,7 +29,7 @@ type Tracker struct {
 	naming map[string][]parameter
 	// marks are those of its backend's login, or zero if they are not known.
 	marks Marks
-	// asynchronous says that it has spoken of synchronous_commit.
+	// asynchronous says that it may have turned synchronous_commit off at some time.
 	asynchronous bool
 	// literals says that it has prepared a statement with a sensitive literal, and readsOtherwise that a setting has changed since.
 	literals, readsOtherwise bool
@@ -115,13 +119,20 @@ func (t *Tracker) scan(text []byte) []parameter {
 	}
 	t.calls.take(lower)
 	t.draws.scan(lower)
+	t.scanCommits(lower)
 	t.names.unknowable = cmp.Or(t.names.unknowable, unlistedInRequest(lower))
 	return t.scanSettings(lower)
 }
 
+// scanCommits takes SQL that the session may have run, in lower case.
+func (t *Tracker) scanCommits(lower []byte) {
+	if name := []byte("synchronous_commit"); !t.asynchronous && bytes.Contains(lower, name) {
+		t.asynchronous = bytes.Contains(staysSynchronous.ReplaceAll(lower, nil), name)
+	}
+}
+
 // scanSettings takes a request, or the source of a function, in lower case.
 func (t *Tracker) scanSettings(lower []byte) []parameter {
-	t.asynchronous = t.asynchronous || bytes.Contains(lower, []byte("synchronous_commit"))
 	t.literals = t.literals || bytes.Contains(lower, []byte("prepare")) && hasSensitiveLiteral.Match(lower)
 	return t.names.scan(lower)
 }

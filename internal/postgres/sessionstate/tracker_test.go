@@ -89,6 +89,19 @@ func TestOnlyTheParametersOfSetConfigAreTakenForNames(t *testing.T) {
 	}
 }
 
+func TestOnlyWhatMayTurnSynchronousCommitOffKeepsASession(t *testing.T) {
+	for query, want := range map[string]bool{
+		"set synchronous_commit = on; show synchronous_commit":            false,
+		"select set_config('synchronous_commit', 'remote_apply', false)":  false,
+		"set synchronous_commit to off; select; reset synchronous_commit": true,
+		"select set_config('synchronous_commit', online, false) from t":   true,
+	} {
+		if new(Tracker).send(1, &pgproto3.Query{String: query}).asynchronous != want {
+			t.Errorf("%q gave %v", query, !want)
+		}
+	}
+}
+
 func BenchmarkTrackingAnUpdate(b *testing.B) {
 	var tracker Tracker
 	query := []byte("UPDATE pgbench_accounts SET abalance = abalance + -1234 WHERE aid = 567890;\x00")
