@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -59,6 +60,14 @@ func TestHostsInDifferentTimeZonesHaveTheSameRows(t *testing.T) {
 	p.follower.start()
 	p.link()
 	p.follower.expect(zone, "SYSTEM")
+
+	// A session from before such a shard declares a zone may go on.
+	p.failOver()
+	old, end := p.primary.session()
+	defer end()
+	p.primary.declare("time_zone=+01:00")
+	_, err := old.ExecContext(t.Context(), "alter table d.t add w int")
+	must(t, err)
 }
 
 func TestAReplacedParentHasTheSameChildrenEverywhere(t *testing.T) {
@@ -83,6 +92,16 @@ func TestAColumnThatIsComputedFromATimestampHasItsWritersZone(t *testing.T) {
 				must(t, p.primary.send(commands...))
 				p.expectAlike()
 			}
+
+			// A transaction has the zone that it began in, whatever is set later or never.
+			const begin, pay, shift = "begin; update t set v = v + 1", "replace into paid (id, at) values (9, '2020-01-01 20:00')", "set time_zone = '+09:00'"
+			p.primary.write("create procedure d.maybe() if false then " + shift + "; end if")
+			must(t, p.primary.send(strings.Join([]string{begin, pay, "commit", shift}, "; ")))
+			must(t, p.primary.send("delete from paid", "call maybe", begin, pay, shift, "commit"))
+			if err := p.primary.send(begin, shift, pay); server.Refusal(err) != 1592 {
+				t.Fatalf("a write in another zone than its transaction's ended with %v", err)
+			}
+			p.expectAlike()
 		})
 	}
 }

@@ -121,6 +121,8 @@ type node struct {
 	inherited, committed atomic.Uint64
 	// deposed has the followers stop confirming its term, though its clock says that its lease holds.
 	deposed, onLease atomic.Bool
+	// burnsNumbers leaves the counters of tables out of its contents.
+	burnsNumbers bool
 }
 
 func (*node) Changed()                                      {}

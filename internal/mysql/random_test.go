@@ -60,7 +60,7 @@ func TestRandomStatementsLeaveReplicasAlike(t *testing.T) {
 	const rounds, statements = 20, 15
 	for seed := range uint64(*randomSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			p, random := newPair(t, fourAppliers), rand.New(rand.NewPCG(seed, 0))
+			p, random := newPair(t, fourAppliers).burningNumbers(), rand.New(rand.NewPCG(seed, 0))
 			for range rounds {
 				conn, end := p.primary.session()
 				for i := range statements {

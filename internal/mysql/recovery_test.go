@@ -27,8 +27,16 @@ func (n *node) contents() string {
 	for table := range strings.FieldsSeq(n.ask("show tables from d")) {
 		all = append(all, n.ask("show create table d."+table), n.ask("checksum table d."+table))
 	}
-	// A table's counter also moves for rows that were never committed.
+	if !n.burnsNumbers {
+		return strings.Join(all, "|")
+	}
 	return regexp.MustCompile(` AUTO_INCREMENT=\d+`).ReplaceAllString(strings.Join(all, "|"), "")
+}
+
+// burningNumbers is for a test that uses up AUTO_INCREMENT values without committing them, which moves only the primary's counter.
+func (p *pair) burningNumbers() *pair {
+	p.primary.burnsNumbers, p.follower.burnsNumbers = true, true
+	return p
 }
 
 func (p *pair) expectAlike() {

@@ -4,9 +4,13 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+
+	driver "github.com/go-sql-driver/mysql"
 
 	"cellmend/internal/engine"
 	"cellmend/internal/mysql/mysqltest"
@@ -61,35 +65,41 @@ const screened = `create table thirds (id int primary key, third decimal(30, 20)
 	create table counted (id int auto_increment primary key, n int unique, z int default 0);
 	insert into counted (n) values (1); insert ignore into counted (n) values (1);
 	create table odd (id int primary key, accent enum('é'), face enum('😀'), slash enum('a\\b')) charset utf8mb4;
+	create table months (id int primary key, at date, name text as (monthname(at)) stored, rate float default 1234567);
 	create view seen as table thirds;
 	create procedure run(head text, tail text) begin set @s = concat(head, tail); prepare s from @s; execute s; end`
 
 func TestWhatFollowersWouldRunDifferentlyIsRefusedAtNoCost(t *testing.T) {
-	p := newPair(t)
+	p := newPair(t).burningNumbers()
 	must(t, p.primary.send(screened))
 	// A | ends a statement.
 	for statements, cause := range map[string]string{
-		"alter table t add `session#` bigint default (connection_id ( ))":                                 "CONNECTION_ID",
-		"alter table t add c int default (1 + /*!80000 ps_current_thread_id() */)":                        "PS_CURRENT_THREAD_ID",
-		"alter table counted modify id int, drop primary key, add k int auto_increment primary key":       "AUTO_INCREMENT",
-		"alter table d.counted modify id int, change z y serial":                                          "AUTO_INCREMENT",
-		"set insert_id = 1000|alter table t add k serial, algorithm = copy":                               "insert_id",
-		"set div_precision_increment = 12|alter table t add c double default (id / 3)":                    "div_precision_increment",
-		"set @@session.div_precision_increment = 12|create index i on thirds (id) algorithm = copy":       "div_precision_increment",
-		"set div_precision_increment = 12|drop index k on thirds algorithm = copy":                        "div_precision_increment",
-		"set div_precision_increment = 12|insert into thirds (id) values (2)":                             "div_precision_increment",
-		"set div_precision_increment = 12|update seen set id = 5":                                         "div_precision_increment",
-		"set innodb_ft_enable_stopword = 0|create table n (id int primary key, b text, fulltext (b))":     "innodb_ft_enable_stopword",
-		"set innodb_ft_enable_stopword = 0|optimize table t, texts":                                       "innodb_ft_enable_stopword",
-		"set innodb_ft_enable_stopword = 0|truncate texts":                                                "innodb_ft_enable_stopword",
-		"set sql_quote_show_create = 0|create table n (primary key (id)) select 1 id, 5 `2024`":           "sql_quote_show_create",
-		"set names latin1|create table n (primary key (id)) select 1 id, 2 as 'Gr\xf6\xdfe'":              "character set",
-		"set old_alter_table = 1|alter table t force":                                                     "old_alter_table",
-		"set time_zone = system|alter table t add c datetime default now()":                               "time_zone",
-		"create temporary table own like t|create table n like own":                                       "temporary",
-		"set names latin1|create table n (primary key (id)) select id, accent from odd":                   "character set",
-		"set sql_mode = no_backslash_escapes|create table n (primary key (id)) select id, slash from odd": "escapes",
-		"create table n (primary key (id)) select * from odd":                                             "ENUM",
+		"alter table t add `session#` bigint default (connection_id ( ))":                                                         "CONNECTION_ID",
+		"alter table t add c int default (1 + /*!80000 ps_current_thread_id() */)":                                                "PS_CURRENT_THREAD_ID",
+		"alter table counted modify id int, drop primary key, add k int auto_increment primary key":                               "AUTO_INCREMENT",
+		"alter table d.counted modify id int, change z y serial":                                                                  "AUTO_INCREMENT",
+		"set insert_id = 1000|alter table t add k serial, algorithm = copy":                                                       "insert_id",
+		"set div_precision_increment = 12|alter table t add c double default (id / 3)":                                            "div_precision_increment",
+		"set @@session.div_precision_increment = 12|create index i on thirds (id) algorithm = copy":                               "div_precision_increment",
+		"set div_precision_increment = 12|drop index k on thirds algorithm = copy":                                                "div_precision_increment",
+		"set div_precision_increment = 12|insert into thirds (id) values (2)":                                                     "div_precision_increment",
+		"set div_precision_increment = 12|update seen set id = 5":                                                                 "div_precision_increment",
+		"set innodb_ft_enable_stopword = 0|create table n (id int primary key, b text, fulltext (b))":                             "innodb_ft_enable_stopword",
+		"set innodb_ft_enable_stopword = 0|optimize table t, texts":                                                               "innodb_ft_enable_stopword",
+		"set innodb_ft_enable_stopword = 0|truncate texts":                                                                        "innodb_ft_enable_stopword",
+		"set sql_quote_show_create = 0|create table n (primary key (id)) select 1 id, 5 `2024`":                                   "sql_quote_show_create",
+		"set names latin1|create table n (primary key (id)) select 1 id, 2 as 'Gr\xf6\xdfe'":                                      "character set",
+		"set @@`Default_Week_Format` = 3|alter table t add c int default (week(20200101))":                                        "default_week_format",
+		"/*!80000 set block_encryption_mode = 'aes-256-ecb' */|-- why\n/**/alter table t add c blob default (aes_encrypt(id, 1))": "block_encryption_mode",
+		"set lc_time_names = de_DE|select * from months":                                                                          "lc_time_names",
+		"create table n (primary key (id)) select id, rate from months":                                                           "FLOAT",
+		"create table n (id int primary key, f float default -1.234567) select 1 id":                                              "FLOAT",
+		"set old_alter_table = 1|alter table t force":                                                                             "old_alter_table",
+		"set time_zone = system|alter table t add c datetime default now()":                                                       "time_zone",
+		"create temporary table own like t|create table n like own":                                                               "temporary",
+		"set names latin1|create table n (primary key (id)) select id, accent from odd":                                           "character set",
+		"set sql_mode = no_backslash_escapes|create table n (primary key (id)) select id, slash from odd":                         "escapes",
+		"create table n (primary key (id)) select * from odd":                                                                     "ENUM",
 	} {
 		for way, commands := range ways(strings.Split(statements, "|")) {
 			if err := p.primary.send(commands...); server.Refusal(err) != 1592 || !strings.Contains(err.Error(), cause) {
@@ -122,8 +132,38 @@ func TestWhatFollowersWouldRunDifferentlyIsRefusedAtNoCost(t *testing.T) {
 	p.expectAlike()
 }
 
-func TestOrdinaryMigrationsAreAccepted(t *testing.T) {
+// trickling is a connection that sends a few bytes at a time.
+type trickling struct{ net.Conn }
+
+func (c trickling) Write(p []byte) (int, error) {
+	for part := range slices.Chunk(p, 7) {
+		if _, err := c.Conn.Write(part); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+func TestACommandThatComesInPiecesIsScreened(t *testing.T) {
 	p := newPair(t)
+	config := driver.NewConfig()
+	config.User, config.Passwd, config.MultiStatements = server.AdminUser, adminPassword, true
+	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", p.primary.addr)
+		return trickling{conn}, err
+	}
+	connector, err := driver.NewConnector(config)
+	must(t, err)
+	client, long := mysqltest.Client{DB: sql.OpenDB(connector)}, "do 1; alter table d.t"+strings.Repeat(" ", 5000)
+	defer client.Close()
+	if err := client.Do(t.Context(), long+"add c int default (CONNECTION_ID())"); server.Refusal(err) != 1592 {
+		t.Fatalf("it ended with %v", err)
+	}
+	must(t, client.Do(t.Context(), long+"add connection_id int comment 'connection_id()'"))
+}
+
+func TestOrdinaryMigrationsAreAccepted(t *testing.T) {
+	p := newPair(t).burningNumbers()
 	must(t, p.primary.send(screened))
 	for _, statements := range []string{
 		// These are in the manner of Rails, Django, Flyway and mysqldump.
@@ -158,7 +198,7 @@ func TestOrdinaryMigrationsAreAccepted(t *testing.T) {
 }
 
 func TestAnAlterThatFollowersWouldRunDifferentlyNeverReachesTheLog(t *testing.T) {
-	p := newPair(t)
+	p := newPair(t).burningNumbers()
 	must(t, p.primary.send(screened))
 	before := p.primary.contents()
 	for statements, cause := range map[string]string{
@@ -232,7 +272,7 @@ func TestADeclaredSettingReachesARunningApplier(t *testing.T) {
 }
 
 func TestAStatementThatAFollowerRefusedCostsItNoCopy(t *testing.T) {
-	p := newPair(t)
+	p := newPair(t).burningNumbers()
 	must(t, p.primary.send(screened))
 	p.settle()
 	process := p.follower.server()

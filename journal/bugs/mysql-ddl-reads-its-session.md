@@ -19,3 +19,4 @@ Even a `SELECT` leaves its precision in the server's cache of open tables, for t
 
 A tester, a model, then found two variables that I had wrongly listed as harmless. Under the mode `ANSI`, the definition that `CREATE TABLE ... SELECT` logs has no character set, and without `sql_quote_show_create` it may not parse.
 The tester also found two needless failovers: for a column named by a string, and for a procedure that creates a table after using a temporary one. All four are fixed, and are in the same tests.
+So are two more of that tester's: an opened table keeps its opener's `lc_time_names`, and `CREATE TABLE ... SELECT` logs only six digits of a `FLOAT`'s default.

@@ -8,4 +8,7 @@ So even a session that set nothing was harmed by one that had. Plain replication
 The port now keeps track of each session's `SET time_zone`, and the intake writes that zone into a `BEGIN` that has none. Once a feeder has given its applier another zone, it writes the server's own into the rest.
 `TestAColumnThatIsComputedFromATimestampHasItsWritersZone` shows it.
 
-Such transactions are copied once more, and are stored uncompressed. That cost was not measured. A zone that changes within a transaction, or in a trigger or function, is still not followed.
+Such transactions are copied once more, and are stored uncompressed. That cost was not measured. A zone that a trigger or a function sets is still not followed.
+
+My first fix took every `SET` that the port saw for done. A tester, a model, showed that one in an untaken branch, or after the `COMMIT` in the same command, then gave followers a zone that the write never had.
+Now only a `SET` before all work counts at once, and the server is asked about any other once no transaction is open. Until then, a transaction can't write such a table.

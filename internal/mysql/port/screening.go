@@ -111,9 +111,10 @@ func idIn(message []byte) uint32 {
 
 func (s *session) judge(text string, prepares bool) {
 	s.judging = true
+	_, inTransaction := s.tracker.Standing()
 	s.pump.PauseRequests(true)
 	s.pump.Go(func() {
-		refusal := s.screen.Judge(s.pump.Context(), text)
+		refusal := s.screen.Judge(s.pump.Context(), text, inTransaction)
 		s.pump.Step(func() (err error) {
 			s.judging = false
 			s.pump.PauseRequests(false)
@@ -146,8 +147,8 @@ func (s *session) logBranch() {
 	if answered, _ := s.tracker.Standing(); !answered || s.judging {
 		return
 	}
-	xid := s.screen.Answered()
-	if xid == "" || !s.tracker.Succeeded() {
+	xid := s.screen.Answered(s.tracker.Succeeded())
+	if xid == "" {
 		return
 	}
 	s.logging = true

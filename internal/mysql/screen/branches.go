@@ -41,8 +41,11 @@ func bytesOf(literal syntax.Phrase, dialect syntax.Dialect) string {
 func (s *Screen) NoteLogged(id uint32) { s.locked(func() { delete(s.preparing, id) }) }
 
 // Answered is called once a command has been answered. It returns the XID that the command was to prepare if the binlog lacks that, or "".
-func (s *Session) Answered() (xid binlog.XID) {
-	s.endTurn()
+func (s *Session) Answered(succeeded bool) (xid binlog.XID) {
+	if s.endTurn(); !succeeded {
+		s.branch, s.zoneUnsure = "", s.zoneUnsure || s.zoneSet
+	}
+	s.zoneSet = false
 	if xid, s.branch = s.branch, ""; xid != "" {
 		s.screen.locked(func() {
 			if !s.screen.preparing[s.id] {

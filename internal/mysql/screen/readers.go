@@ -12,17 +12,15 @@ import (
 // judgeUse refuses a statement that may compute a table's expressions with the session's own value of a variable.
 // Even a read may, since the server keeps an opened table for other sessions, with the precision that its opener had.
 func (w *walk) judgeUse(statement syntax.Phrase) error {
-	if len(w.changed) == 0 || statement.At(0).Is("drop", "use") {
+	if statement.At(0).Is("drop", "use") {
 		return nil
 	}
-	names := statement.Names()
 	for _, variable := range w.changed {
-		readers, err := w.screen.readers.get(variable, func() (map[string]bool, error) { return w.screen.readersOf(w.ctx, variable) })
+		reader, err := w.readerIn(statement, variable)
 		if err != nil {
-			return unchecked(err)
+			return err
 		}
-		used := slices.IndexFunc(names, func(name string) bool { return readers[name] })
-		if used < 0 {
+		if reader == "" {
 			continue
 		}
 		client, err := w.client()
@@ -30,18 +28,31 @@ func (w *walk) judgeUse(statement syntax.Phrase) error {
 			return err
 		}
 		if slices.Contains(unusual(client), variable) {
-			return fmt.Errorf("%s leads to a generated column or a check, and %w", names[used], ownVariable(variable))
+			return fmt.Errorf("%s leads to a generated column or a check, and %w", reader, ownVariable(variable))
 		}
 	}
-	return nil
+	return w.judgeZone(statement)
+}
+
+// readerIn returns a name in a statement that leads to an expression which reads a variable, or "".
+func (w *walk) readerIn(statement syntax.Phrase, variable string) (string, error) {
+	readers, err := w.screen.readers.get(variable, func() (map[string]bool, error) { return w.screen.readersOf(w.ctx, variable) })
+	if err != nil {
+		return "", unchecked(err)
+	}
+	return statement.At(slices.IndexFunc(statement, func(t syntax.Token) bool { return t.IsName() && readers[t.Lower()] })).Text, nil
 }
 
 // readersOf returns the names of the tables whose expressions read a variable, and of all that leads to those.
 func (s *Screen) readersOf(ctx context.Context, variable string) (map[string]bool, error) {
 	readers := map[string]bool{}
-	expressions, err := s.forPort.Expressions(ctx)
+	ask := s.forPort.Expressions
+	if variable == zoneVariable {
+		ask = s.forPort.ZonedExpressions
+	}
+	expressions, err := ask(ctx)
 	for _, expression := range expressions {
-		if strings.Contains(strings.ToLower(expression.Text), readBy()[variable]) {
+		if readIn(strings.ToLower(expression.Text), variable) {
 			readers[strings.ToLower(expression.Name)] = true
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/server"
+	"cellmend/internal/mysql/syntax"
 )
 
 var errLikeTemporary = errors.New("followers would get a table that is made LIKE a temporary one without its character set: " +
@@ -65,8 +66,7 @@ func reads(variable string, table server.Shape, renumbers bool) bool {
 	case "innodb_ft_enable_stopword", "innodb_ft_user_stopword_table":
 		return table.FullText
 	}
-	// Any text has the empty one, which stands for a variable of which nothing is known.
-	return strings.Contains(table.Expressions, readBy()[variable])
+	return readIn(table.Expressions, variable)
 }
 
 func ownVariable(name string) error {
@@ -75,24 +75,41 @@ func ownVariable(name string) error {
 
 func unchecked(err error) error { return fmt.Errorf("the statement could not be checked: %w", err) }
 
+const createFirst = "create the table first, and fill it with INSERT ... SELECT"
+
+// floatDigits is how many of a FLOAT's default the server shows, and writes for a CREATE TABLE ... SELECT.
+const floatDigits = 6
+
+// digitsOf counts the significant ones in a number.
+func digitsOf(number string) int {
+	return len(strings.Trim(strings.ReplaceAll(regexp.MustCompile(`[\d.]+`).FindString(number), ".", ""), "0"))
+}
+
+func (b build) hasLongFloat() bool {
+	return slices.ContainsFunc(b.definition.Bracketed().List(), func(column syntax.Phrase) bool {
+		_, value, _ := column.Cut("default")
+		number := value.Skip("-", "+")
+		return column.At(1).Is("float", "float4") && digitsOf(number.At(0).Text+number.At(1).Text+number.At(2).Text) > floatDigits
+	})
+}
+
 // judgeRewritten takes some of the definition that the server writes for a CREATE TABLE ... SELECT. That is always in utf8mb3 and has
 // backslashes for escapes, but the binlog has followers read it as they would the client's own text.
 func judgeRewritten(definition string, client server.Client) error {
-	const remedy = "create the table first, and fill it with INSERT ... SELECT"
 	dialect := dialectOf(client)
 	inUTF8 := dialect.Charset == "" && strings.HasPrefix(client.Own["character_set_connection"], "utf8")
 	switch {
 	case slices.Contains(strings.Split(strings.ToUpper(client.Own["sql_mode"]), ","), "ANSI"):
-		return errors.New("under the sql_mode ANSI, followers would get the new table without its options: " + remedy)
+		return errors.New("under the sql_mode ANSI, followers would get the new table without its options: " + createFirst)
 	case canonical(client.Own["sql_quote_show_create"]) != "1":
-		return errors.New("with sql_quote_show_create off, followers could misread the names in the new table: " + remedy)
+		return errors.New("with sql_quote_show_create off, followers could misread the names in the new table: " + createFirst)
 	case !inUTF8 && strings.ContainsFunc(definition, func(r rune) bool { return r > unicode.MaxASCII }):
-		return errors.New("followers would read the new table's definition in the wrong character set: run SET NAMES utf8mb4, or " + remedy)
+		return errors.New("followers would read the new table's definition in the wrong character set: run SET NAMES utf8mb4, or " + createFirst)
 	case dialect.NoBackslashEscapes && strings.Contains(definition, `\`):
-		return errors.New("under NO_BACKSLASH_ESCAPES, followers would misread the escapes in the new table's definition: " + remedy)
+		return errors.New("under NO_BACKSLASH_ESCAPES, followers would misread the escapes in the new table's definition: " + createFirst)
 	// A character that utf8mb3 lacks is shown as a question mark.
 	case regexp.MustCompile(`(?i)\b(enum|set) *\(( *'([^']|'')*' *,)* *'([^']|'')*[?\x{10000}-\x{10FFFF}]`).MatchString(definition):
-		return errors.New("followers could lose characters of an ENUM's or a SET's values: " + remedy)
+		return errors.New("followers could lose characters of an ENUM's or a SET's values: " + createFirst)
 	}
 	return nil
 }

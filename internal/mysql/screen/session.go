@@ -25,6 +25,8 @@ type Session struct {
 	// zoneUnsure says that it has set a time zone which only the server knows. Branch is what its present command prepares, or "".
 	zoneUnsure bool
 	branch     binlog.XID
+	// These say that the present command sets a zone, and that a transaction was open before it.
+	zoneSet, inTransaction bool
 }
 
 // NewSession returns one for a client that has just logged in.
@@ -76,7 +78,8 @@ func (s *Session) Concerns(text string) bool {
 }
 
 // Judge says why the server must not get a command. It may wait for the server.
-func (s *Session) Judge(ctx context.Context, text string) error {
+func (s *Session) Judge(ctx context.Context, text string, inTransaction bool) error {
+	s.inTransaction = inTransaction
 	// Most commands need no question to the server, so the default dialect is assumed until one has shown another.
 	temporary := maps.Clone(s.temporary)
 	w := newWalk(ctx, s, nil)
@@ -86,7 +89,7 @@ func (s *Session) Judge(ctx context.Context, text string) error {
 		err = newWalk(ctx, s, w.asked).command(text)
 	}
 	if err != nil {
-		s.endTurn()
+		s.Answered(false)
 	}
 	return err
 }

@@ -30,14 +30,14 @@ func (w *walk) set(assignments syntax.Phrase, in scope) {
 		case local:
 			in.locals[name] = value
 		default:
-			w.setSystem(name, value, in)
+			w.setSystem(name, value)
 		}
 	}
 }
 
-func (w *walk) setSystem(name, value string, in scope) {
+func (w *walk) setSystem(name, value string) {
 	if w.assigned[name] = value; name == zoneVariable && !w.follower {
-		w.setZone(value, in)
+		w.setZone(value)
 	}
 	if readBy()[name] != "" && !slices.Contains(w.changed, name) {
 		w.changed = append(w.changed, strings.Clone(name))

@@ -12,7 +12,7 @@ import (
 const (
 	// carriedVariables go with each statement in the binlog, or are written into its text.
 	carriedVariables = `auto_increment_* autocommit character_set_* collation_* default_collation_for_utf8mb4 default_table_encryption
-		explicit_defaults_for_timestamp foreign_key_checks lc_time_names sql_auto_is_null sql_generate_invisible_primary_key sql_mode
+		explicit_defaults_for_timestamp foreign_key_checks sql_auto_is_null sql_generate_invisible_primary_key sql_mode
 		sql_require_primary_key timestamp unique_checks`
 	// idleVariables decide how a statement is planned, limited, logged or reported, and not what a table then has.
 	idleVariables = `big_tables binlog_* bulk_insert_buffer_size completion_type connection_memory_* cte_max_recursion_depth
@@ -33,9 +33,18 @@ const (
 // hostZone is the value of time_zone that means another zone on each host.
 const hostZone = "SYSTEM"
 
-// readBy has the variables that an expression can read, with what is then in its text.
+// readBy has the variables that an expression can read, with the words of which its text then has one.
 func readBy() map[string]string {
-	return map[string]string{"div_precision_increment": "/", "default_week_format": "week(", "block_encryption_mode": "aes_"}
+	return map[string]string{
+		"div_precision_increment": "/", "default_week_format": "week(", "block_encryption_mode": "aes_",
+		"lc_time_names": "monthname( dayname( date_format( from_unixtime(", "max_points_in_geometry": "st_buffer",
+	}
+}
+
+// readIn reports whether some expressions in lower case may read a variable. Any may read one that readBy lacks.
+func readIn(expressions, variable string) bool {
+	words := strings.Fields(readBy()[variable])
+	return len(words) == 0 || slices.ContainsFunc(words, func(word string) bool { return strings.Contains(expressions, word) })
 }
 
 // unusual returns the variables in which a session differs from an applier, and that are not known to be harmless.
@@ -45,7 +54,7 @@ func unusual(client server.Client) (names []string) {
 		switch {
 		case name == "insert_id":
 			global = "0" // No other variable that only sessions have is read by DDL.
-		case !shared, name == "time_zone" && !strings.EqualFold(value, hostZone):
+		case !shared, name == zoneVariable && (client.Zoneless || !strings.EqualFold(value, hostZone)):
 			continue
 		}
 		if canonical(value) != canonical(global) && !listed(name, carriedVariables+" "+idleVariables) {

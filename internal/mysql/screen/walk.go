@@ -34,6 +34,8 @@ type walk struct {
 	// created has the tables whose whole definitions it has.
 	created     []string
 	awaitedTurn bool
+	// worked says that it has had more than SET so far, and began that it may have begun a transaction.
+	worked, began bool
 }
 
 // scope is where a statement runs.
@@ -119,6 +121,7 @@ func (w *walk) statement(statement syntax.Phrase, in *scope) error {
 		}
 	}
 	w.redefines = w.redefines || verb.Is("create", "alter", "drop") && !rest.At(0).Is("temporary") && in.callers == nil
+	w.worked, w.began = w.worked || !verb.Is("set"), w.began || verb.Is("begin", "xa") || statement.Has("transaction")
 	if changesAccounts(statement) {
 		w.takeTurn()
 	}
@@ -209,14 +212,18 @@ func (w *walk) judgeCopy(b build, client server.Client) error {
 	for _, token := range selected {
 		parts = append(parts, token.Text)
 	}
-	var every bool
+	every, rounds := false, b.hasLongFloat()
 	for i, token := range b.query {
 		every = every || token.Is("table") || token.Is("*") && !b.query.At(i-1).Is("(")
 	}
 	for _, column := range columns {
 		if every || slices.Contains(names, strings.ToLower(column.Name)) {
-			parts = append(parts, column.Name, column.Type, column.Texts)
+			parts = append(parts, column.Name, column.Type, column.Default, column.Comment)
+			rounds = rounds || strings.HasPrefix(column.Type, "float") && digitsOf(column.Default) >= floatDigits
 		}
+	}
+	if rounds {
+		return errors.New("followers would round the default of a FLOAT column: " + createFirst)
 	}
 	return judgeRewritten(strings.NewReplacer("\n", `\n`, "\r", `\r`, "\x00", `\0`).Replace(strings.Join(parts, " ")), client)
 }

@@ -12,7 +12,10 @@ import (
 // Catalog asks about a server's sessions and definitions. It has one connection of its own, so it never takes a probe's.
 //
 // A login waits while a statement on accounts commits, and so may each of its methods but KeptWaiting.
-type Catalog struct{ db *sql.DB }
+type Catalog struct {
+	db       *sql.DB
+	zoneless bool
+}
 
 // OpenCatalog logs in. The caller must Close it.
 func (s *Session) OpenCatalog(ctx context.Context) (*Catalog, error) {
@@ -20,8 +23,8 @@ func (s *Session) OpenCatalog(ctx context.Context) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Catalog{db}
-	if err := c.db.PingContext(ctx); err != nil {
+	c := &Catalog{db: db}
+	if err := c.db.QueryRowContext(ctx, "select "+shardZone+" = 'SYSTEM'").Scan(&c.zoneless); err != nil {
 		c.Close()
 		return nil, err
 	}
@@ -45,6 +48,8 @@ type Client struct {
 	Schema string
 	// Own has its variables, and Global the server's, with which an applier begins.
 	Own, Global map[string]string
+	// Zoneless says that the shard has no time zone of its own, and so needs all its hosts to have the same.
+	Zoneless bool
 }
 
 // Client describes the session with some id.
@@ -53,7 +58,7 @@ func (c *Catalog) Client(ctx context.Context, id uint32) (Client, error) {
 		from performance_schema.threads t straight_join performance_schema.variables_by_thread v force index (primary)
 			on v.thread_id = t.thread_id where processlist_id = ?
 		union all select variable_name, variable_value, '', 'global' from performance_schema.global_variables`, id)
-	client := Client{Own: map[string]string{}, Global: map[string]string{}}
+	client := Client{Own: map[string]string{}, Global: map[string]string{}, Zoneless: c.zoneless}
 	for _, v := range variables {
 		if v[3] == "own" {
 			client.Own[v[0]], client.Schema = v[1], v[2]
@@ -113,18 +118,16 @@ func (c *Catalog) Steady(ctx context.Context, table binlog.Table) bool {
 
 // Column is one of a table or a view.
 type Column struct {
-	Name, Type string
-	// Texts has its default and its comment.
-	Texts string
+	Name, Type, Default, Comment string
 }
 
 // Columns returns those of every table whose name and schema are both among some names in lower case.
 func (c *Catalog) Columns(ctx context.Context, names []string) (columns []Column, err error) {
 	list, _ := json.Marshal(names) // Any strings can be.
-	_, rows, err := Table(ctx, c.db, `select column_name, column_type, concat_ws(' ', column_default, column_comment)
+	_, rows, err := Table(ctx, c.db, `select column_name, column_type, column_default, column_comment
 		from information_schema.columns where lower(table_name) member of (?) and lower(table_schema) member of (?)`, string(list), string(list))
 	for _, row := range rows {
-		columns = append(columns, Column{row[0], row[1], row[2]})
+		columns = append(columns, Column{row[0], row[1], row[2], row[3]})
 	}
 	return columns, err
 }
@@ -154,6 +157,13 @@ type Definition struct{ Name, Text string }
 // Expressions returns those of every table, as in Shape.
 func (c *Catalog) Expressions(ctx context.Context) ([]Definition, error) {
 	return c.definitions(ctx, "select table_name, text from "+expressions)
+}
+
+// ZonedExpressions returns those that may depend on the time zone.
+func (c *Catalog) ZonedExpressions(ctx context.Context) ([]Definition, error) {
+	return c.definitions(ctx, "select table_name, text from "+expressions+` where text like '%unix%' or exists (
+		select 1 from information_schema.columns t where (t.table_schema, t.table_name) = (expressions.table_schema, expressions.table_name)
+			and data_type = 'timestamp' and instr(convert(lower(text) using binary), convert(lower(column_name) using binary)))`)
 }
 
 // Bodies returns those of views and routines under their own names, and those of triggers under their tables'.
