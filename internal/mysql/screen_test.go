@@ -260,6 +260,25 @@ func TestAPrimaryWhoseBinlogLiesUnreadIsUnusable(t *testing.T) {
 	p.primary.awaitCondition(engine.Unusable, "its commits wait")
 }
 
+func TestADeclarationSparesOlderSessionsAndTheirPrimary(t *testing.T) {
+	p := newPair(t)
+	old, end := p.primary.session()
+	defer end()
+	_, err := old.ExecContext(t.Context(), "begin; table d.t")
+	must(t, err)
+	alter := p.primary.begin("alter table d.t add w int")
+	await(t, "the ALTER waits", func() bool {
+		return strings.Contains(p.primary.ask("show processlist"), "Waiting for table metadata lock")
+	})
+	p.primary.declare("innodb_strict_mode=OFF", "old_alter_table=ON")
+	_, err = old.ExecContext(t.Context(), "commit")
+	must(t, err)
+	must(t, <-alter)
+	_, err = old.ExecContext(t.Context(), "set old_alter_table = default; truncate d.t")
+	must(t, err)
+	p.expectAlike()
+}
+
 func TestADeclaredSettingReachesARunningApplier(t *testing.T) {
 	p := newPair(t)
 	for _, n := range []*node{p.primary, p.follower} {

@@ -6,3 +6,6 @@ An outside check, by a model, found it. After `apply` of `innodb_ft_enable_stopw
 It first waits for the applier to be idle, since stopping one amid a long `ALTER TABLE` would outlast a probe. An old session on the primary now differs from the server, so [the screen](../mysql-screen.md) refuses its DDL.
 
 `TestADeclaredSettingReachesARunningApplier` shows it. The cost was not measured. DDL that runs while `apply` has reached only some replicas can still differ.
+
+A tester, a model, showed that the screen at first killed a primary whose `ALTER TABLE` was running during an `apply`, since its session then differed from the server.
+That now happens only if the table is known to read the setting. `TestADeclarationSparesOlderSessionsAndTheirPrimary` shows it.

@@ -51,11 +51,16 @@ func inServersLayout(creation string) bool {
 
 func (s *Screen) clientAtCommit(ctx context.Context, id uint32) (server.Client, error) {
 	client, err := askUnlessLocked(ctx, s, func(ctx context.Context) (server.Client, error) { return s.forCheck.Client(ctx, id) })
-	s.locked(func() {
-		if foreseen, known := s.foreseen[id]; known && errors.Is(err, errLocked) {
-			client, err = foreseen, nil
+	var foreseen server.Client
+	if s.locked(func() { foreseen = s.foreseen[id] }); foreseen.Own != nil && errors.Is(err, errLocked) {
+		return foreseen, nil
+	}
+	// A setting that was declared while the statement ran costs a failover only if the table is known to depend on it.
+	for _, name := range unusual(client) {
+		if before, known := foreseen.Global[name]; known && before == client.Own[name] && reads(name, server.Shape{}, false) {
+			client.Global[name] = before
 		}
-	})
+	}
 	return client, err
 }
 

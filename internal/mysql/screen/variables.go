@@ -54,6 +54,8 @@ func unusual(client server.Client) (names []string) {
 		switch {
 		case name == "insert_id":
 			global = "0" // No other variable that only sessions have is read by DDL.
+		case name == "innodb_strict_mode" && canonical(value) == "1":
+			continue // What a strict session accepts, any applier does.
 		case !shared, name == zoneVariable && (client.Zoneless || !strings.EqualFold(value, hostZone)):
 			continue
 		}
