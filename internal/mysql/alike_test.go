@@ -108,7 +108,7 @@ func TestAColumnThatIsComputedFromATimestampHasItsWritersZone(t *testing.T) {
 
 func TestAPreparedTransactionThatChangedNothingOutlastsAFailover(t *testing.T) {
 	p := newPair(t)
-	xids := []string{"'x'", "0x7927, X'62', 0x10"}
+	xids := []string{"'x'", "0x7927, X'62', 0x10", "b'0000000001100010', 0b1"}
 	for _, xid := range xids {
 		must(t, p.primary.send("xa start "+xid, "update t set v = 1", "xa end "+xid, "xa prepare "+xid))
 	}

@@ -274,7 +274,7 @@ func TestADeclarationSparesOlderSessionsAndTheirPrimary(t *testing.T) {
 	_, err = old.ExecContext(t.Context(), "commit")
 	must(t, err)
 	must(t, <-alter)
-	_, err = old.ExecContext(t.Context(), "set old_alter_table = default; truncate d.t")
+	_, err = old.ExecContext(t.Context(), "truncate d.t")
 	must(t, err)
 	p.expectAlike()
 }

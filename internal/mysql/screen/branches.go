@@ -2,7 +2,7 @@ package screen
 
 import (
 	"cmp"
-	"encoding/hex"
+	"math/big"
 	"strconv"
 	"strings"
 
@@ -26,15 +26,27 @@ func (w *walk) noteBranch(last syntax.Phrase, dialect syntax.Dialect) {
 	}
 }
 
-// bytesOf reads a string, which may be in hexadecimal.
+// bytesOf reads a string, which may be in hexadecimal or in bits.
 func bytesOf(literal syntax.Phrase, dialect syntax.Dialect) string {
 	text := dialect.Value(literal.At(len(literal) - 1))
 	if literal.At(0).Kind == syntax.String {
 		return text
 	}
-	digits := strings.TrimPrefix(text, "0x")
-	decoded, _ := hex.DecodeString(strings.Repeat("0", len(digits)%2) + digits) // The server refuses what is malformed.
-	return string(decoded)
+	prefix := literal.At(0).Lower()
+	if len(literal) == 1 {
+		text = text[min(len(text), len("0x")):]
+	}
+	digitBits := 4
+	if prefix == "b" || strings.HasPrefix(prefix, "0b") {
+		digitBits = 1
+	}
+	const mostDigits = 64 * 8
+	text = text[:min(len(text), mostDigits)]
+	number, ok := new(big.Int).SetString(text, 1<<digitBits)
+	if !ok {
+		return "" // It is empty, or the server refuses it.
+	}
+	return string(number.FillBytes(make([]byte, (len(text)*digitBits+7)/8)))
 }
 
 // NoteLogged is told of each XA PREPARE in the binlog, by the id of its session.

@@ -12,8 +12,8 @@ type build struct {
 	// sources are the tables whose definitions it takes. A schema is "" unless it is given.
 	sources []binlog.Table
 	// definition is what it says of columns, keys and options.
-	definition syntax.Phrase
-	alters     bool
+	definition      syntax.Phrase
+	alters, empties bool
 	// creates is the name, in lower case, of the table that a CREATE TABLE makes.
 	creates string
 	// like says that it is a CREATE TABLE ... LIKE, and query is all of a CREATE TABLE ... SELECT after the name.
@@ -45,7 +45,7 @@ func buildOf(statement syntax.Phrase) (b build, ok bool) {
 	case verb.Is("optimize", "repair"):
 		named = rest.From(1).List()
 	case verb.Is("truncate"):
-		named[0] = statement.From(1).Skip("table")
+		named[0], b.empties = statement.From(1).Skip("table"), true
 	default:
 		return b, false
 	}

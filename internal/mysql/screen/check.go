@@ -57,7 +57,7 @@ func (s *Screen) clientAtCommit(ctx context.Context, id uint32) (server.Client, 
 	}
 	// A setting that was declared while the statement ran costs a failover only if the table is known to depend on it.
 	for _, name := range unusual(client) {
-		if before, known := foreseen.Global[name]; known && before == client.Own[name] && reads(name, server.Shape{}, false) {
+		if before, known := foreseen.Global[name]; known && before == client.Own[name] && mayAlwaysBeRead(name) {
 			client.Global[name] = before
 		}
 	}

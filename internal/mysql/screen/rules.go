@@ -25,6 +25,10 @@ func (b build) judge(client server.Client, shapeOf func(binlog.Table) (server.Sh
 		}
 	}
 	variables, n := unusual(client), b.numbering()
+	if b.empties {
+		// It computes nothing and keeps the definition, so only what is known to be read can matter.
+		variables = slices.DeleteFunc(variables, mayAlwaysBeRead)
+	}
 	if len(variables) == 0 && n.column == "" {
 		return nil
 	}
@@ -68,6 +72,8 @@ func reads(variable string, table server.Shape, renumbers bool) bool {
 	}
 	return readIn(table.Expressions, variable)
 }
+
+func mayAlwaysBeRead(variable string) bool { return reads(variable, server.Shape{}, false) }
 
 func ownVariable(name string) error {
 	return fmt.Errorf("this session has its own %s, which followers would run this statement without: set it to DEFAULT, or use a new session", name)
