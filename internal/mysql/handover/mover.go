@@ -52,7 +52,8 @@ func (m Mover) make(ctx context.Context, path string, how move) error {
 		return err
 	}
 	// Each server that is made from the result must take a UUID of its own.
-	if err := errors.Join(os.Remove(filepath.Join(data, server.UUIDFile)), disk.SyncTree(data)); err != nil {
+	// Its files have the umask's modes, and until now only the stage has kept other users from them.
+	if err := errors.Join(os.Remove(filepath.Join(data, server.UUIDFile)), os.Chmod(data, 0o700), disk.SyncTree(data)); err != nil {
 		return err
 	}
 	return rename(data, path)

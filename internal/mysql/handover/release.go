@@ -2,10 +2,8 @@ package handover
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 	"time"
 
@@ -87,33 +85,4 @@ func applyAll(ctx context.Context, process *server.Process, log *txlog.Log) erro
 		}
 	}
 	return context.Cause(ctx)
-}
-
-// Backup makes a plain data directory from a running replica. It has what that server had committed at one instant.
-func (m Mover) Backup(ctx context.Context, from home.Dir, to string) error {
-	if err := checkSound(from); err != nil {
-		return err
-	}
-	return m.make(ctx, to, move{
-		fill:   func(data string) error { return clone(ctx, from, data) },
-		change: func(process *server.Process) error { return process.LeaveShard(ctx) },
-	})
-}
-
-// clone goes by way of the replica's own directory, since its server may be able to write nowhere else.
-func clone(ctx context.Context, from home.Dir, to string) error {
-	cloned := from.Path(home.Run, "backup-"+rand.Text())
-	defer os.RemoveAll(cloned)
-	session, err := server.Connect(from.Path(home.Run))
-	if err == nil {
-		defer session.Close()
-		err = session.Clone(ctx, cloned)
-	}
-	if err != nil {
-		return fmt.Errorf("the replica's server gave no copy, so see `cellmend explain`, and try again: %w", err)
-	}
-	if os.Rename(cloned, to) == nil {
-		return nil
-	}
-	return os.CopyFS(to, os.DirFS(cloned))
 }

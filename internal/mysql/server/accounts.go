@@ -22,10 +22,12 @@ const (
 	adminPrivileges = writePrivileges + ", select, execute, show view, show databases, process, replication client, create user, " +
 		"create role, drop role, role_admin, show_routine, set_any_definer, allow_nonexistent_definer, xa_recover_admin, " +
 		"application_password_admin"
-	// unsafePrivileges can change a server behind its log, release commits that have no write quorum, or shut the guard out.
-	unsafePrivileges = "'SUPER', 'SYSTEM_VARIABLES_ADMIN', 'SESSION_VARIABLES_ADMIN', 'RELOAD', 'FLUSH_TABLES', 'SHUTDOWN', 'FILE', " +
+	// bypassPrivileges can change a server behind its log, or release commits that have no write quorum.
+	bypassPrivileges = "'SUPER', 'SYSTEM_VARIABLES_ADMIN', 'SESSION_VARIABLES_ADMIN', 'RELOAD', 'FLUSH_TABLES', 'SHUTDOWN', 'FILE', " +
 		"'TRANSACTION_GTID_TAG', 'REPLICATION SLAVE', 'REPLICATION_SLAVE_ADMIN', 'REPLICATION_APPLIER', 'BINLOG_ADMIN', " +
-		"'CLONE_ADMIN', 'GROUP_REPLICATION_ADMIN', 'INNODB_REDO_LOG_ENABLE', 'SYSTEM_USER'"
+		"'CLONE_ADMIN', 'GROUP_REPLICATION_ADMIN', 'INNODB_REDO_LOG_ENABLE'"
+	// unsafePrivileges add the one that can shut the guard out.
+	unsafePrivileges = bypassPrivileges + ", 'SYSTEM_USER'"
 )
 
 func adminStatements(hash password.SHA2) string {
@@ -40,17 +42,18 @@ func guardStatements(secret string) string {
 		"grant all on *.* to %[1]s@localhost with grant option;\n", GuardUser, secret)
 }
 
+// withUnsafe begins a query with a table of the accounts that have unsafe privileges, themselves or by a role.
+const withUnsafe = `with recursive unsafe (user, host) as (
+	select user, host from mysql.user where concat('''', user, '''@''', host, '''') in (
+			select convert(grantee using binary) from information_schema.user_privileges where privilege_type in (` + unsafePrivileges + `))
+		or 'Y' in (insert_priv, update_priv) and json_search(user_attributes, 'one', 'mysql', null, '$.Restrictions') is null
+	union select user, host from mysql.db where db = 'mysql' and 'Y' in (insert_priv, update_priv)
+	union select user, host from mysql.tables_priv where db = 'mysql' and concat(table_priv, column_priv) regexp 'Insert|Update'
+	union select to_user, to_host from mysql.role_edges join unsafe on (from_user, from_host) = (user, host)) `
+
 // UnsafeAccounts returns those, other than the guard's, that can log in and go round the guard, each quoted for SQL.
-// A role counts as its holders do.
 func (s *Session) UnsafeAccounts(ctx context.Context) ([]string, error) {
-	return s.column(ctx, `with recursive unsafe (user, host) as (
-			select user, host from mysql.user where concat('''', user, '''@''', host, '''') in (
-					select convert(grantee using binary) from information_schema.user_privileges where privilege_type in (`+unsafePrivileges+`))
-				or 'Y' in (insert_priv, update_priv) and json_search(user_attributes, 'one', 'mysql', null, '$.Restrictions') is null
-			union select user, host from mysql.db where db = 'mysql' and 'Y' in (insert_priv, update_priv)
-			union select user, host from mysql.tables_priv where db = 'mysql' and concat(table_priv, column_priv) regexp 'Insert|Update'
-			union select to_user, to_host from mysql.role_edges join unsafe on (from_user, from_host) = (user, host))
-		select concat(quote(user), '@', quote(host)) from unsafe join mysql.user using (user, host)
+	return s.column(ctx, withUnsafe+`select concat(quote(user), '@', quote(host)) from unsafe join mysql.user using (user, host)
 		where account_locked = 'N' and (user, host) <> (?, 'localhost') order by 1`, GuardUser)
 }
 
@@ -64,6 +67,13 @@ func (s *Session) Alerts(ctx context.Context) (alerts []string, err error) {
 	}
 	if len(accounts) > 0 {
 		alerts = append(alerts, "these accounts have privileges that can go round the guard, so revoke those: "+Some(accounts))
+	}
+	programs, err := s.column(ctx, unsafePrograms+" order by 1")
+	if err != nil {
+		return nil, err
+	}
+	if len(programs) > 0 {
+		alerts = append(alerts, "these stored programs go round the guard with their definers' privileges, so drop them: "+Some(programs))
 	}
 	events, err := s.column(ctx, enabledEvents+" order by 1")
 	if len(events) > 0 {

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -24,6 +25,7 @@ func (s *Session) Obstacles(ctx context.Context) (obstacles []string, err error)
 		{"these files are outside the data directory, so move them into it: ",
 			"select file_name from information_schema.files where engine = 'InnoDB' and file_name not like './%' and file_name like '%/%'"},
 		{"the event scheduler would be off, so schedule these events outside the database, and disable them: ", enabledEvents},
+		{"these stored programs set sql_log_bin or a global variable, which no follower would see, so change them: ", unsafePrograms},
 	} {
 		names, err := s.column(ctx, check[1]+" order by 1")
 		if err != nil {
@@ -33,7 +35,13 @@ func (s *Session) Obstacles(ctx context.Context) (obstacles []string, err error)
 			obstacles = append(obstacles, check[0]+Some(names))
 		}
 	}
-	return obstacles, nil
+	// A prepared transaction brings its GTID back at each start, and no log has that.
+	prepared, err := s.Prepared(ctx)
+	if len(prepared) > 0 {
+		obstacles = append(obstacles, fmt.Sprintf("it has prepared XA transactions, so start a plain server on it, "+
+			"and commit or roll back the %d that XA RECOVER lists", len(prepared)))
+	}
+	return obstacles, err
 }
 
 // UnfitAccounts adds to UnsafeAccounts those whose limits would not hold, since the server takes every client for a local one with no TLS.
@@ -61,7 +69,10 @@ func (s *Session) BeginShard(ctx context.Context, locked []string, hash password
 	if len(admins) == 0 {
 		statements = slices.AppendSeq(statements, strings.Lines(adminStatements(hash)))
 	}
-	return s.Exec(ctx, append(statements, "reset binary logs and gtids")...)
+	if err := s.Exec(ctx, append(statements, "reset binary logs and gtids")...); err != nil {
+		return err
+	}
+	return s.weakenDefiners(ctx)
 }
 
 // LeaveShard gives the data a root@localhost in place of the guard's account. One that it had is unlocked, and a new one has the
