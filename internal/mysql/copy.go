@@ -49,9 +49,15 @@ func (c *outgoing) fill(ctx context.Context, offer *fileset.Offer) error {
 	defer e.set(func() { e.files.copying-- })
 	defer os.RemoveAll(c.dir)
 	var files string
+	prepare := func() (err error) {
+		if files, err = c.snapshot(ctx); err == nil {
+			after = c.keptAfter(ctx, after)
+		}
+		return err
+	}
 	// A server that hangs is its guard's to find and to stop, which ends the clone.
 	working := func(context.Context) bool { return true }
-	if err := offer.While(ctx, func() (err error) { files, err = c.snapshot(ctx); return err }, working); err != nil {
+	if err := offer.While(ctx, prepare, working); err != nil {
 		return err
 	}
 	if err := copies.AddFiles(offer, files); err != nil {
@@ -67,6 +73,17 @@ func (c *outgoing) fill(ctx context.Context, offer *fileset.Offer) error {
 		return errors.New("its data was replaced, or found damaged, during the copy")
 	}
 	return copies.AddLog(offer, log, after, end)
+}
+
+// keptAfter returns the index after which the copy's log begins. Its server needs only what follows flushed, but readers and
+// recoveries from backups need the older entries too. Those are left out if they can't be read, since the copy is sound without them.
+func (c *outgoing) keptAfter(ctx context.Context, flushed uint64) uint64 {
+	start := c.log.State().Start
+	if err := c.log.Each(start, flushed, func([]byte) error { return ctx.Err() }); err != nil {
+		c.e.opts.Log.Warn("a copy goes without the older log", "error", err)
+		return flushed
+	}
+	return min(start, flushed)
 }
 
 // snapshot returns a new directory with files from which a server can start.

@@ -44,12 +44,19 @@ func (r *run) feed(ctx context.Context, to *stream.Feed) {
 const beatEvery = time.Second
 
 // SendLog gives a client the entries that it lacks, as each gets a write quorum.
-func (b backend) SendLog(ctx context.Context, command []byte, to *wire.Conn) (err error) {
+func (b backend) SendLog(ctx context.Context, id uint32, command []byte, to *wire.Conn) (err error) {
 	request, err := stream.ParseRequest(command)
 	if err != nil {
 		return err
 	}
-	feed := stream.NewFeed(to, b.source.Format)
+	reader, err := b.process.Reader(ctx, id)
+	if err != nil {
+		return err
+	}
+	feed := stream.NewFeed(to, b.source.Format.From(reader.SourceID))
+	if reader.SemiSync {
+		feed.MarkEvents()
+	}
 	defer func() { err = errors.Join(err, feed.Close()) }()
 	var after, upTo uint64
 	b.e.get(func() { after = b.e.commit })

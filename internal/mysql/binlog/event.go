@@ -88,6 +88,16 @@ func (e Event) End(earlier uint64) uint64 {
 	return earlier + uint64(binary.LittleEndian.Uint32(e[endAt:])-uint32(earlier))
 }
 
+// Server is the id of the server that it comes from.
+func (e Event) Server() uint32 { return binary.LittleEndian.Uint32(e[serverAt:]) }
+
+// From returns a copy that comes from another server.
+func (e Event) From(serverID uint32) Event {
+	e = slices.Clone(e)
+	binary.LittleEndian.PutUint32(e[serverAt:], serverID)
+	return e.seal()
+}
+
 func (e Event) body() []byte { return e[headerBytes : len(e)-checksumBytes] }
 
 // Sound reports whether the event has the right checksum.

@@ -50,7 +50,7 @@ func (c *consumer) takeAnswer(p []byte) error {
 		to.Answering()
 		err := errors.New("the binlog is only for accounts that have been granted the role " + readerRole)
 		if c.verdict[wire.HeaderBytes] == wire.OK {
-			err = c.service.backend.SendLog(c.pump.Context(), c.request[wire.HeaderBytes:], &to)
+			err = c.service.backend.SendLog(c.pump.Context(), c.id, c.request[wire.HeaderBytes:], &to)
 		}
 		if err != nil && !errors.Is(err, context.Canceled) {
 			_ = to.Write(wire.Failure(errBinlog, "HY000", "cellmend: "+err.Error())) // The session ends either way.

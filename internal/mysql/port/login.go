@@ -13,6 +13,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/go-sql-driver/mysql"
+
+	"cellmend/internal/mysql/exchange"
 	"cellmend/internal/mysql/wire"
 )
 
@@ -97,6 +100,9 @@ func (l *login) readReply() ([]byte, wire.Capabilities, error) {
 func (l *login) authenticate() error {
 	for {
 		said, err := l.server.Read()
+		if err == nil && bytes.HasPrefix(said, []byte{wire.OK}) && !wire.IsLocal(l.conn) {
+			said, err = l.checkHost(slices.Clone(said))
+		}
 		if err == nil {
 			err = errors.Join(l.client.Write(said), wire.ErrorIn(said))
 		}
@@ -121,6 +127,25 @@ func (l *login) authenticate() error {
 			return err
 		}
 	}
+}
+
+// checkHost turns the server's welcome of a remote client into a refusal, unless its account is for any host.
+// The server takes every client for a local one.
+func (l *login) checkHost(welcome []byte) ([]byte, error) {
+	const denied, wrongValue, passwordExpired = 1045, 1231, 1820
+	// This changes nothing, and its answer is one message either way.
+	const check = "set sql_warnings = if(substring_index(current_user(), '@', -1) in ('%', ''), @@sql_warnings, 2)"
+	if err := l.server.Begin(exchange.NewTracker(l.chosen).Query(check)[wire.HeaderBytes:]); err != nil {
+		return nil, err
+	}
+	said, err := l.server.Read()
+	switch refusal, refused := errors.AsType[*mysql.MySQLError](wire.ErrorIn(said)); {
+	case !refused || refusal.Number == passwordExpired:
+		return welcome, err
+	case refusal.Number == wrongValue:
+		return wire.Failure(denied, "28000", "cellmend: access denied, since the account is only for localhost"), nil
+	}
+	return said, nil
 }
 
 // receivePassword takes it from a client with no TLS, which encrypts it. The server trusts its socket, and expects it as it is.

@@ -67,8 +67,7 @@ type heldSession struct {
 	began time.Time
 	// waiting is what the server has not been given, since it would begin a transaction during a hold.
 	waiting []byte
-	// id is its server's for it. Interrupted says that it is overdue, and that the server has been told to end its statement.
-	id                   uint32
+	// interrupted says that it is overdue, and that the server has been told to end its statement.
 	overdue, interrupted bool
 }
 

@@ -51,7 +51,7 @@ type Backend interface {
 	// LogBranch puts a prepared XA transaction that has changed nothing into the log.
 	LogBranch(ctx context.Context, xid binlog.XID) error
 	// SendLog answers a command that asks for the binlog.
-	SendLog(ctx context.Context, command []byte, to *wire.Conn) error
+	SendLog(ctx context.Context, id uint32, command []byte, to *wire.Conn) error
 }
 
 // Bound is how stale a follower's answers may be. With no Judge there is none.
@@ -185,7 +185,8 @@ func (p *Port) serve(ctx context.Context, arrivals *arrival.Meter, conn net.Conn
 	arrived.Admit()
 	lobby.Trust(conn)
 	s.tracker, s.screen = exchange.NewTracker(in.chosen), service.backend.Screen().NewSession(in.id, service.gate == nil)
-	policy := &heldSession{session: s, id: in.id, from: conn.RemoteAddr()}
+	s.id = in.id
+	policy := &heldSession{session: s, from: conn.RemoteAddr()}
 	defer service.holder.add(policy)()
 	pump.Run(proxy.End{Socket: client, Conn: in.conn}, proxy.End{Socket: server, Conn: server}, policy, nil)
 	// The server would not notice that a client has left. After an outage, hundreds of such statements can wait for

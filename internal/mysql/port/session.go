@@ -21,6 +21,8 @@ type session struct {
 	service *Service
 	tracker *exchange.Tracker
 	screening
+	// id is its number in the server.
+	id uint32
 	// ticket is that of the latest request.
 	ticket readgate.Ticket
 	// held is what the server has said and the client has not heard. Checked is being checked, and later has come since.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,7 +75,9 @@ func (p Program) command(ctx context.Context, data string, settings ...[]string)
 			args = append(args, "--"+setting)
 		}
 	}
-	cmd := exec.CommandContext(ctx, p.Path, args...)
+	// The server looks for its plugins beside the path that it is run by. A link is followed each time, since an upgrade may move it.
+	target, _ := filepath.EvalSymlinks(p.Path) // The start then fails with the reason.
+	cmd := exec.CommandContext(ctx, cmp.Or(target, p.Path), args...)
 	cmd.Dir, cmd.Env = "/", []string{"PATH=" + os.Getenv("PATH"), "LC_ALL=C"}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	return cmd

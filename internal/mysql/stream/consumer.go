@@ -36,12 +36,15 @@ func NewFeed(conn *wire.Conn, format binlog.Event) *Feed {
 	return f
 }
 
+// MarkEvents gives each the header that a semi-synchronous replica expects. None asks for an acknowledgement.
+func (f *Feed) MarkEvents() { f.mark = []byte{semiSyncMark, 0} }
+
 // Beat tells the reader of an idle log that its source is there.
 func (f *Feed) Beat() error {
 	if f.files == 0 {
 		return errors.Join(f.beginFile(), f.Flush())
 	}
-	return errors.Join(f.put(binlog.NewHeartbeat(GuardID, f.file(), f.offset)), f.Flush())
+	return errors.Join(f.put(binlog.NewHeartbeat(f.format.Server(), f.file(), f.offset)), f.Flush())
 }
 
 // End tells a reader that does not wait that it has had all.

@@ -140,6 +140,8 @@ type Feed struct {
 	direct io.Writer
 	buffer *bufio.Writer
 	format binlog.Event
+	// mark comes before each event.
+	mark []byte
 	// files counts those that it has pretended to begin, and sequence is that of the last transaction.
 	files    int
 	sequence uint64
@@ -189,10 +191,10 @@ func (f *Feed) file() string { return fmt.Sprintf("guard.%06d", f.files) }
 
 func (f *Feed) beginFile() error {
 	f.files, f.alone, f.offset = f.files+1, 0, uint32(f.format.End(0))
-	return errors.Join(f.put(binlog.NewRotate(GuardID, f.file())), f.put(f.format))
+	return errors.Join(f.put(binlog.NewRotate(f.format.Server(), f.file())), f.put(f.format))
 }
 
-func (f *Feed) put(event binlog.Event) error { return f.conn.Write([]byte{wire.OK}, event) }
+func (f *Feed) put(event binlog.Event) error { return f.conn.Write([]byte{wire.OK}, f.mark, event) }
 
 // Flush sends what is queued.
 func (f *Feed) Flush() error { return f.buffer.Flush() }

@@ -1,0 +1,7 @@
+# Adopted data with a prepared transaction never served
+
+An outside check, by a model, found it. A prepared XA transaction brought its old GTID back at each start, and the guard took that for damage.
+
+Adoption now refuses such data, and says how to settle it. `TestAdoptedDataHasNothingThatGoesRoundTheLog` follows that advice to a serving shard.
+
+Speed was not measured.
