@@ -32,8 +32,7 @@ func TestASemiSynchronousReplicaWithTheDefaultIDFollowsAShard(t *testing.T) {
 	data := filepath.Join(t.TempDir(), "plain")
 	must(t, mover(t).Backup(t.Context(), p.primary.home, data))
 	cmd := plainCommand(t, data, "--socket=socket", "--server-id=1", "--gtid-mode=ON", "--enforce-gtid-consistency",
-		"--plugin-load=semisync_replica.so", "--rpl-semi-sync-replica-enabled", "--max-relay-log-size=4096")
-	cmd.Args = append(cmd.Args, "--replica-parallel-workers=4")
+		"--plugin-load=semisync_replica.so", "--rpl-semi-sync-replica-enabled", "--replica-parallel-workers=4")
 	must(t, cmd.Start())
 	defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }()
 	dir, err := os.Open(data)
@@ -47,6 +46,9 @@ func TestASemiSynchronousReplicaWithTheDefaultIDFollowsAShard(t *testing.T) {
 	host, port, _ := net.SplitHostPort(p.primary.addr)
 	must(t, root.Do(t.Context(), fmt.Sprintf(`change replication source to source_host = '%s', source_port = %s,
 		source_user = 'r', source_password = 'r', source_ssl = 1, source_auto_position = 1; start replica`, host, port)))
+	// These make the feed begin a new file, whose first events the replica must not take for its own.
+	p.primary.write("create table d.big (id int auto_increment primary key, pad longblob);" +
+		strings.Repeat("insert into d.big values (null, repeat('x', 1 << 20));", 20))
 	p.primary.write(strings.Repeat("update d.t set v = v + 1;", 99))
 	await(t, "it has every write", func() bool { v, _ := root.Ask(t.Context(), "select v from d.t"); return v == "100" })
 }

@@ -6,4 +6,5 @@ Adoption now revokes the unsafe privileges of locked definers, and refuses progr
 To refuse all of root's programs would have turned most databases away. `TestAdoptedDataHasNothingThatGoesRoundTheLog` shows it.
 Definers in shards that were adopted earlier keep their privileges.
 
+The test fails without the fix, and passes on MySQL 8.4 and 9. The check that found the bug passes on 8.4.
 Speed was not measured.
