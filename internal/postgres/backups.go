@@ -85,4 +85,8 @@ func (k *backupKeeper) Archives(ctx context.Context) (bool, error) {
 
 func (k *backupKeeper) VerifyFiles(ctx context.Context) error { return k.e.files.Verify(ctx) }
 
+func (k *backupKeeper) VerifyPages(ctx context.Context, redo wal.LSN, step func()) (damage, err error) {
+	return k.e.files.VerifyPages(ctx, redo, step)
+}
+
 func (k *backupKeeper) NoteRepository(id string) { k.e.archive.NoteRepository(id) }

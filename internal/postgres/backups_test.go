@@ -12,6 +12,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/backupplan"
+	"cellmend/internal/postgres/server"
 )
 
 // askForBackup returns the report once a backup has been taken or has failed. It calls meanwhile with each step that it sees.
@@ -95,6 +96,17 @@ func TestFilesThatAreDamagedBeforeOrDuringABackupGiveNone(t *testing.T) {
 	}
 	if folders, _ := filepath.Glob(filepath.Join(repository, "s1/backup/s1/2*")); len(folders) != 1 {
 		t.Errorf("the repository has %q", folders)
+	}
+}
+
+func TestAPageThatWasZeroedSinceTheLastScanFailsABackup(t *testing.T) {
+	t.Parallel()
+	a, _, _, _ := newBackedUpPair(t, backupplan.Plan{KeepFull: 1})
+	file := a.run("create table cold with (autovacuum_enabled = off) as select generate_series(1, 2000) n", "checkpoint", "select pg_relation_filepath('cold')")
+	must(t, overwrite(a.path(file), 3*server.PageSize, make([]byte, server.PageSize)))
+	report := a.askForBackup(true)
+	if kept := report.GetBackups(); !strings.Contains(report.GetFailure(), "block 3 is invalid") || len(kept) != 1 || kept[0].GetRequest() != 0 {
+		t.Errorf("the report is %v", report)
 	}
 }
 

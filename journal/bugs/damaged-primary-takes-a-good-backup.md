@@ -9,6 +9,9 @@
 **The fix.** The primary verifies its files before a backup and after it. To delete a bad backup afterwards is not enough, since the same damage brings a failover, and pgBackRest will not delete a repository's only full backup.
 So a backup is written with a note that it is unchecked, which the primary changes once the files have passed. Until then no schedule, list, retention, restore or reseed takes it, and the next primary deletes it.
 
-**Cost.** Two looks at the files and two more calls of pgBackRest for each backup. Not measured. A primary that dies just after a backup's end loses that backup. Earlier backups have no note, and still count.
+The first version only measured the files, and a tester, a model, had it approve a backup with a zeroed page. So the primary now also reads every page after the backup, as its daily scan does.
+A page that is old but well formed still passes.
 
-**Test.** `TestFilesThatAreDamagedBeforeOrDuringABackupGiveNone`.
+**Cost.** One more reading of all the data, some looks at the files' lengths, and two more calls of pgBackRest for each backup. Not measured. A primary that dies just after a backup's end loses that backup. Earlier backups have no note, and still count.
+
+**Tests.** `TestFilesThatAreDamagedBeforeOrDuringABackupGiveNone`, `TestAPageThatWasZeroedSinceTheLastScanFailsABackup`.

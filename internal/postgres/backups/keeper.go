@@ -51,6 +51,8 @@ type Replica interface {
 	Archives(ctx context.Context) (bool, error)
 	// VerifyFiles returns the evidence against the server's files, after a new look at them.
 	VerifyFiles(ctx context.Context) error
+	// VerifyPages also reads every page, as it must be since the checkpoint with that redo point. It calls step as it gets on.
+	VerifyPages(ctx context.Context, redo wal.LSN, step func()) (damage, err error)
 	// NoteRepository is told the ID of one that has the shard's cluster.
 	NoteRepository(id string)
 }

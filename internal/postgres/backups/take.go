@@ -74,7 +74,7 @@ func (r *round) copyFiles(ctx context.Context, full bool, notes map[string]strin
 
 const damageRemedy = "switch over, and replace this replica"
 
-// check returns nil only if a backup that has just ended is of sound files. pgBackRest would copy a short file, or pass over a lost one.
+// check returns nil only if a backup that has just ended is of sound files. pgBackRest would copy a short file or a zeroed page, and pass over a lost one.
 func (r *round) check(ctx context.Context, b pgbackrest.Backup) error {
 	if b.Damaged {
 		files, err := r.repository().BadFiles(ctx, b.Label)
@@ -88,14 +88,29 @@ func (r *round) check(ctx context.Context, b pgbackrest.Backup) error {
 	if err := restore.CheckBackup(ctx, r.repository(), r.opts.Replica.Snapshot().SegmentSize, b); err != nil {
 		return fmt.Errorf("the backup could not be restored, so it must be taken again: %w", err)
 	}
-	return r.verifyFiles(ctx)
+	if err := r.verifyFiles(ctx); err != nil {
+		return err
+	}
+	r.progress.Begin("checking the pages")
+	damage, err := r.opts.Replica.VerifyPages(ctx, b.Start, func() { r.progress.Reach(0) })
+	if err != nil {
+		return fmt.Errorf("checking the pages: %w", err)
+	}
+	return refusal(damage)
 }
 
 func (r *round) verifyFiles(ctx context.Context) error {
 	r.progress.Begin("checking the files")
 	damage := r.opts.Replica.VerifyFiles(ctx)
-	if damage == nil || ctx.Err() != nil {
+	if ctx.Err() != nil {
 		return context.Cause(ctx) // a look that was cut short shows nothing
+	}
+	return refusal(damage)
+}
+
+func refusal(damage error) error {
+	if damage == nil {
+		return nil
 	}
 	return fmt.Errorf("the primary's files are damaged, so they give no backup: %s (%w)", damageRemedy, damage)
 }

@@ -107,6 +107,8 @@ type Checker struct {
 	asked, answered uint64
 	// rounds are those of the latest Check to run, or nil.
 	rounds *child.Rounds
+	// scrubbed are the extents of the server that runs, or nil.
+	scrubbed *extents
 	// steps rises while the files are measured, and measurements counts the times that they have been.
 	steps, measurements uint64
 }

@@ -43,6 +43,8 @@ type badPage struct {
 
 // scrub reads every page once the server has started, and again after scrubEvery. A file in which the server meets a bad page goes first.
 func (c *Checker) scrub(ctx context.Context, process *server.Process, x *extents) {
+	c.locked(func() { c.scrubbed = x })
+	defer c.locked(func() { c.scrubbed = nil })
 	if c.opts.Replica.Await(ctx, Snapshot.judgeable) != nil {
 		return
 	}
