@@ -166,6 +166,10 @@ func (b backend) Interrupt(ctx context.Context, id uint32) error {
 	return b.process.Exec(ctx, fmt.Sprint("kill query ", id))
 }
 
+func (b backend) HasLocalAccount(ctx context.Context, user string) (bool, error) {
+	return b.process.HasLocalAccount(ctx, user)
+}
+
 func (b backend) Screen() *screen.Screen { return b.screen }
 
 func (b backend) LogBranch(ctx context.Context, xid binlog.XID) error {

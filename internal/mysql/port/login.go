@@ -2,6 +2,7 @@ package port
 
 import (
 	"bytes"
+	"context"
 	"crypto/rsa"
 	"crypto/sha1"
 	"crypto/tls"
@@ -13,15 +14,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/go-sql-driver/mysql"
-
-	"cellmend/internal/mysql/exchange"
 	"cellmend/internal/mysql/wire"
 )
 
 const (
 	// maxLoginMessage has room for a client's 64 KiB of attributes.
 	maxLoginMessage = 128 << 10
+	// nameAt is where the user's name begins in a client's reply to the greeting.
+	nameAt = 32
 	// withdrawn are the capabilities that would keep the port from telling one packet from the next.
 	withdrawn = wire.Compress | wire.CompressZstd
 )
@@ -32,6 +32,8 @@ const wantsKey, proofAccepted, wantsPassword = 2, 3, 4
 // login is one client's, on its way to the server. Each side numbers its own packets, since only the client's has TLS.
 type login struct {
 	port           *Port
+	backend        Backend
+	user           string
 	client, server wire.Conn
 	nonce          []byte
 	// conn is the client's, with its TLS if it has any. Chosen is what it has chosen, and id its session's in the server.
@@ -42,14 +44,14 @@ type login struct {
 }
 
 // logIn relays a login. It calls proving before the server gets the credentials.
-func (p *Port) logIn(client, server net.Conn, role wire.Role, proving func()) (*login, error) {
+func (p *Port) logIn(ctx context.Context, client, server net.Conn, service *Service, proving func()) (*login, error) {
 	deadline := time.Now().Add(loginTimeout)
 	if err := errors.Join(client.SetDeadline(deadline), server.SetDeadline(deadline)); err != nil {
 		return nil, err
 	}
-	l := &login{port: p, client: wire.Conn{R: client, W: client, Limit: maxLoginMessage}}
+	l := &login{port: p, backend: service.backend, client: wire.Conn{R: client, W: client, Limit: maxLoginMessage}}
 	l.server = wire.Conn{R: server, W: server, Limit: maxLoginMessage}
-	if err := l.greet(role); err != nil {
+	if err := l.greet(service.Role); err != nil {
 		return nil, err
 	}
 	reply, chosen, err := l.readReply()
@@ -69,8 +71,8 @@ func (p *Port) logIn(client, server net.Conn, role wire.Role, proving func()) (*
 	if err := l.server.Write(reply); err != nil {
 		return nil, err
 	}
-	l.conn, l.chosen = client, chosen
-	return l, l.authenticate()
+	l.conn, l.chosen, l.user = client, chosen, nameIn(reply[nameAt:])
+	return l, l.authenticate(ctx)
 }
 
 func (l *login) greet(role wire.Role) error {
@@ -88,20 +90,19 @@ func (l *login) greet(role wire.Role) error {
 }
 
 func (l *login) readReply() ([]byte, wire.Capabilities, error) {
-	const leastBytes = 32
 	reply, err := l.client.Read()
-	if err != nil || len(reply) < leastBytes {
+	if err != nil || len(reply) < nameAt {
 		return nil, 0, errors.Join(errors.New("the client did not answer the greeting"), err)
 	}
 	return reply, wire.Capabilities(binary.LittleEndian.Uint32(reply)), nil
 }
 
 // authenticate passes messages to and fro until the server has decided.
-func (l *login) authenticate() error {
+func (l *login) authenticate(ctx context.Context) error {
 	for {
 		said, err := l.server.Read()
 		if err == nil && bytes.HasPrefix(said, []byte{wire.OK}) && !wire.IsLocal(l.conn) {
-			said, err = l.checkHost(slices.Clone(said))
+			said, err = l.checkHost(ctx, slices.Clone(said))
 		}
 		if err == nil {
 			err = errors.Join(l.client.Write(said), wire.ErrorIn(said))
@@ -127,25 +128,6 @@ func (l *login) authenticate() error {
 			return err
 		}
 	}
-}
-
-// checkHost turns the server's welcome of a remote client into a refusal, unless its account is for any host.
-// The server takes every client for a local one.
-func (l *login) checkHost(welcome []byte) ([]byte, error) {
-	const denied, wrongValue, passwordExpired = 1045, 1231, 1820
-	// This changes nothing, and its answer is one message either way.
-	const check = "set sql_warnings = if(substring_index(current_user(), '@', -1) in ('%', ''), @@sql_warnings, 2)"
-	if err := l.server.Begin(exchange.NewTracker(l.chosen).Query(check)[wire.HeaderBytes:]); err != nil {
-		return nil, err
-	}
-	said, err := l.server.Read()
-	switch refusal, refused := errors.AsType[*mysql.MySQLError](wire.ErrorIn(said)); {
-	case !refused || refusal.Number == passwordExpired:
-		return welcome, err
-	case refusal.Number == wrongValue:
-		return wire.Failure(denied, "28000", "cellmend: access denied, since the account is only for localhost"), nil
-	}
-	return said, nil
 }
 
 // receivePassword takes it from a client with no TLS, which encrypts it. The server trusts its socket, and expects it as it is.

@@ -1,23 +1,50 @@
 package port
 
 import (
-	"io"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"cellmend/internal/mysql/mysqltest"
 	"cellmend/internal/mysql/server"
+	"cellmend/internal/mysql/wire"
 	"cellmend/internal/password"
 	"cellmend/internal/pki/pkitest"
 	"cellmend/internal/transport"
 )
 
-type fromAfar struct{ net.Conn }
+// farListener's clients seem to be on another machine.
+type farListener struct{ *net.TCPListener }
+
+func (l farListener) Accept() (net.Conn, error) {
+	conn, err := l.AcceptTCP()
+	return fromAfar{conn}, err
+}
+
+type fromAfar struct{ *net.TCPConn }
 
 func (fromAfar) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 7)} }
+
+// lone is a real server that needs no write quorum.
+type lone struct {
+	standIn
+	process *server.Process
+}
+
+func (lone) Settled() bool { return true }
+
+func (l lone) Dial(ctx context.Context) (net.Conn, error) { return l.process.Dial(ctx) }
+
+func (l lone) HasLocalAccount(ctx context.Context, user string) (bool, error) {
+	return l.process.HasLocalAccount(ctx, user)
+}
 
 // startLinked runs a server by way of a link to its program.
 func startLinked(t *testing.T) *server.Process {
@@ -33,34 +60,60 @@ func startLinked(t *testing.T) *server.Process {
 	return process
 }
 
-func TestARemoteClientCannotUseALocalAccount(t *testing.T) {
-	must, process := mysqltest.Must, startLinked(t)
-	must(t, process.Exec(t.Context(), "set global read_only = 0", "create user near@localhost identified by 'secret'"))
-	port := &Port{tls: pkitest.New(t, "fleet").Issue("host", transport.RoleHost, "a").PublicTLS()}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+// become logs in as the first user, and changes to each of the others. None has a password.
+func become(t *testing.T, addr string, users ...string) error {
+	const secureConnection, pluginAuth, takesExpiry, plugin = 1 << 15, 1 << 19, 1 << 22, "caching_sha2_password\x00"
+	must := mysqltest.Must
+	conn, err := net.Dial("tcp", addr)
 	must(t, err)
-	defer listener.Close()
-	for user, refusal := range map[string]uint16{"near": 1045, server.AdminUser: 0} {
-		socket, err := process.Dial(t.Context())
+	defer conn.Close()
+	must(t, conn.SetDeadline(time.Now().Add(mysqltest.Patience)))
+	port := wire.Conn{R: conn, W: conn, Limit: maxLoginMessage}
+	_, err = port.Read()
+	must(t, err)
+	head := [32]byte{8: 45}
+	binary.LittleEndian.PutUint32(head[:], uint32(wire.Protocol41|wire.TLS|secureConnection|pluginAuth|takesExpiry))
+	must(t, port.Write(head[:]))
+	secure := tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
+	port.R, port.W = secure, secure
+	must(t, port.Write(head[:], []byte(users[0]+"\x00\x00"+plugin)))
+	for {
+		said, err := port.Read()
 		must(t, err)
-		var relaying sync.WaitGroup
-		relaying.Go(func() {
-			defer socket.Close()
-			conn, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			defer conn.Close()
-			if in, err := port.logIn(fromAfar{conn}, socket, new(Service).Role, func() {}); err == nil {
-				relaying.Go(func() { _, _ = io.Copy(in.conn, socket) })
-				_, _ = io.Copy(socket, in.conn)
-			}
-		})
-		client := mysqltest.Connect(t, user, "secret", listener.Addr().String(), "tls=skip-verify")
-		if got, err := client.Ask(t.Context(), "select 1"); server.Refusal(err) != refusal || (got == "1") != (refusal == 0) {
-			t.Errorf("%s got %q and %v", user, got, err)
+		switch {
+		case said[0] == wire.EOF:
+			must(t, port.Write())
+		case said[0] != wire.OK || len(users) == 1:
+			return wire.ErrorIn(said)
+		default:
+			users = users[1:]
+			must(t, port.Begin([]byte{wire.ComChangeUser}, []byte(users[0]+"\x00\x00\x00\x2d\x00"+plugin)))
 		}
-		must(t, client.Close())
-		relaying.Wait()
+	}
+}
+
+func TestARemoteClientCannotUseALocalAccount(t *testing.T) {
+	ctx, process, listener := t.Context(), startLinked(t), listen(t)
+	mysqltest.Must(t, process.Exec(ctx, "set global read_only = 0", "create user near@localhost, far, other, other@'10.%'",
+		"create user oldnear@localhost, oldfar password expire"))
+	service := NewService(ctx, lone{standIn{room: 100}, process}, nil, slog.New(slog.DiscardHandler))
+	config := pkitest.New(t, "fleet").Issue("host", transport.RoleHost, "a").PublicTLS()
+	port := New(config, func(context.Context) (*Service, error) { return service, nil })
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	serving.Go(func() {
+		if err := port.Serve(ctx, farListener{listener.(*net.TCPListener)}); err != nil {
+			t.Error(err)
+		}
+	})
+	for refusal, ways := range map[uint16][][]string{
+		0:    {{"far"}, {"oldfar"}, {"far", "other", "far"}},
+		1045: {{"near"}, {"oldnear"}, {"far", "near"}, {"far", "other", "near"}, {"far", "'near'"}},
+	} {
+		for _, users := range ways {
+			if err := become(t, listener.Addr().String(), users...); server.Refusal(err) != refusal {
+				t.Errorf("%q ended with %v", users, err)
+			}
+		}
 	}
 }

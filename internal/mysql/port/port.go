@@ -46,6 +46,8 @@ type Backend interface {
 	RefusedWrite()
 	// Interrupt ends the present statement of one of the server's sessions. A commit that has begun goes on.
 	Interrupt(ctx context.Context, id uint32) error
+	// HasLocalAccount reports whether a login by some name could be taken for an account that is only for localhost.
+	HasLocalAccount(ctx context.Context, user string) (bool, error)
 	// Screen judges its clients' statements.
 	Screen() *screen.Screen
 	// LogBranch puts a prepared XA transaction that has changed nothing into the log.
@@ -178,14 +180,14 @@ func (p *Port) serve(ctx context.Context, arrivals *arrival.Meter, conn net.Conn
 	defer socket.Close()
 	defer context.AfterFunc(pump.Context(), func() { _, _ = conn.Close(), socket.Close() })()
 	server := proxy.NewSocket(socket)
-	in, err := p.logIn(client, server, service.Role, arrived.Proving)
+	in, err := p.logIn(pump.Context(), client, server, service, arrived.Proving)
 	if err != nil {
 		return
 	}
 	arrived.Admit()
 	lobby.Trust(conn)
 	s.tracker, s.screen = exchange.NewTracker(in.chosen), service.backend.Screen().NewSession(in.id, service.gate == nil)
-	s.id = in.id
+	s.id, s.remote = in.id, !wire.IsLocal(in.conn)
 	policy := &heldSession{session: s, from: conn.RemoteAddr()}
 	defer service.holder.add(policy)()
 	pump.Run(proxy.End{Socket: client, Conn: in.conn}, proxy.End{Socket: server, Conn: server}, policy, nil)

@@ -69,6 +69,10 @@ func (s *session) look(p []byte) bool {
 	if len(command) < min(length, 1+idBytes) {
 		return false
 	}
+	changesUser := s.remote && number == 0 && !s.wraps && length > 0 && command[0] == wire.ComChangeUser
+	if changesUser && len(command) < min(length, maxLoginMessage) {
+		return false
+	}
 	var text string
 	if number == 0 && !s.wraps && length > 0 && length < wire.MaxPacket {
 		var whole bool
@@ -77,7 +81,9 @@ func (s *session) look(p []byte) bool {
 		}
 	}
 	s.passing, s.wraps = wire.HeaderBytes+length, number == math.MaxUint8 && length > 0
-	if text != "" && s.screen.Concerns(text) {
+	if changesUser {
+		s.judgeNewUser(command)
+	} else if text != "" && s.screen.Concerns(text) {
 		s.judge(text, command[0] == wire.ComPrepare)
 	}
 	return !s.judging
@@ -110,20 +116,29 @@ func idIn(message []byte) uint32 {
 }
 
 func (s *session) judge(text string, prepares bool) {
-	s.judging = true
 	_, inTransaction := s.tracker.Standing()
+	s.holdFor(func() error { return s.screen.Judge(s.pump.Context(), text, inTransaction) }, func(refusal error) error {
+		if refusal != nil {
+			s.unsent, s.passing = s.unsent[s.passing:], 0
+			return s.refuse(refusal, wire.Failure(errUnsafeStatement, "HY000", "cellmend: "+refusal.Error()))
+		}
+		if prepares && s.tracker.Idle() {
+			s.preparing = text
+		}
+		return nil
+	})
+}
+
+// holdFor keeps the client's requests back while ask runs, which may wait. Then it gives the verdict to take, within a step.
+func (s *session) holdFor(ask func() error, take func(refusal error) error) {
+	s.judging = true
 	s.pump.PauseRequests(true)
 	s.pump.Go(func() {
-		refusal := s.screen.Judge(s.pump.Context(), text, inTransaction)
-		s.pump.Step(func() (err error) {
+		refusal := ask()
+		s.pump.Step(func() error {
 			s.judging = false
 			s.pump.PauseRequests(false)
-			if refusal != nil {
-				s.unsent, s.passing, err = s.unsent[s.passing:], 0, s.refuse(refusal)
-			} else if prepares && s.tracker.Idle() {
-				s.preparing = text
-			}
-			if err != nil {
+			if err := take(refusal); err != nil {
 				return err
 			}
 			return s.Request(nil)
@@ -132,14 +147,14 @@ func (s *session) judge(text string, prepares bool) {
 }
 
 // refuse answers a command in the server's stead. If that owes an earlier answer, the session must end.
-func (s *session) refuse(why error) error {
+func (s *session) refuse(why error, answer []byte) error {
 	if len(s.held) > 0 {
 		return why
 	}
 	if answered, _ := s.tracker.Standing(); !answered {
 		return why
 	}
-	return s.pump.ToClient(wire.Reply(wire.Failure(errUnsafeStatement, "HY000", "cellmend: "+why.Error())))
+	return s.pump.ToClient(wire.Reply(answer))
 }
 
 // logBranch holds the answer to an XA PREPARE that the server has not logged, since a failover would forget that.

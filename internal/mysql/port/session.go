@@ -23,6 +23,8 @@ type session struct {
 	screening
 	// id is its number in the server.
 	id uint32
+	// remote says that its client is on another machine.
+	remote bool
 	// ticket is that of the latest request.
 	ticket readgate.Ticket
 	// held is what the server has said and the client has not heard. Checked is being checked, and later has come since.

@@ -24,6 +24,7 @@ const (
 	ComInitDB          = 0x02
 	ComQuery           = 0x03
 	ComPing            = 0x0e
+	ComChangeUser      = 0x11
 	ComBinlogDump      = 0x12
 	ComRegisterReplica = 0x15
 	ComPrepare         = 0x16
