@@ -107,8 +107,10 @@ func (d door) testExecOfText(t *testing.T) {
 	run := d.executor(t, "s0001")
 	expectWords(t, run(true, "--command", "select length('a\r\nb')"), "s0001\t4")
 
+	expectWords(t, run(true, "--name", "role", "--role", "app", "--command", "rollback; select current_user"), "s0001\tapp")
+
 	// It fails before it has left its transaction, so it can simply be repeated.
-	early := []string{"--name", "early", "--command", "select 1/0; rollback"}
+	early := []string{"--name", "early", "--role", "app", "--command", "select 1/0; rollback"}
 	expectWords(t, run(false, early...), "division by zero")
 	expectWords(t, run(false, early...), "division by zero")
 }
@@ -149,5 +151,15 @@ func (d door) testExecBesideAnIndex(t *testing.T) {
 	awaitText(t, activity, "virtualxid")
 	running.Go(func() { run(true, "--name", "second", "--command", "select") })
 	awaitText(t, activity, "advisory_lock")
+	execute(t, writer, "commit")
+	running.Wait()
+
+	// The first command fails after its commit, while the second waits. Nobody has looked at that.
+	execute(t, writer, "begin", "lock paid")
+	const partial = "commit; table paid; select 1/0"
+	running.Go(func() { run(false, "--name", "third", "--command", partial) })
+	awaitText(t, activity, "relation")
+	running.Go(func() { expectWords(t, run(false, "--name", "third", "--again", "--command", partial), "cut short") })
+	awaitText(t, activity, "ClientRead|select pg_catalog.pg_try_advisory_lock")
 	execute(t, writer, "commit")
 }

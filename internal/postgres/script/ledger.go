@@ -43,7 +43,7 @@ func (s *Script) mayUndoEntry() bool {
 // shardRun is one command's work on one shard, which may take several sessions.
 type shardRun struct {
 	*Script
-	// looked says that a session has read the ledger, and earlier is the version of the entry that the first one found, if any.
+	// looked says that a session has come to the ledger, and earlier is the version of the entry that the first one found, if any.
 	// Again covers only that, and not an entry that this command has left.
 	looked  bool
 	earlier string
@@ -52,7 +52,7 @@ type shardRun struct {
 }
 
 func (r *shardRun) runOnce(in *session) (Result, error) {
-	in.lock()
+	r.lock(in)
 	in.do(makeLedger)
 	var digest, finished, version string
 	if entry := in.ask(findEntry, r.Name); in.err != nil {
@@ -75,9 +75,10 @@ func (r *shardRun) runOnce(in *session) (Result, error) {
 }
 
 // lock holds no snapshot while it waits, since a CREATE INDEX CONCURRENTLY of the lock's holder would wait for that in turn.
-func (s *session) lock() {
-	for taken := s.ask(lockLedger); s.err == nil && string(taken[0][0]) != "t"; taken = s.ask(lockLedger) {
-		sched.Rest(s.ctx, retryEvery)
+func (r *shardRun) lock(in *session) {
+	for taken := in.ask(lockLedger); in.err == nil && string(taken[0][0]) != "t"; taken = in.ask(lockLedger) {
+		r.looked = true // The holder may yet be cut short, and the operator has not seen that.
+		sched.Rest(in.ctx, retryEvery)
 	}
 }
 
@@ -94,6 +95,7 @@ func (r *shardRun) runRecorded(in *session, version string) (Result, error) {
 		return Result{}, errors.New("another command has run it meanwhile")
 	}
 	if apart && !r.NoTransaction {
+		r.takeRole(in) // Within the transaction, the script's ROLLBACK would undo it.
 		in.do("begin")
 	}
 	result := r.execute(in)
@@ -106,7 +108,7 @@ func (r *shardRun) runRecorded(in *session, version string) (Result, error) {
 	case apart && !r.NoTransaction && !in.left && in.conn.TxStatus() == 'E' && version == "":
 		// It has failed in its first transaction, so none of it has taken effect. An entry that can't be dropped only asks for --again.
 		tidy := &session{ctx: in.ctx, conn: in.conn}
-		tidy.do("rollback")
+		tidy.do("rollback; reset role")
 		tidy.ask(dropEntry, r.Name)
 	case apart || in.left:
 		r.caveat = "; " + partly

@@ -100,9 +100,13 @@ func (r *shardRun) runOn(ctx context.Context, conn *pgconn.PgConn) (Result, erro
 	return result, in.err
 }
 
+func (s *Script) takeRole(in *session) {
+	in.ask("select pg_catalog.set_config('role', $1, false)", cmp.Or(s.Role, "none"))
+}
+
 func (s *Script) execute(in *session) Result {
 	result := Result{Outcome: Done}
-	if in.ask("select pg_catalog.set_config('role', $1, false)", cmp.Or(s.Role, "none")); in.err != nil {
+	if s.takeRole(in); in.err != nil {
 		return result
 	}
 	answers := in.conn.Exec(in.ctx, s.SQL)
