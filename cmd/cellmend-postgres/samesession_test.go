@@ -26,7 +26,7 @@ func (d door) testDoubtfulSessions(t *testing.T) {
 		"a temporary slot":           "select pg_create_physical_replication_slot('mine', temporary => true)",
 		"seeded random":              "-- a sample\nset seed to 0.5",
 		"did not wait":               "set synchronous_commit = off",
-		"another time":               "prepare p as select 'now'::timestamptz",
+		"another time":               "prepare p as select '[now,)'::tstzrange",
 	} {
 		stay[reason] = execute(t, d.connect(t, "s0001"), statement)
 	}
@@ -34,11 +34,29 @@ func (d door) testDoubtfulSessions(t *testing.T) {
 	failing.ExecParams("select 1 / (random() * 0)::int", nil, nil, nil, nil)
 	failing.ExecParams("delete from payments", nil, nil, nil, nil)
 	expectCode(t, stay["unnamed statement"].PgConn().ExecBatch(t.Context(), &failing).Close(), "22012")
-	bystander := d.connect(t, "s0001")
+	// No word of a request shows that these seeders have been called.
+	var unnamed []*pgx.Conn
+	for database, code := range map[string]string{
+		"quoted": `create function "a b"() returns void language sql as 'select setseed(0)'`,
+		"viewed": "create function f() returns int language sql as 'select 1 from setseed(0)'; create view v as select f()",
+	} {
+		d.psql(t, "s0001", "create database "+database)
+		d.psql(t, "s0001."+database, code)
+		unnamed = append(unnamed, d.connect(t, "s0001."+database))
+	}
+	// The gateway's own queries must not wait for this writer, as the bystander's defaults would have them do.
+	writer := execute(t, d.connect(t, "s0001"), "begin isolation level serializable", "insert into payments values ('writer', 1)")
+	bystander := d.connect(t, "s0001", "default_transaction_isolation=serializable", "default_transaction_read_only=on",
+		"default_transaction_deferrable=on", "statement_timeout=1min")
+	execute(t, bystander, "begin not deferrable; select; commit")
+	execute(t, writer, "rollback")
 
 	d.switchOver(t)
 	for reason, conn := range stay {
 		expectFarewell(t, conn, reason)
+	}
+	for _, conn := range unnamed {
+		expectFarewell(t, conn, "seeded random")
 	}
 	execute(t, bystander, "select")
 }

@@ -23,11 +23,15 @@ Each took one switchover, and gave no error. Now the gateway reads the state bac
 | A module's memory was gone, if its name began with `lib`. | It passed for a system library. | Those must have a version after `.so`, or be in the system's directories. |
 | It had defaults that were changed in the moment of its new login. | They were checked only before that. | The backend's own view of them is compared too. |
 
+A tester of these fixes found more that had always been missed: a `SET` with a nested comment, `'[now,)'`, a setting that only a superuser can read, and `transform_null_equals`. It also found that my query at login waited for other sessions under a deferrable default, and that my search for callers was slow. Those are fixed.
+
 Rejected: reading all of a database's code at each login. That would end fewer sessions, but a login's cost would grow with the size of that code.
 
 ## What is left
 
 PostgreSQL lists no custom settings, so names are still found in text. One that an extension's compiled code makes up is missed. So is one set by a function or view that another session both makes and drops between this one's login and its move. I tried the server's count of dropped functions for that. It lags by up to ten seconds, and counts every session's temporary functions too, so I took it out.
+
+A survey has no bound on its time. With a thousand functions that call each other and one that asks for `currval`, a tester's client waited 4 s behind one.
 
 ## Cost
 

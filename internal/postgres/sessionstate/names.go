@@ -122,7 +122,8 @@ func (n *names) scanSet(before, rest []byte, resets bool) (unfinished bool) {
 	if resets || string(match[1]) == "local" {
 		lasts = forTransaction
 	}
-	if bytes.Contains(name, []byte("u&")) {
+	nested := bytes.Count(match[0], []byte("/*")) > bytes.Count(match[0], []byte("*/"))
+	if nested || bytes.Contains(name, []byte("u&")) {
 		n.unknowable = errComputedName
 	}
 	if string(name) != "seed" || !endsInUpdate.Match(before[max(0, len(before)-overlap):]) {

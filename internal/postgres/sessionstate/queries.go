@@ -61,19 +61,22 @@ const callsSetConfig = "like any (array['%:funcid 2078 %', '%:funcid 1599 %'])"
 //
 //   - risky has the functions that keep a session from moving once it has run them.
 //   - reached has those that it may have run: the ones that it has named, that a trigger, a view or the like
-//     can call, or whose name is no plain word; and the ones that those name, and so on.
+//     can call, or whose name is no plain word; and the ones that those name, and so on. That last step is slow,
+//     so it is left out if the risky ones are few and no function names any.
 //   - askers has those that ask for a draw, and the ones that name those, and so on.
 const codeQuery = signature + `with recursive code (id, name, language, source) as (
 		select oid, pg_catalog.lower(proname), prolang,
 			pg_catalog.lower(case when prosqlbody is null then prosrc else pg_catalog.pg_get_function_sqlbody(oid) end)
 		from pg_catalog.pg_proc where oid >= 16384 and prolang > 13
 	), risky as (
-		select id, source from code where source ~ '` + unlistedCalls + `|synchronous_commit' or language <> 14 and source ~ 'execute'
+		select id, name, source from code where source ~ '` + unlistedCalls + `|synchronous_commit' or language <> 14 and source ~ 'execute'
 	), reached (id, source) as (
 		select id, source from code where $1 = '*' or name in (select pg_catalog.unnest(pg_catalog.string_to_array($1, ' ')))
 			or name !~ '^[a-z_][a-z0-9_]*$' or id in (select refobjid from pg_catalog.pg_depend where refclassid = 1255)
 		union select id, source from code
 			join (select distinct pg_catalog.regexp_split_to_table(source, '[^a-z0-9_]+') from reached) words (name) using (name)
+			where (select pg_catalog.count(*) > 20 from risky)
+				or exists (select from risky join code caller on pg_catalog.strpos(caller.source, risky.name) > 0)
 	), askers (name, language, source) as (
 		select name, language, source from code where source ~ 'currval|lastval'
 		union select code.name, code.language, code.source from askers join code
@@ -84,7 +87,7 @@ select kind, '', pg_catalog.left(value, $2::pg_catalog.int4), '' from (
 	select distinct case when language <> 14 and source ~ '` + catchesMiss + `|except[^i]|catch|eval' then 'catches' else 'asks' end, '' from askers
 	union all select 'reached', source from risky where id in (select id from reached) and exists (select from risky)
 	union all select 'function', source from code
-		where source ~ 'set_config|synchronous_commit|seed|set[[:space:]][^;=]*[.]|[''$;][[:space:]]*set[[:space:]]'
+		where source ~ 'set_config|synchronous_commit|seed|set[[:space:]]*(--|/[*])|set[[:space:]][^;=]*[.]|[''$;][[:space:]]*set[[:space:]]'
 	union all select distinct 'clause', pg_catalog.lower(pg_catalog.split_part(given, '=', 1))
 		from pg_catalog.pg_proc, pg_catalog.unnest(proconfig) given where oid >= 16384
 	union all select 'expression', pg_catalog.pg_get_ruledef(oid) from pg_catalog.pg_rewrite
@@ -106,3 +109,6 @@ const patience = signature + "select pg_catalog.set_config('lock_timeout', '100'
 
 // uncompiled spares codeQuery the time of a compilation, which the planner's guess at its cost may call for.
 const uncompiled = signature + "select pg_catalog.set_config('jit', 'off', true)"
+
+// ownIsolation begins each of the gateway's transactions. Under the session's default, one might wait for those of other sessions.
+const ownIsolation = "set transaction_isolation = 'read committed'"

@@ -119,7 +119,8 @@ type Refusal struct{ cause error }
 
 func (r Refusal) Error() string { return fmt.Sprintf("its state could not be restored (%v)", r.cause) }
 
-func (s *State) requests() (out []byte) {
+func (s *State) requests() []byte {
+	out := opening()
 	for _, set := range s.settings {
 		out = appendQuery(out, "select pg_catalog.set_config($1, $2, false)", set.name, set.value)
 	}
@@ -142,6 +143,9 @@ func (s *State) appendDescribe(out []byte) []byte {
 	}
 	return out
 }
+
+// opening returns the first requests of a transaction.
+func opening() []byte { return appendQuery(nil, ownIsolation) }
 
 // appendQuery runs one statement. It first closes the last, which an error may have left.
 func appendQuery(out []byte, query string, parameters ...string) []byte {

@@ -34,7 +34,7 @@ var (
 )
 
 // hasMoment matches SQL with a literal that may become a time when the statement is prepared.
-var hasMoment = regexp.MustCompile(`(?i)'\s*(?:now|today|tomorrow|yesterday)[\s\d:]*'`)
+var hasMoment = regexp.MustCompile(`(?i)['"$[({,]\s*(?:now|today|tomorrow|yesterday)[\s\d:]*['"$\])},]`)
 
 // Fate is what a server did with a message.
 type Fate int
@@ -69,7 +69,7 @@ func (t *Tracker) Mark() (*Survey, []byte) {
 		t.marks = s.state.marks
 		return nil
 	}
-	return s, encode(appendQuery(nil, marksQuery), &pgproto3.Sync{})
+	return s, encode(appendQuery(opening(), marksQuery), &pgproto3.Sync{})
 }
 
 // Survey begins one, in a session that is between transactions. It takes the fate of the message that UnnamedAt gives,
@@ -85,12 +85,12 @@ func (t *Tracker) Survey(unnamed Fate) (*Survey, []byte) {
 	default:
 		s.state.unnamed = bytes.Clone(t.unnamed)
 	}
-	return s, encode(appendQuery(appendQuery(nil, uncompiled), codeQuery, t.calls.list(), strconv.Itoa(maxState)), &pgproto3.Sync{})
+	return s, encode(appendQuery(appendQuery(opening(), uncompiled), codeQuery, t.calls.list(), strconv.Itoa(maxState)), &pgproto3.Sync{})
 }
 
 func (s *Survey) askSession() []byte {
 	s.next = s.askShapes
-	return encode(appendQuery(nil, sessionQuery, s.tracker.names.list(), strconv.Itoa(maxState)), &pgproto3.Sync{})
+	return encode(appendQuery(opening(), sessionQuery, s.tracker.names.list(), strconv.Itoa(maxState)), &pgproto3.Sync{})
 }
 
 func (s *Survey) askShapes() []byte {
@@ -98,7 +98,7 @@ func (s *Survey) askShapes() []byte {
 	if s.stays = s.doubt(); s.stays != nil || len(s.state.statements) == 0 {
 		return nil
 	}
-	return encode(s.state.appendDescribe(appendQuery(nil, patience)), &pgproto3.Sync{})
+	return encode(s.state.appendDescribe(appendQuery(opening(), patience)), &pgproto3.Sync{})
 }
 
 // doubt returns why the session may have more than has been read, or nil.

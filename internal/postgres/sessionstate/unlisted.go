@@ -10,15 +10,17 @@ import (
 // functions that it may have run. The text is not parsed, so a session may be kept from moving by a mere value or comment.
 
 var (
-	errSeeded   = errors.New("it has seeded random()")
-	errOrigin   = errors.New("it has set up a replication origin")
-	errBackup   = errors.New("it has begun a backup")
-	errLoaded   = errors.New("it has run LOAD")
-	errRunsText = errors.New("it may have run SQL that was put together in the server, which can set anything")
+	errSeeded     = errors.New("it has seeded random()")
+	errOrigin     = errors.New("it has set up a replication origin")
+	errBackup     = errors.New("it has begun a backup")
+	errLoaded     = errors.New("it has run LOAD")
+	errHidden     = errors.New("it may have a setting that only a superuser can read")
+	errNullEquals = errors.New("it may have prepared a statement under another transform_null_equals")
+	errRunsText   = errors.New("it may have run SQL that was put together in the server, which can set anything")
 )
 
-// unlistedCalls matches the functions that unlistedCall knows.
-const unlistedCalls = "setseed|origin_session_setup|pg_backup_start|query_to_xml"
+// unlistedCalls matches the words that unlistedCall knows.
+const unlistedCalls = "setseed|origin_session_setup|pg_backup_start|query_to_xml|dynamic_library_path|extension_control_path|transform_null_equals"
 
 // unlistedCall returns why a session can't move once it has run some SQL, which is in lower case, or nil.
 func unlistedCall(text []byte) error {
@@ -31,6 +33,10 @@ func unlistedCall(text []byte) error {
 		return errBackup
 	case bytes.Contains(text, []byte("query_to_xml")):
 		return errRunsText
+	case bytes.Contains(text, []byte("dynamic_library_path")) || bytes.Contains(text, []byte("extension_control_path")):
+		return errHidden
+	case bytes.Contains(text, []byte("transform_null_equals")):
+		return errNullEquals
 	}
 	return nil
 }
