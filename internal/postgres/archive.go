@@ -2,12 +2,10 @@ package postgres
 
 import (
 	"context"
-	"slices"
 
 	"cellmend/api"
 	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/wal"
-	"cellmend/internal/shard"
 )
 
 // archivedReplica is the engine as its archive sees it.
@@ -35,8 +33,7 @@ func (r archivedReplica) HoldLog() (release func()) { return r.e.holdLog() }
 func (r archivedReplica) Forked(begin wal.LSN) bool {
 	var record *api.Record
 	_ = r.e.opts.Sched.Enter(func() { record = r.e.gate.Status().GetRecord() }) // it fails only once the replica stops
-	lastTerm := r.e.look().position(begin).Term
-	return record.GetCause() == shard.WaivedCause || slices.ContainsFunc(record.GetForks(), func(f *api.Fork) bool { return f.GetTerm() > lastTerm })
+	return r.e.look().position(begin).Term < record.GetLossyTerm()
 }
 
 func (r archivedReplica) CheckSync(err error) error { return r.e.checkSync(err) }

@@ -36,6 +36,7 @@ func (n *node) refusesRestore(micros int64, want string) {
 func waive(from, to *node, repository string) (file string, committed int64) {
 	cause := shard.WaivedCause
 	to.cause.Store(&cause)
+	to.lossyTerm.Store(2)
 	failOver(from, to, 2)
 	return to.archiveRow(repository, "after")
 }
@@ -161,4 +162,16 @@ func TestARestoredStandbyTakesNoPasswordThatTheDeclarationHasWithdrawn(t *testin
 		_, err := b.dial("app", "")
 		return err != nil && strings.Contains(err.Error(), "password authentication failed")
 	})
+}
+
+func TestOnlyATermThatMayHaveLostWritesForksTheArchive(t *testing.T) {
+	t.Parallel()
+	_, b, _ := newPair(t)
+	b.cause.Store(new(shard.WaivedCause))
+	for lossyTerm, want := range map[uint64]bool{0: false, 2: true} {
+		b.lossyTerm.Store(lossyTerm)
+		if got := (archivedReplica{b.engine}).Forked(b.engine.look().end); got != want {
+			t.Errorf("with the lossy term %d, forked is %t", lossyTerm, got)
+		}
+	}
 }
