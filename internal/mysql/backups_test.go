@@ -31,6 +31,7 @@ func TestAdoptedDataHasNothingThatGoesRoundTheLog(t *testing.T) {
 	root, stop := startPlain(t, backup, adminPassword)
 	must(t, root.Do(t.Context(), `xa commit 'a'; drop procedure d.unlogged; create procedure d.plain() insert into d.t values (4, 4);
 		create view d.v as select id from d.t; create trigger d.g before insert on d.t for each row set new.v = 0;
+		create procedure d.harmless() begin /* Reset global counters */ update d.flags set global = 1; end;
 		create procedure d.hidden() begin
 			set @s = concat('set sql_log', '_bin = 0'); prepare s from @s; execute s; insert into d.t values (5, 5);
 		end`))

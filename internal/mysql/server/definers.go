@@ -19,7 +19,8 @@ const definedBy = "convert(definer using binary) = convert(concat(user, '@', hos
 
 // unsafePrograms lists those that plainly go round the guard, and whose definers have the privileges for it.
 const unsafePrograms = withUnsafe + `select name from ` + storedCode + ` join unsafe on ` + definedBy + `
-	where regexp_like(body, 'sql_log_bin[[:space:]]*:?=|set[[:space:]]+(@@)?(global|persist|persist_only)[.[:space:]]', 'i')`
+	where regexp_like(body, 'sql_log_bin[[:space:]]*:?=', 'i')
+		or regexp_like(body, '(^|[^[:alnum:]_])set[[:space:]]+(@@)?(global|persist|persist_only)[.[:space:]]+[^[:space:]=]+[[:space:]]*:?=', 'i')`
 
 // weakenDefiners takes the unsafe privileges from locked accounts that define stored code, and from their roles.
 // They keep SYSTEM_USER, which stops the administrator from unlocking them, or defining more in their name.
