@@ -165,6 +165,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [The last outside check of version 0.4](outside-checks-0.4-last.md)
 - [Second outside check of 0.4](outside-checks-0.4-second.md)
 - [The third outside check of version 0.4](outside-checks-0.4-third.md)
+- [The gateway against a plain server](gateway-against-a-plain-server.md)
 - [Checks of `ef7a8928`, and of the fixes after it](outside-checks-after-ef7a8928.md)
 
 ## Bugs
