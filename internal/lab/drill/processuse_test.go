@@ -10,13 +10,17 @@ import (
 
 func TestAReplicasCostHasItsServers(t *testing.T) {
 	// The shell stands for a guard, and does no work itself. One child works and ends, and another stays.
-	shell := exec.CommandContext(t.Context(), "sh", "-c", `sh -c 'ulimit -t 1; while :; do :; done'; (echo ready; exec cat); :`)
+	shell := exec.CommandContext(t.Context(), "sh", "-c", `sh -c 'ulimit -t 1; while :; do :; done'; cat; :`)
 	input, _ := shell.StdinPipe()
 	output, _ := shell.StdoutPipe()
 	if err := shell.Start(); err != nil {
 		t.Fatal(err)
 	}
 	defer func() { _, _ = input.Close(), shell.Wait() }()
+	// A process shows no memory while it changes its program, so the test waits for an answer from cat itself.
+	if _, err := input.Write([]byte("ready\n")); err != nil {
+		t.Fatal(err)
+	}
 	if _, err := bufio.NewReader(output).ReadString('\n'); err != nil {
 		t.Fatal(err)
 	}
