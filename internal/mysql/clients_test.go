@@ -44,10 +44,11 @@ func TestUnsafeAccountsAndEventsRaiseAlerts(t *testing.T) {
 	p.primary.meddle("create role strong", "grant system_variables_admin on *.* to strong", "create user holder, writer",
 		"grant strong to holder", "grant update on *.* to writer")
 	p.primary.write("create user app; grant all on d.* to app; grant update on *.* to app; create event d.e on schedule every 1 day do do 1")
-	await(t, "it alerts", func() bool { return strings.Contains(alerts(), "d.e") })
-	if !strings.Contains(alerts(), "revoke those: 'holder'@'%', 'writer'@'%'\n") {
-		t.Fatalf("the alerts are %s", alerts())
-	}
+	// An audit that is under way can see the event and not the accounts. The next one sees both.
+	await(t, "it alerts about the event, and just those accounts", func() bool {
+		said := alerts()
+		return strings.Contains(said, "d.e") && strings.Contains(said, "revoke those: 'holder'@'%', 'writer'@'%'\n")
+	})
 	p.primary.write("drop user if exists holder, writer; drop event d.e")
 	await(t, "the alerts end", func() bool { return alerts() == "" })
 }
