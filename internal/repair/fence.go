@@ -2,6 +2,7 @@ package repair
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -44,7 +45,7 @@ func (c *termChange) fence(planned *api.Record, keep bool) (Answers, error) {
 	round.Await(c.stepDeadline(), func() bool {
 		return c.plan.allows(round.Answers) && (c.plan.Waiver == nil || shard.Count(c.seen.Fenceable().of(c.plan.Involved()), open) == 0)
 	})
-	enough := c.plan.allows(round.Answers)
+	enough := c.plan.allows(round.Answers) || c.countShunned(round.Answers)
 	if enough {
 		c.awaitWanted(round, planned, wanted)
 		if (keep || planned.GetPrimary() == old) && c.seen[old].GetLeading() {
@@ -62,6 +63,21 @@ func (c *termChange) fence(planned *api.Record, keep bool) (Answers, error) {
 	}
 	c.pause.see(c.Sched.Now(), c.plan.Record, round.Answers)
 	return round.Answers, nil
+}
+
+// countShunned is for when replicas have dropped out, and the rest are too few. It adds the old primary's answer if that
+// makes them enough, and reports whether it did. A primary that they may be unable to copy from stays out.
+func (c *termChange) countShunned(fenced Answers) bool {
+	if c.shunned == nil || c.plan.Suspect {
+		return false
+	}
+	old, with := c.plan.Record.GetPrimary(), maps.Clone(fenced)
+	with[old] = c.shunned
+	if o := c.plan.pick(with); o == nil || o.Primary == old || severed(c.plan.Record, c.seen, old, o.Primary) {
+		return false
+	}
+	fenced[old], c.shunned = c.shunned, nil
+	return true
 }
 
 // awaitWanted is called once a fence has enough answers. It waits a little longer for the answers that would allow the planned option.

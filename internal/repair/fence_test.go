@@ -25,12 +25,17 @@ type obedientFleet struct {
 	quiet int
 	// fences has, for each of a1's, whether it kept the database.
 	fences []bool
+	// refuses reports whether a replica has begun a new run by the time of a request.
+	refuses func(replica string, request transport.Message) bool
 }
 
 func (*obedientFleet) Epoch() uint64                                    { return 0 }
 func (f *obedientFleet) Reserve(store.Claim) (store.Reservation, error) { return grantedLock{}, nil }
 
 func (f *obedientFleet) Call(to transport.Endpoint, request, answer transport.Message, _ time.Duration) error {
+	if f.refuses != nil && f.refuses(to.Name, request) {
+		return api.Refuse(api.Code_CODE_WRONG_BOOT, "the token is for another boot")
+	}
 	replica, status := f.scene.Answers[to.Name], answer.(*api.Status)
 	if fence, is := request.(*api.FenceRequest); is {
 		if replica.Token = fence.GetChange().GetToken(); to.Name == "a1" {
@@ -45,6 +50,17 @@ func (f *obedientFleet) Call(to transport.Endpoint, request, answer transport.Me
 		}
 	}
 	return nil
+}
+
+func (f *obedientFleet) changeTerm(t *testing.T, plan *repair.Plan) (record *api.Record, err error) {
+	t.Helper()
+	turns := sched.NewReal()
+	defer turns.Stop()
+	tools := &repair.Tools{Sched: turns, Net: f, Directory: f.directory, Global: f, Timing: f.scene.Timing}
+	if stopped := turns.Enter(func() { record, err = tools.ChangeTerm(new(api.Repair), plan, repair.Attempt{}, f.scene.Answers) }); stopped != nil {
+		t.Fatal(stopped)
+	}
+	return record, err
 }
 
 type grantedLock struct{}
@@ -70,6 +86,23 @@ func TestAPrimaryOfVersion03ThatMakesAnUnloggedTableJustBeforeItsFenceLeadsOn(t 
 	},
 		move{"", "b1", "<nil>", []bool{true, false}},
 		move{"it has a cache", "a1", "a1 stays the primary, since it has a cache", []bool{true}})
+}
+
+func TestAFailoverCountsTheOldPrimaryOnceAFollowerDropsOut(t *testing.T) {
+	for step, refuses := range map[string]func(transport.Message) bool{
+		"fence": func(transport.Message) bool { return true },
+		"sync":  func(request transport.Message) bool { _, fence := request.(*api.FenceRequest); return !fence },
+	} {
+		s := serving("a1 b1 c1", "a1 b1 c1")
+		behind := s.Answers["c1"].GetPosition().CloneVT()
+		behind.Index--
+		s.Answers["c1"].Position = behind
+		fleet := &obedientFleet{scene: s, directory: noSpecs{}}
+		fleet.refuses = func(replica string, request transport.Message) bool { return replica == "c1" && refuses(request) }
+		if record, err := fleet.changeTerm(t, s.Failover()); err != nil || record.GetPrimary() != "b1" {
+			t.Errorf("c1 began a new run before the %s, and %q leads: %v", step, record.GetPrimary(), err)
+		}
+	}
 }
 
 // declared is a directory whose shard has a declaration with this revision.
@@ -101,21 +134,13 @@ type move struct {
 func expectMoves(t *testing.T, arrange func(*obedientFleet), moves ...move) {
 	t.Helper()
 	for _, c := range moves {
-		s, turns := serving("a1 b1 c1", "a1 b1 c1"), sched.NewReal()
+		s := serving("a1 b1 c1", "a1 b1 c1")
 		for _, a := range s.Answers {
 			a.Unshared = new(api.Unshared)
 		}
 		fleet := &obedientFleet{scene: s, loss: c.loss, directory: noSpecs{}}
 		arrange(fleet)
-		tools := &repair.Tools{Sched: turns, Net: fleet, Directory: fleet.directory, Global: fleet, Timing: s.Timing}
-		var record *api.Record
-		var err error
-		if stopped := turns.Enter(func() {
-			record, err = tools.ChangeTerm(new(api.Repair), s.Switchover("b1"), repair.Attempt{}, s.Answers)
-		}); stopped != nil {
-			t.Fatal(stopped)
-		}
-		turns.Stop()
+		record, err := fleet.changeTerm(t, s.Switchover("b1"))
 		if record.GetPrimary() != c.primary || !strings.Contains(fmt.Sprint(err), c.says) || !slices.Equal(fleet.fences, c.fences) {
 			t.Errorf("with the loss %q, %q leads after the fences %v: %v", c.loss, record.GetPrimary(), fleet.fences, err)
 		}

@@ -96,6 +96,9 @@ func (c *termChange) sync(fenced Answers) (*api.Record, Answers, error) {
 		c.pass++
 		next, blocked := c.plan.Next(fenced)
 		if blocked != nil {
+			if c.countShunned(fenced) {
+				continue
+			}
 			return nil, nil, cmp.Or(failure, error(blocked))
 		}
 		source := c.source(fenced, next)
