@@ -21,6 +21,8 @@ type restart struct {
 	// old is the run that was ended, and faults are those that it had, which the next run may have too.
 	old    uint64
 	faults []string
+	// ended is when the old run was known to be over.
+	ended time.Time
 	// build, unless it is empty, is the version that the next run must report.
 	build  string
 	failed bool
@@ -75,7 +77,7 @@ func (r *roll) restart(ctx context.Context, replica replicaOn, build string) (do
 		if api.Refused(err, api.Code_CODE_WRONG_BOOT) || api.Refused(err, api.Code_CODE_STALE_TOKEN) || api.Refused(err, api.Code_CODE_FORBIDDEN_CHANGE) {
 			return waitFor("another change to %s to end (%v)", replica.id, err)
 		}
-		done = true
+		done, run.ended = true, time.Now()
 		return err
 	})
 	if done {
@@ -95,14 +97,37 @@ func (r *roll) restart(ctx context.Context, replica replicaOn, build string) (do
 func (r *roll) awaitBack(ctx context.Context, run restart) error {
 	const failsFor = 5 * time.Second
 	var firstFailed time.Time
-	return r.awaitShard(ctx, run.shard, func(report *api.ShardReport) error {
-		if status := sighting(report, run.id).GetStatus(); status.GetDatabaseError() != "" && status.GetBootId() != run.old {
+	return r.await(ctx, func() error {
+		report, status, err := r.lookAt(ctx, run)
+		if err != nil {
+			return err
+		}
+		if status.GetDatabaseError() != "" {
 			if firstFailed = cmp.Or(firstFailed, time.Now()); time.Since(firstFailed) > failsFor {
 				return fmt.Errorf("its database does not start: %s", status.GetDatabaseError())
 			}
 		}
-		return run.back(report)
+		return run.back(report, status)
 	})
+}
+
+// lookAt returns a report on a restarted replica's shard, and the status of its next run, if the report has that.
+func (r *roll) lookAt(ctx context.Context, run restart) (*api.ShardReport, *api.Status, error) {
+	since := time.Since(run.ended)
+	report, err := r.Client.Shard(ctx, run.shard)
+	if err != nil {
+		return nil, nil, waitFor("a report on %s (%v)", run.shard, err)
+	}
+	return report, run.next(sighting(report, run.id), since), nil
+}
+
+// next returns a sighting's status unless that may be of the ended run, or of one before it, which an agent can still remember.
+// since is how long after the end the sighting was asked for.
+func (r restart) next(seen *api.Sighting, since time.Duration) *api.Status {
+	if seen.GetStatus().GetBootId() == r.old || time.Duration(seen.GetAgeMs())*time.Millisecond > since {
+		return nil
+	}
+	return seen.GetStatus()
 }
 
 // faultsOf names a replica's faults that no agent can repair, and so that a restart does not end.
@@ -152,16 +177,14 @@ func stopped(report *api.ShardReport) bool {
 }
 
 // back returns pending until the replica's next run plays its part, with no fault that the last did not have.
-func (r restart) back(report *api.ShardReport) error {
-	seen := sighting(report, r.id)
-	status := seen.GetStatus()
-	if build := status.GetBuild(); status != nil && status.GetBootId() != r.old && r.build != "" && build != r.build {
+func (r restart) back(report *api.ShardReport, status *api.Status) error {
+	if build := status.GetBuild(); status != nil && r.build != "" && build != r.build {
 		return fmt.Errorf("it runs version %s, not %s: install that on its host", build, r.build)
 	}
 	if failure := status.GetDatabaseError(); failure != "" {
 		return waitFor("the database of %s to start (%s)", r.id, failure)
 	}
-	if status.GetBootId() == r.old || !status.GetStreaming() && !status.GetServing() || status.GetStarting() || status.GetBacklogged() || status.GetUnready() != "" {
+	if !status.GetStreaming() && !status.GetServing() || status.GetStarting() || status.GetBacklogged() || status.GetUnready() != "" {
 		return pending{fmt.Sprintf("%s to run and catch up: see `cellmend explain %[1]s`", r.id), catchingUp(report)}
 	}
 	for _, open := range report.GetFaults() {
@@ -181,11 +204,11 @@ func (r *roll) allBack(ctx context.Context, fleet *api.Placement) error {
 			if !ours || s.GetHealth() == api.Health_HEALTH_HEALTHY || s.GetRemoved() {
 				continue
 			}
-			report, err := r.Client.Shard(ctx, s.GetName())
+			report, status, err := r.lookAt(ctx, run)
 			if err != nil {
-				return waitFor("a report on %s (%v)", s.GetName(), err)
+				return err
 			}
-			if err := run.back(report); err != nil {
+			if err := run.back(report, status); err != nil {
 				return err
 			}
 		}

@@ -1,7 +1,9 @@
 package upkeep
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"cellmend/api"
 )
@@ -28,6 +30,28 @@ func TestAShardThatIsOnlyShutToNewClientsCanSpareAFollower(t *testing.T) {
 			report.Conditions = append(report.Conditions, &api.Glance{Replica: id, Condition: condition})
 		}
 		if err := restartable(report, "b", false); (err == nil) != c.spares {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestARestartIsJudgedOnlyBySightingsSinceIt(t *testing.T) {
+	run := restart{old: 2, build: "new"}
+	for name, c := range map[string]struct {
+		boot         uint64
+		build        string
+		ageMs        uint32
+		waits, fails bool
+	}{
+		"the ended run":                        {boot: 2, build: "new", waits: true},
+		"a run before it, of the old version":  {boot: 1, build: "old", ageMs: 1500, waits: true},
+		"a run before it, of the same version": {boot: 1, build: "new", ageMs: 1500, waits: true},
+		"the next run, of the old version":     {boot: 3, build: "old", ageMs: 500, fails: true},
+		"the next run":                         {boot: 3, build: "new", ageMs: 500},
+	} {
+		seen := &api.Sighting{AgeMs: c.ageMs, Status: &api.Status{BootId: c.boot, Build: c.build, Streaming: true}}
+		err := run.back(new(api.ShardReport), run.next(seen, time.Second))
+		if waits := errors.As(err, new(pending)); waits != c.waits || (err != nil && !waits) != c.fails {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
