@@ -357,7 +357,10 @@ type Era struct {
 	// For an EraRequest: those of its shards' records that are newer than the asker's.
 	Records []*Record `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	// For an EraRequest: the addresses of the global store that is in that era.
-	Store         string `protobuf:"bytes,3,opt,name=store,proto3" json:"store,omitempty"`
+	Store string `protobuf:"bytes,3,opt,name=store,proto3" json:"store,omitempty"`
+	// For an EraRequest: the epoch of that store, and the random id of its latest opening.
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Opening       string `protobuf:"bytes,5,opt,name=opening,proto3" json:"opening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +412,20 @@ func (x *Era) GetRecords() []*Record {
 func (x *Era) GetStore() string {
 	if x != nil {
 		return x.Store
+	}
+	return ""
+}
+
+func (x *Era) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Era) GetOpening() string {
+	if x != nil {
+		return x.Opening
 	}
 	return ""
 }
@@ -694,11 +711,13 @@ const file_site_proto_rawDesc = "" +
 	"\tlag_bytes\x18\b \x01(\x04R\blagBytes\x12#\n" +
 	"\rbehind_micros\x18\t \x01(\x04R\fbehindMicros\";\n" +
 	"\x0fBeginEraRequest\x12(\n" +
-	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\"b\n" +
+	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\"\x92\x01\n" +
 	"\x03Era\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12-\n" +
 	"\arecords\x18\x02 \x03(\v2\x13.cellmend.v1.RecordR\arecords\x12\x14\n" +
-	"\x05store\x18\x03 \x01(\tR\x05store\"\xfd\x01\n" +
+	"\x05store\x18\x03 \x01(\tR\x05store\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aopening\x18\x05 \x01(\tR\aopening\"\xfd\x01\n" +
 	"\x0ePromoteRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12'\n" +

@@ -55,10 +55,10 @@ func HostMayRead(host, key, end string) error {
 }
 
 // VisitorMay refuses a transaction that an agent has no need of in another
-// cell's store. It writes only holds there, which must work with the global store down.
+// cell's store. It writes only holds there, which must work with the global store down, and the news that that store has moved.
 func VisitorMay(txn *Txn) error {
 	return txn.eachWrite(nil, func(op Op, _ []Cond) bool {
-		return op.Kind == OpPut && op.Lease == 0 && strings.HasPrefix(op.Key, holdPrefix)
+		return op.Kind == OpPut && op.Lease == 0 && (strings.HasPrefix(op.Key, holdPrefix) || op.Key == memoryKey)
 	})
 }
 

@@ -106,32 +106,44 @@ func listAll[T any, M messageOf[T]](a *Admin, cell, prefix string) ([]M, error) 
 // is marked, and hosts register theirs again whatever the stores have lost. The
 // error is that of the cells that did not answer.
 func (a *Admin) remembered() (seen bool, latest memory, unanswered error) {
-	anyReplica := Get(replicaPrefix).Prefix()
-	anyReplica.Limit, anyReplica.KeysOnly = 1, true
 	sched.Each(a.s, a.cellNames, func(cell string) {
-		var result Result
-		run, _, err := a.open(cell)
-		if err == nil {
-			result, err = run(&Txn{Then: []Op{Get(memoryKey), anyReplica}})
-		}
+		told, used, err := a.memoryIn(cell)
 		if err != nil {
 			if !errors.Is(err, ErrUninitialised) {
 				unanswered = errors.Join(unanswered, err)
 			}
 			return
 		}
-		stored := result.Results[0].Value()
-		var told memory
-		if decoded, err := decodeMessage[memory](memoryKey, stored); err == nil {
-			told = *decoded
-		}
-		told.epoch, _ = decodeRank(memoryKey, stored) // it is evidence even if it is damaged
-		seen = seen || stored != nil || len(result.Results[1].Pairs) > 0
+		seen = seen || used
 		if told.epoch > latest.epoch || told.epoch == latest.epoch && latest.home == "" {
 			latest = told
 		}
 	})
 	return seen, latest, unanswered
+}
+
+// memoryIn reads one cell's memory of the global store, and whether it has that or any replica.
+func (a *Admin) memoryIn(cell string) (told memory, used bool, err error) {
+	anyReplica := Get(replicaPrefix).Prefix()
+	anyReplica.Limit, anyReplica.KeysOnly = 1, true
+	run, _, err := a.open(cell)
+	if err != nil {
+		return told, false, err
+	}
+	result, err := run(&Txn{Then: []Op{Get(memoryKey), anyReplica}})
+	if err != nil {
+		return told, false, err
+	}
+	stored := result.Results[0].Value()
+	if decoded, err := decodeMessage[memory](memoryKey, stored); err == nil {
+		told = *decoded
+	}
+	told.epoch, _ = decodeRank(memoryKey, stored) // it is evidence even if it is damaged
+	return told, stored != nil || len(result.Results[1].Pairs) > 0, nil
+}
+
+func (a *Admin) otherCells(own string) []string {
+	return slices.DeleteFunc(slices.Clone(a.cellNames), func(cell string) bool { return cell == own })
 }
 
 // Initialise is Found, and then ListCells.
@@ -170,7 +182,7 @@ func (a *Admin) prepare(unknown func(owner) error) error {
 		}
 		switch {
 		case seen:
-			_, err = o.reopen(a.s, a.global, nil, max(told.epoch, a.mirroredEra()))
+			_, err = o.reopen(a.s, a.global, nil, max(told.epoch, a.mirroredEpoch()))
 		case unanswered != nil:
 			err = fmt.Errorf("it is empty, and only the cells can tell whether it is new: %w", unanswered)
 		default:
@@ -235,26 +247,20 @@ func (a *Admin) Reopen(cell string) (epoch uint64, err error) {
 	}
 	o, highest := owner{a.fleet, cell}, told.epoch
 	if cell == "" {
-		highest = max(highest, a.mirroredEra())
+		highest = max(highest, a.mirroredEpoch())
 	}
 	for range maxTries {
 		old, _, err := readMark(kv)
 		if err == nil && old != nil {
 			highest, err = max(highest, old.epoch), o.check(old)
 		}
-		if err != nil {
+		// Until agents have used the new store, the fleet can be moved back to the one that they have closed.
+		if takenBack := errors.Is(err, ErrLeftBehind) && told.id == movingID; err != nil && !takenBack {
 			return 0, inStore(cell, err)
 		}
 		// A move that was cut short may not have reached every cell.
-		if a.home.apart(told.home) && (old == nil || old.id != restoredID) || told.id == movingID {
-			// Until agents have used the new store, the fleet can be moved back in the same way.
-			if old != nil && told.id != movingID && told.wasHome(a.home) && a.checkHome(old, told) != nil {
-				return 0, a.checkHome(old, told)
-			}
-			if unanswered != nil {
-				return 0, fmt.Errorf("a move of the global store needs every cell's store, and nothing was changed: %w", unanswered)
-			}
-			if highest, err = a.move(told, highest); err != nil {
+		if a.home.apart(told.home) || told.id == movingID {
+			if highest, err = a.moveTo(old, told, highest, unanswered); err != nil {
 				return 0, err
 			}
 			told = memory{}

@@ -112,9 +112,7 @@ func (d *directory) applyLocal(kind, name string, e Event) error {
 			return err
 		}
 		d.sides[cellSide].memory = *told
-		if remote := d.sides[globalSide].link; told.epoch >= remote.told.epoch {
-			remote.told = *told
-		}
+		d.sides[globalSide].link.hear(*told)
 	}
 	return nil
 }

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"slices"
-
 	"cellmend/api"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
@@ -55,9 +53,7 @@ func (d *directory) briefWithoutCell(admin *Admin) {
 			continue
 		}
 		_, told, _ := admin.remembered()
-		if told.epoch >= remote.link.told.epoch {
-			remote.link.told = told // the next probe refuses or reopens a store that contradicts it
-		}
+		remote.link.hear(told)
 		if now, err := remote.link.do(m, &Txn{}); err == nil && told.id != "" && !told.contradicts(m, now.Revision) {
 			break
 		}
@@ -72,7 +68,7 @@ func (d *directory) briefWithoutCell(admin *Admin) {
 func (d *directory) askOtherCells(admin *Admin) {
 	var progress sched.Signal
 	pace := d.sides[cellSide].link.pace
-	others := slices.DeleteFunc(slices.Clone(admin.cellNames), func(cell string) bool { return cell == d.self.GetCell() })
+	others := admin.otherCells(d.self.GetCell())
 	waiting := len(others)
 	for _, cell := range others {
 		d.s.Go(func() {

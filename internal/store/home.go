@@ -59,21 +59,48 @@ func (a *Admin) checkHome(m *storeIdentity, told memory) error {
 	return nil
 }
 
-// move tells every cell of the global store's new home, before that is opened. Each cell's agents then
-// leave the old store, whose epoch is lower, and none reopens it. It returns the epoch that it told them.
-func (a *Admin) move(told memory, highest uint64) (uint64, error) {
-	next := memory{id: movingID, epoch: max(highest, clockEpoch(a.s.Wall())) + 1, home: a.home, left: told.leftFor(a.home)}
-	var failure error
-	sched.Each(a.s, a.cellNames, func(cell string) {
-		run, _, err := a.open(cell)
-		if err == nil {
-			_, err = run(&Txn{Then: []Op{Put(memoryKey, encodeMessage(next.epoch, &next))}})
-		}
-		failure = errors.Join(failure, err)
-	})
-	if failure != nil {
-		return 0, fmt.Errorf("every cell must be told of the move, so run it again, or with the old configuration to go back: %w", failure)
+// moveTo is an operator's move of the fleet to the store that has that mark, or is empty.
+// Only a restored copy does without the cells that do not answer, since a region may have been lost with them.
+func (a *Admin) moveTo(m *storeIdentity, told memory, highest uint64, unanswered error) (uint64, error) {
+	restored := m != nil && m.id == restoredID
+	if err := a.checkHome(m, told); err != nil && m != nil && told.id != movingID && told.wasHome(a.home) {
+		return 0, err
 	}
-	a.s.Sleep(a.timing.Store().AgentLease()) // the old store's locks
-	return next.epoch, nil
+	if unanswered != nil && !restored {
+		return 0, fmt.Errorf("a move of the global store needs every cell's store, and nothing was changed: %w", unanswered)
+	}
+	epoch, missed := a.move(told, highest)
+	if missed != nil && !restored {
+		return 0, fmt.Errorf("every cell must be told of the move, so run it again, or with the old configuration to go back: %w", missed)
+	}
+	return epoch, nil
+}
+
+// move tells every cell of the global store's new home, before that is opened. The first agent of the old store
+// to hear of it closes that store. It returns the epoch that it told them, and the error of those that it missed.
+func (a *Admin) move(told memory, highest uint64) (epoch uint64, missed error) {
+	next := memory{id: movingID, epoch: max(highest, clockEpoch(a.s.Wall())) + 1, home: a.home, left: told.leftFor(a.home)}
+	if told.id == movingID && !a.home.apart(told.home) && told.epoch >= highest {
+		next.epoch = told.epoch // another has begun the same move, and may be about to open the store
+	}
+	// An agent that has lost its cell's store finds that out within its lease, and asks the others.
+	heard := a.s.Now()
+	sched.Each(a.s, a.cellNames, func(cell string) {
+		if err := a.tell(cell, next); err != nil {
+			missed = errors.Join(missed, err)
+		} else {
+			heard = a.s.Now().Add(a.timing.Store().AgentLease())
+		}
+	})
+	a.s.Sleep(max(heard.Sub(a.s.Now()), 0))
+	return next.epoch, missed
+}
+
+// tell gives a cell a memory of the global store, unless it has a later one.
+func (a *Admin) tell(cell string, m memory) error {
+	run, _, err := a.open(cell)
+	if err == nil {
+		_, err = run(&Txn{Then: []Op{unlessAtLeast(memoryKey, m.epoch+1, Put(memoryKey, encodeMessage(m.epoch, &m)))}})
+	}
+	return err
 }

@@ -75,7 +75,7 @@ type link struct {
 	mark *storeIdentity
 	// seen is this process's memory of the store, told its cell's, and attested the latest that a host has kept.
 	seen, told, attested memory
-	// reported is the era and home of the store that an agent of another region uses.
+	// reported is the store that an agent of another region uses, if that is ahead of this one.
 	reported memory
 	// spoiled is the id of a mark under which the store was found to have gone
 	// backward, and floor an epoch that the evidence showed.
@@ -86,6 +86,8 @@ type link struct {
 	whyDisowned error
 	// home is where this process has the global store.
 	home home
+	// fleet reaches every cell's store. It is set for an agent's global store.
+	fleet *Admin
 
 	lease   *lease
 	present bool
@@ -283,9 +285,10 @@ func (l *link) verify(asWrite bool) error {
 	return ErrReopening
 }
 
-// usable reports whether a store is open, and is not known to have gone backward or to have missed an era.
+// usable reports whether a store is open, and is not known to have gone backward, missed an era or been superseded.
 func (l *link) usable(found *storeIdentity) bool {
-	return found != nil && found.id != restoredID && found.id != l.spoiled && shard.Era(found.epoch) >= shard.Era(l.highestEpoch())
+	return found != nil && found.id != restoredID && found.id != l.spoiled &&
+		shard.Era(found.epoch) >= shard.Era(l.highestEpoch()) && !l.superseded(found)
 }
 
 func (l *link) memories() []memory { return []memory{l.seen, l.told, l.attested} }
@@ -366,20 +369,20 @@ func (l *link) reopen(found *storeIdentity) error {
 		l.seen, l.spoiled = memory{}, "" // it takes the store as it is now, and registers again
 		return nil
 	}
-	if l.leftBehind(found) {
-		return l.abandon(found)
+	if l.superseded(found) {
+		return l.close(found)
 	}
-	// A restore is an operator's act, and begins by stopping the store that there was.
-	if l.home.apart(l.told.home) && (found == nil || found.id != restoredID) {
-		return errElsewhere(l.told.home)
-	}
-	used, highest := found != nil || l.seen.id != "" || l.told.id != "", l.highestEpoch()
+	used := found != nil || l.seen.id != "" || l.told.id != ""
 	if l.used != nil {
 		known, _ := l.used()
 		if used = used || known; !used {
 			return ErrUninitialised
 		}
+		if err := l.claimHome(found); err != nil {
+			return err
+		}
 	}
+	highest := l.highestEpoch()
 	if found != nil {
 		highest = max(highest, found.epoch)
 	}

@@ -12,7 +12,7 @@ func (d *directory) Orders(shards []string) *api.Orders {
 	global := d.sides[globalSide].link
 	orders := &api.Orders{OriginId: d.fleetID, Holds: d.Holds()}
 	if known := newer(global.attested, global.seen); known.id != "" {
-		orders.GlobalStore = bytesOf(&memory{id: known.id, epoch: known.epoch, latest: known.latest})
+		orders.GlobalStore = bytesOf(&memory{id: known.id, epoch: known.epoch, home: known.home, latest: known.latest})
 	}
 	for _, name := range shards {
 		if spec := d.Spec(name); spec != nil {

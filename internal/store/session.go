@@ -64,9 +64,9 @@ func Join(o Options) *Session {
 	c.history = &historyWriter{link: local, batcher: c.batcher, holder: holder}
 	g := &global{
 		link: remote, batcher: newTxnBatcher(remote, cmp.Or(o.InFlight, globalInFlight), cmp.Or(o.Pack, globalPack)), holder: holder,
-		directory: d, admin: NewAdmin(s, o.Fleet, o.Global, o.Cells),
+		directory: d, admin: NewAdmin(s, o.Fleet, o.Global, o.Cells).At(o.GlobalAt),
 	}
-	g.admin.timing = policy
+	g.admin.timing, remote.fleet = policy, g.admin
 	local.onChange = func() {
 		c.batcher.linkChanged()
 		d.sides[cellSide].linkChanged()
@@ -89,6 +89,10 @@ func Join(o Options) *Session {
 	s.Go(d.remember)
 	s.Go(d.tidy)
 	s.Go(func() { d.briefWithoutCell(g.admin) })
+	if remote.home != "" {
+		s.Go(d.listenForMove)
+		s.Go(d.tellOfMove)
+	}
 	return &Session{d, c, g}
 }
 

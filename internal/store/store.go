@@ -169,9 +169,9 @@ type Global interface {
 	BeginEra() (uint64, error)
 	// AwaitEra waits a little for the store to be up in that era or a later one, and reports whether it is.
 	AwaitEra(era uint64) bool
-	// NoteEra takes another agent's word that the fleet has reached an era. A store
-	// that has had no part in it is refused from then on. It does not yield.
-	NoteEra(era *api.Era)
+	// NoteEra takes another agent's word of its global store, and reports whether that is in a later era,
+	// or is another store that was opened later. This one is then refused. It does not yield.
+	NoteEra(era *api.Era) (ahead bool)
 	// Era is the store's as last seen, for another agent's NoteEra. It does not yield.
 	Era() *api.Era
 	// Vouch notes that the store has forgotten no record after this one. That must have been found out in the

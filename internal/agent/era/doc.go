@@ -3,7 +3,7 @@
 // Such a region can be whole in itself, with its own primaries, followers, agents and global store, so nothing there
 // has a reason to ask the site. The news therefore travels in two ways, either of which is enough:
 //
-//   - Each agent asks an agent of every other region for the fleet's era. If that is later than its own store's, it
+//   - Each agent asks an agent of every other region about its global store. If that is ahead of its own, it
 //     refuses the store and takes the new records. This reaches replicas that the site has never heard of.
 //   - The site's agents show the record to each member of the old cohort. This needs no agent in the old region.
 //

@@ -85,7 +85,7 @@ func (m *Messenger) askOtherRegions() {
 	})
 }
 
-// catchUpWith takes another agent's records, if its store is in a later era than this one's.
+// catchUpWith takes another agent's records, if its store is ahead of this one's.
 func (m *Messenger) catchUpWith(agent *api.Agent) {
 	ask := func(known []*api.Record) *api.Era {
 		to, answer := transport.Endpoint{Name: agent.GetName(), Addr: agent.GetAddr()}, new(api.Era)
@@ -94,11 +94,9 @@ func (m *Messenger) catchUpWith(agent *api.Agent) {
 		}
 		return answer
 	}
-	era := ask(nil)
-	if era.GetNumber() <= m.Global.Era().GetNumber() {
+	if !m.Global.NoteEra(ask(nil)) {
 		return
 	}
-	m.Global.NoteEra(era)
 	for names := range slices.Chunk(m.watched(), recordsAtOnce) {
 		known := make([]*api.Record, len(names))
 		for i, name := range names {
