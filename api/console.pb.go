@@ -3303,6 +3303,104 @@ func (x *ObeyRequest) GetHold() *Hold {
 	return nil
 }
 
+// HoldOverRequest asks another agent whether a hold's time is up. It is answered with a HoldOver.
+type HoldOverRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fleet         string                 `protobuf:"bytes,1,opt,name=fleet,proto3" json:"fleet,omitempty"`
+	Hold          *Hold                  `protobuf:"bytes,2,opt,name=hold,proto3" json:"hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldOverRequest) Reset() {
+	*x = HoldOverRequest{}
+	mi := &file_console_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldOverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldOverRequest) ProtoMessage() {}
+
+func (x *HoldOverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_console_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldOverRequest.ProtoReflect.Descriptor instead.
+func (*HoldOverRequest) Descriptor() ([]byte, []int) {
+	return file_console_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *HoldOverRequest) GetFleet() string {
+	if x != nil {
+		return x.Fleet
+	}
+	return ""
+}
+
+func (x *HoldOverRequest) GetHold() *Hold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+// HoldOver is one agent's opinion of that.
+type HoldOver struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Over          bool                   `protobuf:"varint,1,opt,name=over,proto3" json:"over,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldOver) Reset() {
+	*x = HoldOver{}
+	mi := &file_console_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldOver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldOver) ProtoMessage() {}
+
+func (x *HoldOver) ProtoReflect() protoreflect.Message {
+	mi := &file_console_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldOver.ProtoReflect.Descriptor instead.
+func (*HoldOver) Descriptor() ([]byte, []int) {
+	return file_console_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *HoldOver) GetOver() bool {
+	if x != nil {
+		return x.Over
+	}
+	return false
+}
+
 // HoldOutcome says how far a hold got.
 type HoldOutcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3324,7 +3422,7 @@ type HoldOutcome struct {
 
 func (x *HoldOutcome) Reset() {
 	*x = HoldOutcome{}
-	mi := &file_console_proto_msgTypes[37]
+	mi := &file_console_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3336,7 +3434,7 @@ func (x *HoldOutcome) String() string {
 func (*HoldOutcome) ProtoMessage() {}
 
 func (x *HoldOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[37]
+	mi := &file_console_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3349,7 +3447,7 @@ func (x *HoldOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldOutcome.ProtoReflect.Descriptor instead.
 func (*HoldOutcome) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{37}
+	return file_console_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HoldOutcome) GetHold() *Hold {
@@ -3413,7 +3511,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_console_proto_msgTypes[38]
+	mi := &file_console_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3523,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[38]
+	mi := &file_console_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3536,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{38}
+	return file_console_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DrainRequest) GetScope() string {
@@ -3470,7 +3568,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_console_proto_msgTypes[39]
+	mi := &file_console_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3580,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[39]
+	mi := &file_console_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3593,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{39}
+	return file_console_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Drain) GetShards() []string {
@@ -3537,7 +3635,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_console_proto_msgTypes[40]
+	mi := &file_console_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3647,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[40]
+	mi := &file_console_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3660,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{40}
+	return file_console_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Notice) GetFleet() string {
@@ -3593,7 +3691,7 @@ type NoteRequest struct {
 
 func (x *NoteRequest) Reset() {
 	*x = NoteRequest{}
-	mi := &file_console_proto_msgTypes[41]
+	mi := &file_console_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3605,7 +3703,7 @@ func (x *NoteRequest) String() string {
 func (*NoteRequest) ProtoMessage() {}
 
 func (x *NoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[41]
+	mi := &file_console_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3618,7 +3716,7 @@ func (x *NoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteRequest.ProtoReflect.Descriptor instead.
 func (*NoteRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{41}
+	return file_console_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NoteRequest) GetAsker() *Asker {
@@ -3911,7 +4009,12 @@ const file_console_proto_rawDesc = "" +
 	"\v_if_version\"J\n" +
 	"\vObeyRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12%\n" +
-	"\x04hold\x18\x02 \x01(\v2\x11.cellmend.v1.HoldR\x04hold\"\x92\x02\n" +
+	"\x04hold\x18\x02 \x01(\v2\x11.cellmend.v1.HoldR\x04hold\"N\n" +
+	"\x0fHoldOverRequest\x12\x14\n" +
+	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12%\n" +
+	"\x04hold\x18\x02 \x01(\v2\x11.cellmend.v1.HoldR\x04hold\"\x1e\n" +
+	"\bHoldOver\x12\x12\n" +
+	"\x04over\x18\x01 \x01(\bR\x04over\"\x92\x02\n" +
 	"\vHoldOutcome\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.cellmend.v1.HoldR\x04hold\x12\x16\n" +
 	"\x06stored\x18\x02 \x03(\tR\x06stored\x12)\n" +
@@ -3973,7 +4076,7 @@ func file_console_proto_rawDescGZIP() []byte {
 }
 
 var file_console_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_console_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_console_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_console_proto_goTypes = []any{
 	(Condition)(0),             // 0: cellmend.v1.Condition
 	(Health)(0),                // 1: cellmend.v1.Health
@@ -4016,97 +4119,100 @@ var file_console_proto_goTypes = []any{
 	(*ReplaceRequest)(nil),     // 38: cellmend.v1.ReplaceRequest
 	(*HoldRequest)(nil),        // 39: cellmend.v1.HoldRequest
 	(*ObeyRequest)(nil),        // 40: cellmend.v1.ObeyRequest
-	(*HoldOutcome)(nil),        // 41: cellmend.v1.HoldOutcome
-	(*DrainRequest)(nil),       // 42: cellmend.v1.DrainRequest
-	(*Drain)(nil),              // 43: cellmend.v1.Drain
-	(*Notice)(nil),             // 44: cellmend.v1.Notice
-	(*NoteRequest)(nil),        // 45: cellmend.v1.NoteRequest
-	nil,                        // 46: cellmend.v1.Digest.StoreMembersEntry
-	(*Status)(nil),             // 47: cellmend.v1.Status
-	(*Declared)(nil),           // 48: cellmend.v1.Declared
-	(*Backups)(nil),            // 49: cellmend.v1.Backups
-	(*StoreHealth)(nil),        // 50: cellmend.v1.StoreHealth
-	(*Fault)(nil),              // 51: cellmend.v1.Fault
-	(*Sighting)(nil),           // 52: cellmend.v1.Sighting
-	(*Host)(nil),               // 53: cellmend.v1.Host
-	(*Machine)(nil),            // 54: cellmend.v1.Machine
-	(*Hold)(nil),               // 55: cellmend.v1.Hold
-	(Mode)(0),                  // 56: cellmend.v1.Mode
-	(*Policy)(nil),             // 57: cellmend.v1.Policy
-	(*Inspection)(nil),         // 58: cellmend.v1.Inspection
-	(*Repair)(nil),             // 59: cellmend.v1.Repair
-	(*Position)(nil),           // 60: cellmend.v1.Position
-	(*Member)(nil),             // 61: cellmend.v1.Member
-	(HoldKind)(0),              // 62: cellmend.v1.HoldKind
+	(*HoldOverRequest)(nil),    // 41: cellmend.v1.HoldOverRequest
+	(*HoldOver)(nil),           // 42: cellmend.v1.HoldOver
+	(*HoldOutcome)(nil),        // 43: cellmend.v1.HoldOutcome
+	(*DrainRequest)(nil),       // 44: cellmend.v1.DrainRequest
+	(*Drain)(nil),              // 45: cellmend.v1.Drain
+	(*Notice)(nil),             // 46: cellmend.v1.Notice
+	(*NoteRequest)(nil),        // 47: cellmend.v1.NoteRequest
+	nil,                        // 48: cellmend.v1.Digest.StoreMembersEntry
+	(*Status)(nil),             // 49: cellmend.v1.Status
+	(*Declared)(nil),           // 50: cellmend.v1.Declared
+	(*Backups)(nil),            // 51: cellmend.v1.Backups
+	(*StoreHealth)(nil),        // 52: cellmend.v1.StoreHealth
+	(*Fault)(nil),              // 53: cellmend.v1.Fault
+	(*Sighting)(nil),           // 54: cellmend.v1.Sighting
+	(*Host)(nil),               // 55: cellmend.v1.Host
+	(*Machine)(nil),            // 56: cellmend.v1.Machine
+	(*Hold)(nil),               // 57: cellmend.v1.Hold
+	(Mode)(0),                  // 58: cellmend.v1.Mode
+	(*Policy)(nil),             // 59: cellmend.v1.Policy
+	(*Inspection)(nil),         // 60: cellmend.v1.Inspection
+	(*Repair)(nil),             // 61: cellmend.v1.Repair
+	(*Position)(nil),           // 62: cellmend.v1.Position
+	(*Member)(nil),             // 63: cellmend.v1.Member
+	(HoldKind)(0),              // 64: cellmend.v1.HoldKind
 }
 var file_console_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Glance.condition:type_name -> cellmend.v1.Condition
-	47, // 1: cellmend.v1.Glance.status:type_name -> cellmend.v1.Status
-	48, // 2: cellmend.v1.Glance.declared:type_name -> cellmend.v1.Declared
-	49, // 3: cellmend.v1.Glance.backups:type_name -> cellmend.v1.Backups
+	49, // 1: cellmend.v1.Glance.status:type_name -> cellmend.v1.Status
+	50, // 2: cellmend.v1.Glance.declared:type_name -> cellmend.v1.Declared
+	51, // 3: cellmend.v1.Glance.backups:type_name -> cellmend.v1.Backups
 	7,  // 4: cellmend.v1.Glance.far_lag:type_name -> cellmend.v1.FarLag
-	50, // 5: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
-	50, // 6: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
+	52, // 5: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
+	52, // 6: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
 	6,  // 7: cellmend.v1.Digest.replicas:type_name -> cellmend.v1.Glance
-	51, // 8: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
-	52, // 9: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
-	53, // 10: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
-	46, // 11: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
+	53, // 8: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
+	54, // 9: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
+	55, // 10: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
+	48, // 11: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
 	9,  // 12: cellmend.v1.Digest.store_cuts:type_name -> cellmend.v1.StoreCut
-	54, // 13: cellmend.v1.Digest.machines:type_name -> cellmend.v1.Machine
-	55, // 14: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
+	56, // 13: cellmend.v1.Digest.machines:type_name -> cellmend.v1.Machine
+	57, // 14: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
 	1,  // 15: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
 	15, // 16: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
 	7,  // 17: cellmend.v1.CellLine.far_lag:type_name -> cellmend.v1.FarLag
-	54, // 18: cellmend.v1.CellLine.machines:type_name -> cellmend.v1.Machine
+	56, // 18: cellmend.v1.CellLine.machines:type_name -> cellmend.v1.Machine
 	2,  // 19: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
 	3,  // 20: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
-	56, // 21: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
-	57, // 22: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
+	58, // 21: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
+	59, // 22: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
 	21, // 23: cellmend.v1.GroupLine.backups:type_name -> cellmend.v1.GroupBackups
-	51, // 24: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
+	53, // 24: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
 	23, // 25: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
 	14, // 26: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
 	16, // 27: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
 	17, // 28: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
 	20, // 29: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
 	22, // 30: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
-	55, // 31: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
+	57, // 31: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
 	13, // 32: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
 	18, // 33: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
 	19, // 34: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
 	25, // 35: cellmend.v1.Overview.gateways:type_name -> cellmend.v1.GatewayLine
 	2,  // 36: cellmend.v1.GatewayLine.reach:type_name -> cellmend.v1.Reach
 	1,  // 37: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
-	58, // 38: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
+	60, // 38: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
 	22, // 39: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
-	55, // 40: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
-	50, // 41: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
+	57, // 40: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
+	52, // 41: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
 	6,  // 42: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
 	29, // 43: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
 	29, // 44: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
 	29, // 45: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
 	29, // 46: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
 	31, // 47: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
-	59, // 48: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
+	61, // 48: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
 	34, // 49: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
-	60, // 50: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
-	61, // 51: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
+	62, // 50: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
+	63, // 51: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
 	34, // 52: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
 	36, // 53: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
 	34, // 54: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
 	34, // 55: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
-	62, // 56: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
-	55, // 57: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
-	55, // 58: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
-	22, // 59: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
-	59, // 60: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
-	34, // 61: cellmend.v1.NoteRequest.asker:type_name -> cellmend.v1.Asker
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	64, // 56: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
+	57, // 57: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
+	57, // 58: cellmend.v1.HoldOverRequest.hold:type_name -> cellmend.v1.Hold
+	57, // 59: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
+	22, // 60: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
+	61, // 61: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
+	34, // 62: cellmend.v1.NoteRequest.asker:type_name -> cellmend.v1.Asker
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_console_proto_init() }
@@ -4128,7 +4234,7 @@ func file_console_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_console_proto_rawDesc), len(file_console_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

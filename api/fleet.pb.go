@@ -787,8 +787,10 @@ type Hold struct {
 	Reason      string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	By          string `protobuf:"bytes,6,opt,name=by,proto3" json:"by,omitempty"`
 	SinceUnixMs int64  `protobuf:"varint,7,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
-	// 0: until released.
+	// When it ends, by the clock of the agent that took it. 0: until released.
 	UntilUnixMs int64 `protobuf:"varint,8,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	// How long it lasts. The agents count that, and then release it. A hold that states only its end goes by each agent's wall clock.
+	ForMs int64 `protobuf:"varint,9,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
 	// In a drain: how long each open transaction may still take when its primary moves. Zero means the default.
 	GraceMs       uint32 `protobuf:"varint,40,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -877,6 +879,13 @@ func (x *Hold) GetSinceUnixMs() int64 {
 func (x *Hold) GetUntilUnixMs() int64 {
 	if x != nil {
 		return x.UntilUnixMs
+	}
+	return 0
+}
+
+func (x *Hold) GetForMs() int64 {
+	if x != nil {
+		return x.ForMs
 	}
 	return 0
 }
@@ -1189,7 +1198,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04addr\x18\x03 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05build\x18\x04 \x01(\tR\x05build\x12\x16\n" +
 	"\x06awaits\x18\x05 \x03(\tR\x06awaits\x12\x14\n" +
-	"\x05level\x18\x14 \x01(\rR\x05level\"\x88\x02\n" +
+	"\x05level\x18\x14 \x01(\rR\x05level\"\x9f\x02\n" +
 	"\x04Hold\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.cellmend.v1.HoldKindR\x04kind\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x18\n" +
@@ -1198,7 +1207,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x0e\n" +
 	"\x02by\x18\x06 \x01(\tR\x02by\x12\"\n" +
 	"\rsince_unix_ms\x18\a \x01(\x03R\vsinceUnixMs\x12\"\n" +
-	"\runtil_unix_ms\x18\b \x01(\x03R\vuntilUnixMs\x12\x19\n" +
+	"\runtil_unix_ms\x18\b \x01(\x03R\vuntilUnixMs\x12\x15\n" +
+	"\x06for_ms\x18\t \x01(\x03R\x05forMs\x12\x19\n" +
 	"\bgrace_ms\x18( \x01(\rR\agraceMs\"2\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +

@@ -191,6 +191,7 @@ func (m *Hold) CloneVT() *Hold {
 	r.By = m.By
 	r.SinceUnixMs = m.SinceUnixMs
 	r.UntilUnixMs = m.UntilUnixMs
+	r.ForMs = m.ForMs
 	r.GraceMs = m.GraceMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -549,6 +550,9 @@ func (this *Hold) EqualVT(that *Hold) bool {
 		return false
 	}
 	if this.UntilUnixMs != that.UntilUnixMs {
+		return false
+	}
+	if this.ForMs != that.ForMs {
 		return false
 	}
 	if this.GraceMs != that.GraceMs {
@@ -1253,6 +1257,11 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.ForMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForMs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.UntilUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilUnixMs))
 		i--
@@ -1774,6 +1783,9 @@ func (m *Hold) SizeVT() (n int) {
 	}
 	if m.UntilUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilUnixMs))
+	}
+	if m.ForMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForMs))
 	}
 	if m.GraceMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GraceMs))
@@ -3614,6 +3626,25 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UntilUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForMs", wireType)
+			}
+			m.ForMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

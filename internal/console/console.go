@@ -84,6 +84,7 @@ type Console struct {
 	summary   summary
 	outages   outages
 	ages      ages
+	holdClock holdClock
 	// draining lets one drain through at a time, since the stores would turn the others back.
 	draining *sched.Limiter
 }
@@ -108,6 +109,8 @@ func New(options Options) *Console {
 	c.Sched.Go(c.keepGreeting)
 	c.Sched.Go(c.keepOutages)
 	c.Sched.Go(c.ages.keep)
+	c.holdClock.console = c
+	c.Sched.Go(c.holdClock.keep)
 	return c
 }
 
@@ -137,6 +140,7 @@ func (c *Console) Register(mux *transport.Mux) {
 	transport.Handle(mux, anyone(c.digest), agent)
 	transport.Handle(mux, anyone(c.cellHistory), agent)
 	transport.Handle(mux, anyone(c.obey), agent)
+	transport.Handle(mux, anyone(c.holdClock.answer), agent)
 }
 
 // anyone adapts a handler whose answer does not depend on who asks.

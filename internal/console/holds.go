@@ -10,6 +10,7 @@ import (
 	"cellmend/internal/config"
 	"cellmend/internal/repair"
 	"cellmend/internal/shard"
+	"cellmend/internal/store"
 	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 )
@@ -60,7 +61,7 @@ func (c *Console) hold(from transport.Peer, request *api.HoldRequest) (*api.Hold
 			Reason: request.GetReason(), By: by, SinceUnixMs: now.UnixMilli(), GraceMs: request.GetGraceMs(),
 		}
 		if request.GetForMs() > 0 {
-			hold.UntilUnixMs = now.UnixMilli() + request.GetForMs()
+			hold.ForMs, hold.UntilUnixMs = request.GetForMs(), now.UnixMilli()+request.GetForMs()
 		}
 		if err := c.checkHold(request, hold, entry); err != nil {
 			return nil, nil, err
@@ -117,7 +118,7 @@ func (c *Console) impose(hold *api.Hold) (*api.HoldOutcome, error) {
 	wasInForce := repair.InForce(c.newest(hold), c.Sched.Wall())
 	for range rounds {
 		hold = hold.CloneVT()
-		hold.Version = max(hold.GetVersion(), c.newest(hold).GetVersion()+1)
+		hold.Version = max(hold.GetVersion(), store.NextHoldVersion(c.newest(hold).GetVersion()))
 		missed, _ := c.Stores.PutHold(hold) // if it fails, every store is listed as missed
 		outcome := c.spread(hold, missed)
 		if c.newest(hold).EqualVT(hold) {
@@ -196,6 +197,7 @@ func (c *Console) obey(request *api.ObeyRequest) (*api.Hold, error) {
 		return nil, api.Refuse(api.Code_CODE_INVALID, "the hold has no scope")
 	}
 	c.Directory.LearnHold(request.GetHold())
+	c.holdClock.witness(request.GetHold())
 	c.Agent.Obey(request.GetHold())
 	return c.newest(request.GetHold()), nil
 }

@@ -28,9 +28,9 @@ func IndexHolds(holds ...*api.Hold) Holds {
 	return func(kind api.HoldKind, scope string) *api.Hold { return index[key{kind, scope}] }
 }
 
-// InForce reports whether there is a hold, and it is neither released nor expired.
+// InForce reports whether there is a hold, and it is neither released nor expired. One that the agents count ends only by a release.
 func InForce(h *api.Hold, now time.Time) bool {
-	return h != nil && !h.GetReleased() && (h.GetUntilUnixMs() == 0 || h.GetUntilUnixMs() > now.UnixMilli())
+	return h != nil && !h.GetReleased() && (h.Counted() || h.GetUntilUnixMs() == 0 || h.GetUntilUnixMs() > now.UnixMilli())
 }
 
 // scopes lists those that take in a replica of a shard, the widest first.

@@ -89,6 +89,7 @@ type directory struct {
 
 	subscribers     []func(shard string)
 	holdSubscribers []func(*api.Hold)
+	holdReplaced    sched.Signal
 	// stirred is set while a change that belongs to no shard is still to be announced.
 	stirred bool
 }
@@ -282,6 +283,7 @@ func (d *directory) LearnHold(hold *api.Hold) {
 }
 
 func (d *directory) holdChanged(f *fact) {
+	d.timeHold(f)
 	for _, changed := range d.holdSubscribers {
 		changed(valueOf[api.Hold](f))
 	}

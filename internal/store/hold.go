@@ -57,7 +57,7 @@ func (a *Admin) PutHold(hold *api.Hold) (missed []string, err error) {
 	}
 
 	await(&read)
-	hold.Version = max(hold.GetVersion(), a.nextVersion(highest))
+	hold.Version = max(hold.GetVersion(), NextHoldVersion(highest), a.nextVersion(highest))
 	op := unlessAtLeast(key, hold.GetVersion(), Put(key, encodeMessage(hold.GetVersion(), hold)))
 	put = &op
 	progress.Broadcast()

@@ -1,0 +1,60 @@
+package console
+
+import (
+	"net"
+	"slices"
+
+	"cellmend/api"
+	"cellmend/internal/store"
+	"cellmend/internal/timing"
+)
+
+// holdClock ends a hold on time though every agent has restarted under it, and so has begun to count anew.
+// Only wall clocks can tell its age then. Any one of those may be wrong, so every agent that answers must agree.
+type holdClock struct {
+	console *Console
+	// witnessed has the holds that this agent has counted since they were given.
+	witnessed []*api.Hold
+}
+
+func (h *holdClock) witness(hold *api.Hold) {
+	h.witnessed = slices.DeleteFunc(append(h.witnessed, hold), func(old *api.Hold) bool { return !old.Counted() || !h.console.newest(old).EqualVT(old) })
+}
+
+// looksOver reports whether the wall clock is past a hold's end, and this agent has no better measure.
+func (h *holdClock) looksOver(hold *api.Hold) bool {
+	return hold.GetUntilUnixMs() <= h.console.Sched.Wall().UnixMilli() && !slices.ContainsFunc(h.witnessed, hold.EqualVT)
+}
+
+func (h *holdClock) answer(request *api.HoldOverRequest) (*api.HoldOver, error) {
+	return &api.HoldOver{Over: h.looksOver(request.GetHold())}, h.console.checkFleet(request.GetFleet())
+}
+
+func (h *holdClock) keep() {
+	for c := h.console; ; c.Sched.Sleep(timing.Default().Pause) {
+		for _, hold := range c.Directory.Holds() {
+			if hold.Counted() && h.looksOver(hold) && h.othersAgree(hold) {
+				c.Directory.LearnHold(store.EndOf(hold))
+			}
+		}
+	}
+}
+
+// othersAgree needs the clocks of two machines, unless the fleet has only one.
+func (h *holdClock) othersAgree(hold *api.Hold) bool {
+	c, request := h.console, &api.HoldOverRequest{Fleet: h.console.Config.Fleet, Hold: hold}
+	type machine struct{ cell, addr string }
+	clocks, everyone := map[machine]bool{}, true
+	ask := func(p *peer) (*api.HoldOver, error) { return call(c, p, request, peerTimeout(), h.answer) }
+	for _, r := range askAgents(c, patience, patience, ask) {
+		switch addr, _, _ := net.SplitHostPort(r.peer.at.Addr); { // the configuration has been checked
+		case r.err != nil:
+			everyone = false
+		case r.answer.GetOver():
+			clocks[machine{r.peer.cell, addr}] = true
+		default:
+			return false
+		}
+	}
+	return everyone || len(clocks) > 1
+}
