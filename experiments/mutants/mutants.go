@@ -118,7 +118,9 @@ func mutants() []mutant {
 			{"internal/agent/site.go", "request.GetEra() <= shard.Era(", "request.GetEra() < shard.Era("},
 		}},
 		{"left-behind", "the refusal of a store that missed an era: it is reopened", []edit{
-			{"internal/store/link.go", "if l.leftBehind(found) {", "if false {"},
+			{"internal/store/superseded.go", "case l.missedEra(found):", "case false:"},
+			{"internal/store/home.go", `return h != "" && other != "" &&`, "return false &&"},
+			{"internal/store/superseded.go", "case found != nil && unanswered", "case false && unanswered"},
 		}},
 		{"fork", "the fork in a promotion's record, by which an abandoned log is kept", []edit{
 			{"internal/shard/site.go", "if end.Term < fork.GetTerm() &&", "if false &&"},
