@@ -110,9 +110,18 @@ func (d door) testExecOfText(t *testing.T) {
 	expectWords(t, run(true, "--name", "role", "--role", "app", "--command", "rollback; select current_user"), "s0001\tapp")
 
 	// It fails before it has left its transaction, so it can simply be repeated.
-	early := []string{"--name", "early", "--role", "app", "--command", "select 1/0; rollback"}
-	expectWords(t, run(false, early...), "division by zero")
-	expectWords(t, run(false, early...), "division by zero")
+	for _, as := range [][]string{nil, {"--role", "app"}} {
+		early := append([]string{"--name", "early", "--command", "select 1/0; rollback"}, as...)
+		expectWords(t, run(false, early...), "division by zero")
+		expectWords(t, run(false, early...), "division by zero")
+	}
+
+	// What is put off until the commit runs as the script's role too.
+	run(true, "--name", "deferred", "--role", "app", "--command", `create table late (who name);
+		create function sign() returns trigger language plpgsql as $$begin update late set who = current_user; return null; end$$;
+		create constraint trigger sign after insert on late initially deferred for each row execute function sign();
+		insert into late default values`)
+	expectWords(t, run(true, "--command", "table late"), "s0001\tapp")
 }
 
 // testExecInterrupted has scripts wait for a lock that only a failover takes away.

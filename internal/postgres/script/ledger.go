@@ -19,6 +19,8 @@ const (
 	finishEntry = `insert into cellmend.scripts values ($1, $2, pg_catalog.now())
 		on conflict (name) do update set digest = excluded.digest, finished = excluded.finished`
 	dropEntry = "delete from cellmend.scripts where name = $1"
+	findRoles = "select session_user, pg_catalog.current_setting('role')"
+	takeRoles = "select pg_catalog.set_config('session_authorization', $1, false), pg_catalog.set_config('role', $2, false)"
 )
 
 const (
@@ -99,9 +101,11 @@ func (r *shardRun) runRecorded(in *session, version string) (Result, error) {
 		in.do("begin")
 	}
 	result := r.execute(in)
+	was := in.ask(findRoles)
 	in.do("reset session authorization; reset role; reset synchronous_commit")
-	in.ask(finishEntry, r.Name, r.digest())
-	if in.conn.TxStatus() != 'I' {
+	if in.ask(finishEntry, r.Name, r.digest()); in.err == nil && in.conn.TxStatus() != 'I' {
+		// Deferred triggers and held cursors run in the commit.
+		in.ask(takeRoles, string(was[0][0]), string(was[0][1]))
 		in.do("commit")
 	}
 	switch {
