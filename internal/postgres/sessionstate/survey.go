@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"hash"
-	"regexp"
 	"strconv"
 	"strings"
 
@@ -32,9 +31,6 @@ var (
 	errOtherCode      = errors.New("a function, view, policy or trigger of its database has changed since it logged in, and may have set anything")
 	errOtherDefaults  = errors.New("the default settings of its role or database have changed since it logged in")
 )
-
-// hasMoment matches SQL with a literal that may become a time when the statement is prepared.
-var hasMoment = regexp.MustCompile(`(?i)['"$[({,]\s*(?:now|today|tomorrow|yesterday)[\s\d:]*['"$\])},]`)
 
 // Fate is what a server did with a message.
 type Fate int
@@ -191,7 +187,7 @@ func (s *Survey) takeStatement(st statement) error {
 	switch {
 	case s.tracker.readsOtherwise && hasSensitiveLiteral.MatchString(st.text):
 		return errReadsOtherwise
-	case hasMoment.MatchString(st.text):
+	case hasMoment(st.text):
 		return errOfItsMoment
 	case st.inSQL && !beginsWithPrepare.MatchString(st.text):
 		return errManyCommands

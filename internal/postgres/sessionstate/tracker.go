@@ -20,6 +20,9 @@ var hasSensitiveLiteral = regexp.MustCompile(`(?i)^[^']*(?:'[^']*'[^']*)*'[^']*(
 var staysSynchronous = regexp.MustCompile(`(?:show +|reset +|current_setting *\( *')synchronous_commit` +
 	`|synchronous_commit(?:\s*=|\s+to|'\s*,)\s*'?(?:on|true|remote_write|remote_apply|default)\b`)
 
+// voidType is how a Parse declares a parameter that the server drops from a call, so that the next takes its place.
+var voidType = binary.BigEndian.AppendUint32(nil, 2278)
+
 // Tracker follows one client's requests. The zero value is a new session's.
 type Tracker struct {
 	names names
@@ -156,6 +159,9 @@ func (t *Tracker) takeParse(body []byte, last bool) {
 		t.naming = map[string][]parameter{t.statement: naming}
 	case !slices.Equal(naming, t.naming[t.statement]):
 		t.naming[t.statement] = append(t.naming[t.statement], naming...)
+	}
+	if t.naming[t.statement] != nil && bytes.Contains(body, voidType) {
+		t.names.unknowable = errComputedName
 	}
 }
 

@@ -92,6 +92,15 @@ func TestOnlyTheParametersOfSetConfigAreTakenForNames(t *testing.T) {
 	}
 }
 
+func TestAVoidParameterLeavesTheNameOfASettingUnknown(t *testing.T) {
+	const void, varchar = 2278, 1043
+	for query, want := range map[string]string{"select * from set_config($1,$2,$3,$4) as result": "stays", "select * from lower($1,$2) as result": ""} {
+		if got := new(Tracker).send(3, &pgproto3.Parse{Query: query, ParameterOIDs: []uint32{void, varchar}}).summary(); got != want {
+			t.Errorf("%q gave %q, want %q", query, got, want)
+		}
+	}
+}
+
 func TestOnlyWhatMayTurnSynchronousCommitOffKeepsASession(t *testing.T) {
 	for query, want := range map[string]bool{
 		"set synchronous_commit = on; show synchronous_commit":            false,
