@@ -53,6 +53,8 @@ type parameter struct {
 // names has what may be the custom settings of a session.
 type names struct {
 	found map[string]scope
+	// fractions has the numbers that they may have been given.
+	fractions fractions
 	// unknowable is why the session may have something that no survey would find, or nil.
 	unknowable error
 }
@@ -88,8 +90,10 @@ func (n *names) scan(text []byte) (naming []parameter) {
 		switch rest := text[at:]; {
 		case len(rest) == 0 || len(before) > 0 && inWord(before[len(before)-1]):
 		case rest[0] == '_' && !resets:
+			n.fractions.scan(rest)
 			naming = append(naming, n.scanCall(rest)...)
 		case !inWord(rest[0]) && !assignsPlainly(rest):
+			n.fractions.scan(rest)
 			unfinished = n.scanSet(before, rest, resets) || unfinished
 		}
 	}

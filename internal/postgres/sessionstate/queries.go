@@ -25,9 +25,10 @@ select kind, name, value, types from (` + markRows + `) found (kind, name, value
 //
 // Nothing shows where a custom setting's value came from. So each is reset until the survey's transaction ends, and is
 // the session's own if that changes it. Any other is 'configured' if a reload could change it, and otherwise only 'defined'.
-const sessionQuery = signature + `select kind, name, pg_catalog.left(value, $2::pg_catalog.int4), types from (
-	select 'setting', name, setting, '', case name when 'client_encoding' then 0 else 1 end from pg_catalog.pg_settings
-		where source = 'session' and name not in ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')
+const sessionQuery = signature + `with own as (select name, setting, vartype from pg_catalog.pg_settings where source = 'session')
+select kind, name, pg_catalog.left(value, $2::pg_catalog.int4), types from (
+	select 'setting', name, setting, '', case name when 'client_encoding' then 0 else 1 end from own
+		where name not in ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')
 	union all select case when v <> pg_catalog.set_config(n, null, true) then 'setting'
 			when v = '' or exists (select from pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) given,
 					pg_catalog.pg_stat_get_activity(pg_catalog.pg_backend_pid())
@@ -49,6 +50,7 @@ const sessionQuery = signature + `select kind, name, pg_catalog.left(value, $2::
 	union all select 'has', 'a temporary object', '', '', 6 where exists (select from pg_catalog.pg_depend
 		where refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass and refobjid = pg_catalog.pg_my_temp_schema())
 	union all select 'has', 'a temporary slot', '', '', 6 from pg_catalog.pg_get_replication_slots() where active_pid = pg_catalog.pg_backend_pid()
+	union all select 'fraction', name, setting, '', 6 from own where vartype = 'real' and pg_catalog.strpos(name, '.') > 0
 	union all select 'asynchronous', '', '', '', 6 where pg_catalog.current_setting('synchronous_commit') in ('off', 'local')
 	union all ` + markRows + `
 ) found (kind, name, value, types, rank) order by rank, name collate pg_catalog."C"`

@@ -151,6 +151,10 @@ func (s *Survey) takeRow(kind, name, value, types string) error {
 	switch kind {
 	case "has":
 		return errors.New("it has " + name)
+	case "fraction":
+		if !s.tracker.names.fractions.exact(value) {
+			return errors.New("it has set " + name + " to a value that the server may show only rounded")
+		}
 	case "asynchronous":
 		return errAsynchronous
 	case "code":
