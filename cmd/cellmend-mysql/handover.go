@@ -59,6 +59,9 @@ func adoptCommand() *cobra.Command {
 		if m.Running != nil || m.Record != nil {
 			return "", errors.New("the replica has been started: place a new shard under `cellmend hold fleet`, and adopt into that")
 		}
+		if m.CannotFound != nil {
+			return "", m.CannotFound
+		}
 		adoption.From, adoption.To = m.dir, m.home
 		if adoption.Password, err = config.LoadSHA2(passwordFile, m.Name); err != nil {
 			return "", err

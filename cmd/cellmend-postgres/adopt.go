@@ -22,7 +22,7 @@ func adoptCommand(programs *programsFlag) *cobra.Command {
 			out := cmd.OutOrStdout()
 			adoption := adopt.Adoption{
 				Programs: r.programs, ReplicaDir: r.DataDir(), PGData: pgdata, Conninfo: conninfo, Password: password,
-				Started: r.Running != nil, HadTerm: r.Record != nil, Consent: consent, Progress: out,
+				Started: r.Running != nil, HadTerm: r.Record != nil, CannotFound: r.CannotFound, Consent: consent, Progress: out,
 			}
 			defer adoption.Close()
 			if err := adoption.Prepare(cmd.Context()); err != nil {

@@ -24,6 +24,8 @@ type Replica struct {
 	Layout host.Layout
 	// Record is the newest that it has of its shard, or nil if it has been in no term.
 	Record *api.Record
+	// CannotFound is why its shard would not start from its data, or nil.
+	CannotFound error
 	// Running is why it could not be locked. If that is nil, it can't start until Unlock is called.
 	Running error
 	Unlock  func()
@@ -72,18 +74,21 @@ func RunOn(cmd *cobra.Command, run func(r Replica, argument string) error) {
 			r.Unlock = func() { _ = lock.Close() } // nothing was written to it
 		}
 		defer r.Unlock()
-		r.Record = readRecord(r.Layout.PromiseDir(r.Name))
+		r.read()
 		return run(r, args[0])
 	}
 }
 
-// readRecord returns nil if a replica's promise is lost, since its data can still be released.
-func readRecord(promiseDir string) (record *api.Record) {
+// read leaves out what is lost of a replica's promise and its placement, since its data can still be released.
+func (r *Replica) read() {
 	turns := sched.NewReal()
 	defer turns.Stop()
 	_ = turns.Enter(func() { // it has not been stopped
-		promise, _ := promise.Read(disk.NewOS(turns), promiseDir)
-		record = promise.GetRecord()
+		files := disk.NewOS(turns)
+		promise, _ := promise.Read(files, r.Layout.PromiseDir(r.Name))
+		registration, _ := host.Placement(files, r.Layout, r.Name)
+		if r.Record = promise.GetRecord(); registration.GetObserver() {
+			r.CannotFound = fmt.Errorf("%s is an observer, and a shard starts only from a member's data: place a member on this machine", r.Name)
+		}
 	})
-	return record
 }

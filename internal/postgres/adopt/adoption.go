@@ -36,7 +36,9 @@ type Adoption struct {
 	Started bool
 	// HadTerm says that the replica has been in a term of its shard, which then never starts from other data.
 	HadTerm bool
-	Consent survey.Consent
+	// CannotFound is why the shard would not start from this replica's data, which may then only be a standby's.
+	CannotFound error
+	Consent     survey.Consent
 	// Progress takes what an operator should read.
 	Progress io.Writer
 
@@ -92,6 +94,9 @@ func (a *Adoption) prepareAnew(ctx context.Context, earlier *Plan) (err error) {
 	defer conn.Close(ctx)
 	findings := s.Judge(a.Consent)
 	findings.Blocks = append(findings.Blocks, a.obstacles(ctx, s, nil)...)
+	if a.CannotFound != nil && !s.Standby {
+		findings.Blocks = append(findings.Blocks, a.CannotFound.Error())
+	}
 	if earlier != nil && earlier.System == s.System && earlier.Standby == s.Standby {
 		a.plan.Standbys = earlier.Standbys // a standby's primary may have been stopped since
 	} else if s.Standby && s.Source == "" {

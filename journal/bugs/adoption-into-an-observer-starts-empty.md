@@ -1,0 +1,26 @@
+# An adoption into an observer started an empty shard
+
+## Found by
+
+A tester, a model.
+
+## How it showed
+
+The replica on the old primary's machine was an observer. `adopt` said that it was ready. The shard then began empty and writable beside the old server, on PostgreSQL and on MySQL.
+
+## Cause
+
+A shard's first term asks only its members for data, and neither `adopt` looked at what the replica was placed as.
+
+## Fix
+
+Both read the replica's placement, and refuse an observer before anything stops. A PostgreSQL standby can still become one.
+The first term could ask observers too, but the old server would have stopped by then, for a shard that no observer can lead.
+
+## Test
+
+`TestOnlyAMemberCanFoundItsShard`, `TestAnObserverAdoptsOnlyAStandby`, and the case of this name, which failed without the fix. MySQL's refusal has no test of its own.
+
+## Cost
+
+None.
