@@ -22,7 +22,7 @@ func (c *termChange) objection(planned *api.Record) error {
 	if !round.Await(patience, func() bool { return round.Answers.has(id) }) {
 		return &Blocked{Loses: true, Why: id + " must say what a move would leave behind, and does not answer"}
 	}
-	if loss := round.Answers[id].GetUnshared().GetLoss(); loss != "" {
+	if loss := c.leftBehind(round.Answers[id], planned.GetPrimary()); loss != "" {
 		return &Blocked{Loses: true, Why: fmt.Sprintf("%s stays the primary, since %s", id, loss)}
 	}
 	// It has judged by the declaration that it has, whose consent a newer one may end.

@@ -27,7 +27,11 @@ func (unsharedFleet) Reserve(store.Claim) (store.Reservation, error) {
 	return nil, errors.New("it asked for the lock")
 }
 
-func (f unsharedFleet) Call(_ transport.Endpoint, _, answer transport.Message, _ time.Duration) error {
+func (f unsharedFleet) Call(_ transport.Endpoint, question, answer transport.Message, _ time.Duration) error {
+	// Only the primary has any setting but the first.
+	if settings := f.says.GetSettings(); len(settings) > 0 && question.(*api.StatusRequest).GetTarget().GetReplica() != "a1" {
+		f.says = &api.Unshared{Settings: settings[:1]}
+	}
 	answer.(*api.Status).Unshared = cmp.Or(f.says, &api.Unshared{Loss: "it has a cache"})
 	return nil
 }
@@ -64,6 +68,14 @@ func TestADrainIsCheckedThoughNoFollowerStreams(t *testing.T) {
 	}
 	s.expectChange(t, drain, "it has a cache")
 	s.expectChange(t, s.Failover(), "it asked for the lock")
+}
+
+func TestAnOldPrimaryIsMovedOnlyToAFollowerThatHasItsSettings(t *testing.T) {
+	s := serving("a1 b1 c1", "a1 b1 c1")
+	s.Answers["a1"].Unshared = new(api.Unshared)
+	s.expectChangeWhen(t, &api.Unshared{Settings: []string{"work_mem=1"}}, s.remedy("primary-drained"), "it asked for the lock")
+	s.expectChangeWhen(t, &api.Unshared{Settings: []string{"work_mem=1", "archive_command=2"}}, s.remedy("primary-drained"),
+		"ALTER SYSTEM has set archive_command there")
 }
 
 func TestAFollowersReplacementDoesNotWaitForThePrimarys(t *testing.T) {

@@ -135,7 +135,7 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 	}
 	var kept error
 	if looks {
-		kept = c.lastLook(fenced)
+		kept = c.lastLook(fenced, planned.GetPrimary())
 	}
 
 	// 3. Copy the highest log to the new primary and its write quorum.
