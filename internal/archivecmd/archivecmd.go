@@ -100,6 +100,10 @@ var oneCall = regexp.MustCompile(`^\s*((?:(?:\w+=\S*|(?:\S*/)?env|(?:\S*/)?envdi
 var barmanPushOption = regexp.MustCompile(
 	`(^| )(-[zj]|--(gzip|bzip2|snappy|xz|zstd|lz4|md5)|(-e|--encryption|--compression-level|--sse-kms-key-id)[ =]\S+)\b`)
 
+// pgBackRestPushOption matches the options that archive-push takes and archive-get refuses.
+var pgBackRestPushOption = regexp.MustCompile(`(^| )--((compress-(type|level)|archive-push-(queue-max|batch-size))[ =]\S+|` +
+	`reset-(compress-type|archive-push-[\w-]+)|(no-|reset-)?archive-(header-|mode-)?check(=\w+)?)`)
+
 func parseCall(command string) (m Method, isCall bool) {
 	parts := oneCall.FindStringSubmatch(command)
 	plain := strings.NewReplacer("$(pwd -P)", "", "$(pwd)", "").Replace(strings.TrimSpace(command))
@@ -118,6 +122,7 @@ func parseCall(command string) (m Method, isCall bool) {
 	case program == "cellmend-postgres" && len(words) == 3 && words[0] == "archive" && isFolder(words[1]):
 		return Method{Kind: Atomic, Folder: path.Clean(words[1])}, true
 	case program == "pgbackrest" && slices.Contains(words, "archive-push"):
+		arguments = strings.TrimSpace(pgBackRestPushOption.ReplaceAllString(arguments, ""))
 		return fetch(program, regexp.MustCompile(`(^| )archive-push( |$)`).ReplaceAllString(arguments, "${1}archive-get$2"), 1)
 	case program == "wal-g" && slices.Contains(words, "wal-push"):
 		return fetch(program, strings.Replace(arguments, "wal-push", "wal-fetch", 1), 74)

@@ -23,6 +23,8 @@ func TestOnlyCommandsThatAreUnderstoodAreAccepted(t *testing.T) {
 		`[ -f "/a/%f" ] || cp "%p" /a/%f`:      inFolder(Copy),
 		"A=/a; test -e ${A}/%f || cp %p $A/%f": inFolder(Copy),
 
+		"pgbackrest --compress-type=zst --compress-level-network=1 --no-archive-check --reset-archive-push-queue-max archive-push %p": tool(
+			"pgbackrest --compress-level-network=1 archive-get %f %p", 1),
 		"pgbackrest --stanza=a --pg1-path=$(pwd -P) archive-push %p": tool("pgbackrest --stanza=a --pg1-path=$(pwd -P) archive-get %f %p", 1),
 		`envdir /etc/wal-g /opt/wal-g wal-push "%p"`:                 tool("envdir /etc/wal-g /opt/wal-g wal-fetch %f %p", 74),
 		"WALG_S3_PREFIX=s3://b/a wal-g wal-push %p":                  tool("WALG_S3_PREFIX=s3://b/a wal-g wal-fetch %f %p", 74),

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"cellmend/internal/backupplan"
 	"cellmend/internal/postgres/adopt"
+	"cellmend/internal/postgres/pgbackrest"
 )
 
 // refusal returns all that an adoption says as it is prepared, or nothing if it is ready.
@@ -75,6 +77,22 @@ func TestNoPrimaryIsStoppedForAGroupThatLacksAConsent(t *testing.T) {
 		query(t, p.connect(), insert("still"))
 	}
 	must(t, a.Stop(t.Context(), adopt.Request{Settings: []string{trustArchive, unloggedGivenUp}}))
+}
+
+func TestAPrimaryIsAdoptedIntoAGroupWhoseRepositoryIsStillEmpty(t *testing.T) {
+	t.Parallel()
+	if err := pgbackrest.Supports(t.Context(), programs(t)); err != nil {
+		t.Skip(err)
+	}
+	var settings []string
+	plan := backupplan.Plan{Repository: map[string]string{"path": newArchive(t).dir}}
+	for name, value := range plan.For("s1").Settings() {
+		settings = append(settings, name+"="+value)
+	}
+	p, _ := newDebian(t, "")
+	a := p.adoption(t.TempDir())
+	must(t, a.Prepare(t.Context()))
+	must(t, a.Stop(t.Context(), adopt.Request{Settings: settings}))
 }
 
 func TestASlotFollowsAFailoverStraightAfterItsAdoption(t *testing.T) {

@@ -34,7 +34,7 @@ func (a *Adoption) obstacles(ctx context.Context, s *survey.Server, settings []s
 		found = append(found, fmt.Sprintf("%s can't be changed: %v", filepath.Dir(a.PGData), err))
 	}
 	found = append(found, brokenIncludes(a.PGData, s.ConfigFile)...)
-	if err := a.checkTimelines(ctx, s, s.Archiving(settings)); err != nil {
+	if err := a.checkTimelines(ctx, s, settings); err != nil {
 		found = append(found, err.Error())
 	}
 	if err := a.home.UseVersion(ctx, s.Version); err != nil {

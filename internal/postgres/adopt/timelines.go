@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"cellmend/internal/archivecmd"
+	"cellmend/internal/backupplan"
 	"cellmend/internal/postgres/stream"
 	"cellmend/internal/postgres/survey"
 )
@@ -32,7 +33,12 @@ const (
 )
 
 // checkTimelines refuses a primary whose archive has a timeline after its own.
-func (a *Adoption) checkTimelines(ctx context.Context, s *survey.Server, method archivecmd.Method) error {
+func (a *Adoption) checkTimelines(ctx context.Context, s *survey.Server, settings []string) error {
+	method := s.Archiving(settings)
+	// A declared repository gets its stanza from the shard's first primary. Until then every fetch from it fails.
+	if plan, _ := backupplan.In(settings); plan != nil { // the replica refuses a malformed one
+		method.Absent = 0
+	}
 	var later string
 	var err error
 	switch fetch := cmp.Or(method.Fetch, s.Settings["restore_command"]); {
