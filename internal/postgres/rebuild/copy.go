@@ -25,7 +25,7 @@ import (
 func (r *Rebuilder) OfferBackup(ctx context.Context, offer *fileset.Offer, closed bool) (*server.FileBackup, error) {
 	var backup *server.FileBackup
 	err := offer.While(ctx, func() (err error) {
-		if r.passClones(ctx); closed {
+		if r.passClones(ctx); closed || r.standbyHoldsLogins(ctx) {
 			backup, err = r.opts.Home.BeginClosedBackup(ctx, r.opts.Data, r.opts.Replica.Snapshot().Log.Size)
 		} else {
 			backup, err = r.opts.Home.BeginBackup(ctx, r.opts.Data)
@@ -48,6 +48,22 @@ func (r *Rebuilder) OfferBackup(ctx context.Context, offer *fileset.Offer, close
 		return nil, err
 	}
 	return backup, backup.End(ctx, add)
+}
+
+// standbyHoldsLogins reports whether a login to a standby waits. Replay may have locked a catalog, for a transaction that only
+// the next primary can end, and that primary may need this copy for its write quorum.
+func (r *Rebuilder) standbyHoldsLogins(ctx context.Context) bool {
+	const patience = 2 * time.Second
+	if r.opts.Replica.Snapshot().Led {
+		return false
+	}
+	limited, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	conn, err := r.opts.Home.Connect(limited, server.Local+server.AsSender)
+	if err == nil {
+		_ = conn.Close(limited) // it has shown what it had to
+	}
+	return err != nil && (limited.Err() != nil || server.Blocked(err))
 }
 
 // Advances returns a test of whether this replica has got on since the last, or its server is at work on a checkpoint.
