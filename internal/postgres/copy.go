@@ -48,7 +48,7 @@ func (c giver) give(ctx context.Context) error {
 		return err
 	}
 	// The copy would take the place of what may be the only sound files.
-	if err := c.offer.While(ctx, func() error { return e.files.Verify(ctx) }, e.rebuilder.Advances()); err != nil {
+	if err := c.offer.While(ctx, func() error { return e.files.VerifyAfterCopy(ctx) }, e.rebuilder.Advances()); err != nil {
 		return err
 	}
 	// A primary's pages may be ahead of the log. It must not wait for a write

@@ -23,6 +23,9 @@ func (r checkedReplica) snapshot() integrity.Snapshot {
 		Up: s.Up, CaughtUp: r.caughtUp(), Closed: s.Closed, Stopped: s.fault != "", Promoted: s.Promoted, Leading: e.leading,
 		Redo: s.Redo, Replayed: s.Replayed, Progress: e.steps + uint64(min(s.Replayed, s.resumeAt)),
 	}
+	if e.ledger != nil {
+		now.Eras = e.ledger
+	}
 	if !s.Up {
 		now.Unstartable = e.starts.Hopeless()
 	}

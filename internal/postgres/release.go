@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"path/filepath"
@@ -33,8 +34,21 @@ func OpenStopped(home *server.Home) (adopt.Stopped, error) {
 	}
 	stopped.Log, stopped.Position = v.forArchive(), book.position(v.end)
 	stopped.RestoreSlots = func() error { return restoreStoppedSlots(home, v) }
-	stopped.Damage, err = integrity.StoredDamage(home, currentData)
-	return stopped, err
+	stopped.Damage = func(ctx context.Context) (string, error) { return stoppedDamage(ctx, home, v) }
+	return stopped, nil
+}
+
+func stoppedDamage(ctx context.Context, home *server.Home, v view) (string, error) {
+	now := integrity.Snapshot{Log: v.log, End: v.end, Eras: v.ledger, Sound: v.Data == sound, Measured: v.Measured}
+	if v.Led && v.log != nil {
+		now.Tail = &wal.Files{Dir: home.Path(serverWALDir), Size: v.SegmentSize, Timeline: v.Eras[len(v.Eras)-1].Timeline}
+		end, err := now.Tail.Walk(v.end, func([]byte) error { return ctx.Err() })
+		if err != nil {
+			return "", err
+		}
+		now.TailFrom, now.End = v.end, end
+	}
+	return integrity.StoppedDamage(ctx, home, currentData, now)
 }
 
 // restoreStoppedSlots does for a replica with no engine what restoreSlots does before a promotion.

@@ -23,7 +23,7 @@ But only a bare page image can be all zeros, and not even that if it leaves out 
 Pages that came in a copy are learned as they are read, if a checkpoint has passed their last change. Comparing zero pages between members was not built: it needs a new call, and a second member that is up.
 
 A disk that lies between two readings of a page can't be caught from outside the server, and an older version of one page would need a stored position for every page, or 1 GB for each TB.
-Both are among the assumptions in docs/promises.md.
+That position [was added later](postgres-old-page-is-promoted.md).
 
 ## Cost
 

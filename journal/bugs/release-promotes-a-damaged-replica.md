@@ -10,7 +10,9 @@
 
 **What failed:** the first fix counted only losses that a catalog had confirmed. A tester, a model, locked `pg_class`, and got a halved table promoted. A doubt now counts too.
 
-**Not closed:** a release does not look at the files again, so it misses harm from after the replica's last look.
+**Later:** a release did not look at the files again, so it missed harm from after the replica's last look. It now measures them and reads every page, against the stored extents and the log,
+and stores nothing. For a primary it takes the end of the log from `pg_wal`. So a release takes as long as one reading of the data, which was not measured. With no catalog to ask,
+it also refuses harm to a file that no table has. `TestAReleaseFindsHarmFromAfterTheReplicaStopped` shows it.
 
 **Cost:** if the damaged replica has the longest log, the operator must choose between that tail and sound files.
 

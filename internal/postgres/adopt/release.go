@@ -40,8 +40,8 @@ type Stopped struct {
 	// Log has no Files if they are Unreadable. A primary's data can do without them.
 	Log        archive.Log
 	Unreadable error
-	// Damage is what the replica has found wrong with its server's files, if anything.
-	Damage string
+	// Damage reads the server's files, and says what is wrong with them, if anything.
+	Damage func(context.Context) (string, error)
 	// Position is that of the log's last record.
 	Position shard.Position
 	// Term is the last that the data has been part of, or 0 if it has had none since it was made or adopted.
@@ -118,14 +118,18 @@ func (r *Release) giveUp(ctx context.Context, plan *Plan) (Released, error) {
 }
 
 func (r *Release) releaseCurrent(ctx context.Context, stopped Stopped) (Released, error) {
-	if err := r.check(ctx, stopped); err != nil {
+	damage, err := stopped.Damage(ctx)
+	if err == nil {
+		err = r.check(ctx, stopped, damage)
+	}
+	if err != nil {
 		return Released{}, err
 	}
 	log, queue := stopped.Log, archive.Queue{Home: r.home, Data: currentData}
 	// An adoption's plan stays beside the data that it brought. Until a first promotion, the old primary's is still the primary's.
 	plan, _ := ReadPlan(r.home, Current)
 	oldPrimary := stopped.Term == 0 && plan != nil && !plan.Standby
-	released := Released{Primary: log.Led || oldPrimary, Promoted: r.Promotion != nil, Term: stopped.Term, Role: true, DataDamage: stopped.Damage}
+	released := Released{Primary: log.Led || oldPrimary, Promoted: r.Promotion != nil, Term: stopped.Term, Role: true, DataDamage: damage}
 	if !log.Led {
 		if err := r.feedWholeLog(ctx, log); err != nil {
 			return Released{}, fmt.Errorf("its log can't be put in pg_wal, so make this standby with pg_basebackup instead: %w", err)
@@ -195,7 +199,7 @@ func (r *Release) releaseAbandoned(ctx context.Context, stopped Stopped, release
 }
 
 // check has every refusal of data that has a log.
-func (r *Release) check(ctx context.Context, stopped Stopped) error {
+func (r *Release) check(ctx context.Context, stopped Stopped, damage string) error {
 	log := stopped.Log
 	if !log.Sound {
 		return errors.New("this replica's data is being rebuilt: make its standby with pg_basebackup instead")
@@ -206,9 +210,9 @@ func (r *Release) check(ctx context.Context, stopped Stopped) error {
 	if err := errors.Join(r.checkDestination(), checkOutsideRules(r.home)); err != nil {
 		return err
 	}
-	if stopped.Damage != "" && !r.Abandoned && !r.Promotion.leavesOnly(r.Record, r.Replica) {
+	if damage != "" && !r.Abandoned && !r.Promotion.leavesOnly(r.Record, r.Replica) {
 		return fmt.Errorf("%s. Release a sound replica instead, and copy that with pg_basebackup. To promote one, give it --against %s=%s. "+
-			"If none is left, use --promote here, with every other member as %[3]s", stopped.Damage, r.Replica, lostMember)
+			"If none is left, use --promote here, with every other member as %[3]s", damage, r.Replica, lostMember)
 	}
 	if r.Promotion != nil {
 		if err := r.Promotion.check(r.Record, r.Replica, stopped.Position); err != nil {

@@ -41,8 +41,9 @@ type Check struct {
 	settled bool
 	// removed has the names of the files whose removal is not known to be the server's own doing.
 	removed map[wal.File]string
-	// extents is nil if the files can't be measured.
-	extents *extents
+	// extents and scrubber are nil if the files can't be measured.
+	extents  *extents
+	scrubber *scrubber
 	// counted is when each database was last searched whole, and every how often that is.
 	counted map[uint32]time.Time
 	every   time.Duration
@@ -68,6 +69,10 @@ func (c *Checker) Begin(ctx context.Context) (*Check, error) {
 		k.Close()
 		return nil, err
 	}
+	if k.extents != nil {
+		k.scrubber = newScrubber(k.extents)
+	}
+	c.locked(func() { c.scrubber = k.scrubber })
 	return k, nil
 }
 
@@ -85,8 +90,8 @@ func (c *Checker) SearchAll(ctx context.Context) error { return c.newCheck().loo
 func (k *Check) Run(ctx context.Context, process *server.Process) {
 	var scrubbing sync.WaitGroup
 	defer scrubbing.Wait()
-	if k.extents != nil {
-		scrubbing.Go(func() { k.checker.scrub(ctx, process, k.extents) })
+	if k.scrubber != nil {
+		scrubbing.Go(func() { k.scrubber.run(ctx, process) })
 	}
 	rounds := k.checker.opts.Home.Lull.Rounds(wholeLook | server.FilesWritten)
 	k.checker.locked(func() { k.checker.rounds = rounds })
@@ -100,7 +105,7 @@ func (k *Check) Close() {
 	if k.changes != nil {
 		k.changes.Close()
 	}
-	k.checker.locked(func() { k.checker.findings.Alerts, k.checker.putOff = nil, nil })
+	k.checker.locked(func() { k.checker.findings.Alerts, k.checker.putOff, k.checker.scrubber = nil, nil, nil })
 }
 
 // awaitLook waits until a look is due. It returns the count of requests for a thorough one, and whether any is unanswered.

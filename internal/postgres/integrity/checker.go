@@ -30,6 +30,11 @@ type Snapshot struct {
 	// Log is nil if the replica has none. End is where its last record ends.
 	Log *wal.Log
 	End wal.LSN
+	// Tail is nil unless a primary has stopped. It then has the records from TailFrom to End, which its log has yet to take.
+	Tail     *wal.Files
+	TailFrom wal.LSN
+	// Eras gives the term of the record that ends at an address. It is nil if the log is.
+	Eras interface{ TermAt(end wal.LSN) uint64 }
 	// Commit is how much of it is known to have a write quorum.
 	Commit wal.LSN
 	// Rewrites counts the cuts and copies, which void a read that they overlap.
@@ -91,6 +96,8 @@ type Options struct {
 // Checker keeps what is known against a replica's files. It outlasts a run of the server.
 type Checker struct {
 	opts Options
+	// onlyLooks says that the losses are not to be stored.
+	onlyLooks bool
 	// amending is held to change and store the losses. unstored says that the last attempt to store them failed.
 	amending sync.Mutex
 	unstored bool
@@ -107,8 +114,10 @@ type Checker struct {
 	asked, answered uint64
 	// rounds are those of the latest Check to run, or nil.
 	rounds *child.Rounds
-	// scrubbed are the extents of the server that runs, or nil.
-	scrubbed *extents
+	// scrubber is that of the server that runs, or nil.
+	scrubber *scrubber
+	// forgiven is where the log ended when damage was last accepted, until the extents have stored that.
+	forgiven wal.LSN
 	// steps rises while the files are measured, and measurements counts the times that they have been.
 	steps, measurements uint64
 }
@@ -153,23 +162,19 @@ func (f Findings) Damage(s Snapshot) error {
 
 // Accept forgets all that is known against the files, and lets the next promotion go ahead with no look at them.
 func (c *Checker) Accept() error {
-	c.locked(func() { c.accepted = true })
+	end := c.opts.Replica.Snapshot().End
+	c.locked(func() {
+		if c.accepted = true; !c.findings.Losses.Empty() {
+			c.forgiven = end
+		}
+	})
 	return c.Forget()
 }
 
-// VerifyForPromotion is Verify, unless an operator has accepted the files since the last promotion.
-func (c *Checker) VerifyForPromotion(ctx context.Context) error {
-	var accepted bool
-	if c.locked(func() { accepted, c.waived, c.accepted = c.accepted, c.accepted, false }); accepted {
-		return nil
-	}
-	return c.Verify(ctx)
-}
-
-// Verify returns the evidence against the server's files, after a new and thorough look. It waits for that only while the server's
+// conclude returns the evidence against the server's files, after a new and thorough look. It waits for that only while the server's
 // recovery or the measuring advances, since a lock on a catalog or a server that takes no session can hold a look up for ever.
 // What no catalog has excused by then counts.
-func (c *Checker) Verify(ctx context.Context) (damage error) {
+func (c *Checker) conclude(ctx context.Context) (damage error) {
 	ctx, cancel := sched.WhileAdvancing(ctx, Patience, c.progress())
 	defer cancel()
 	looked := c.AskForLook()

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"time"
 
 	"cellmend/internal/postgres/wal"
 )
@@ -15,9 +16,37 @@ import (
 // manyFiles is about those of six empty databases, which are measured in 10 ms.
 const manyFiles = 1000
 
+// beforeEntrance is how long a database's pages may be read while logins wait. A primary that keeps them waiting much longer is failed over.
+const beforeEntrance = 500 * time.Millisecond
+
+// promotionFiles is how many files' pages a promotion reads itself. They are about those of 35 empty databases.
+const promotionFiles = 10_000
+
+// filesForPromotion lists the shared files, and those of as many databases as fit. It leaves the rest to VerifyDatabase.
+func (s *scrubber) filesForPromotion() []wal.File {
+	files, left := s.files.ListOf(0), s.files.Databases()
+	for ; len(left) > 0; left = left[1:] {
+		own := s.files.ListOf(left[0])
+		if len(files)+len(own) > promotionFiles {
+			break
+		}
+		files = append(files, own...)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.putOff = left
+	return files
+}
+
+func (s *scrubber) hasPutOff(database uint32) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Contains(s.putOff, database)
+}
+
 // putsOff reports whether a promotion is under way that leaves the databases to VerifyDatabase. There may be no extents.
 func (x *extents) putsOff() bool {
-	if x == nil || !x.many {
+	if x == nil || !x.many.Load() {
 		return false
 	}
 	if now := x.c.opts.Replica.Snapshot(); !now.Leading || now.Promoted {
@@ -60,16 +89,24 @@ func (x *extents) politely(cutShort func()) iter.Seq[wal.File] {
 func (c *Checker) VerifyDatabase(ctx context.Context, database uint32) error {
 	var x *extents
 	var excused bool
-	if c.locked(func() { x, excused = c.putOff, c.accepted || c.waived }); x == nil || excused {
+	c.locked(func() { x, excused = c.putOff, c.accepted || c.waived })
+	s := c.running()
+	unread := s != nil && s.hasPutOff(database)
+	if excused || x == nil && !unread {
 		return nil
 	}
-	if err := x.checkDatabase(ctx, database); err != nil {
-		return err
+	if x != nil {
+		if err := x.checkDatabase(ctx, database); err != nil {
+			return err
+		}
+	}
+	if unread {
+		s.hurry(ctx, s.files.ListOf(database), allowance{due: beforeEntrance})
 	}
 	if !slices.ContainsFunc(c.Findings().Losses.Files, func(l Loss) bool { return l.File.Database == database }) {
 		return nil
 	}
-	return c.Verify(ctx)
+	return c.conclude(ctx)
 }
 
 func (x *extents) checkDatabase(ctx context.Context, database uint32) error {

@@ -1,6 +1,7 @@
 package integrity
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cellmend/internal/postgres/sealed"
@@ -22,6 +24,8 @@ const (
 	ExtentsFile = "extents"
 	// While any of the files may have been written, all are measured every measureEvery, or after measureEach for each if that is longer.
 	measureEvery, measureEach = 2 * LookEvery, time.Millisecond
+	// Extents of over largeExtents bytes are stored again only once that frees as many of the log.
+	largeExtents = 8 << 20
 )
 
 // extents knows how much each of the server's files must hold. A server can't tell that a file is short, or older than the rest, and nor
@@ -29,6 +33,8 @@ const (
 type extents struct {
 	c     *Checker
 	files *server.Files
+	// version is the server's major one.
+	version int
 	// awaited says that a whole copy waits for these.
 	awaited bool
 
@@ -40,6 +46,14 @@ type extents struct {
 	rewrites        int
 	// stored is where settled was when they were last stored or loaded. The next start reads the log from there.
 	stored wal.LSN
+	// term is that of the record which ends at settled.
+	term uint64
+	// goal is the redo point of the last checkpoint, and earlierGoal that of the one before.
+	goal, earlierGoal wal.LSN
+	// forgiven is where the log ended when an operator last accepted damage. No page need have what was logged before that.
+	forgiven wal.LSN
+	// storedBytes is how large they were when they were last stored.
+	storedBytes int
 	// behind says that there is more to settle, and learned that the scrubber has added pages in use.
 	unstored, behind, learned bool
 
@@ -49,12 +63,14 @@ type extents struct {
 	// due is the soonest that all of them are measured again unasked.
 	due time.Time
 	// many says that there were over manyFiles at the last check.
-	many bool
+	many atomic.Bool
 }
 
 type storedExtents struct {
-	Settled wal.LSN        `json:"settled"`
-	Files   []storedExtent `json:"files"`
+	Settled  wal.LSN        `json:"settled"`
+	Term     uint64         `json:"term,omitempty"`
+	Forgiven wal.LSN        `json:"forgiven,omitempty"`
+	Files    []storedExtent `json:"files"`
 }
 
 type storedExtent struct {
@@ -66,11 +82,7 @@ type storedExtent struct {
 // the server must not start. Otherwise the result is for later checks, or nil if none can be made.
 func (c *Checker) checkStoppedFiles(ctx context.Context) (*extents, error) {
 	c.needLog(math.MaxUint64)
-	start, err := c.opts.Home.ReadStart(ctx, c.opts.Data)
-	x := &extents{c: c, doubted: map[wal.File]bool{}}
-	if err == nil {
-		x.files, err = c.opts.Home.OpenFiles(ctx, c.opts.Data)
-	}
+	x, start, err := c.openExtents(ctx)
 	if err != nil {
 		c.opts.Log.Warn("the server's files can't be checked", "error", err)
 		return nil, ctx.Err()
@@ -96,16 +108,38 @@ func (c *Checker) checkStoppedFiles(ctx context.Context) (*extents, error) {
 	}
 }
 
-func (x *extents) checkStopped(ctx context.Context, v Snapshot, start server.Start) ([]shortfall, error) {
-	known, err := x.load(v, v.Measured && !start.Copied)
-	if err != nil {
-		return nil, err
+// openExtents returns empty ones for a stopped server, and where its replay will start.
+func (c *Checker) openExtents(ctx context.Context) (*extents, server.Start, error) {
+	start, err := c.opts.Home.ReadStart(ctx, c.opts.Data)
+	x := &extents{c: c, version: c.opts.Home.Version(c.opts.Data), doubted: map[wal.File]bool{}}
+	if err == nil {
+		x.files, err = c.opts.Home.OpenFiles(ctx, c.opts.Data)
+	}
+	return x, start, err
+}
+
+// catchUp is load, and then makes the extents those of the point where a stopped server's replay will start.
+func (x *extents) catchUp(ctx context.Context, v Snapshot, start server.Start) (known bool, err error) {
+	if known, err = x.load(v, v.Measured && !start.Copied); err != nil {
+		return false, err
 	}
 	// The checkpoint of data that has diverged may not be in the log.
 	if known && v.Sound {
 		if err := x.settle(ctx, v, start.Redo, math.MaxInt64); err != nil {
-			return nil, err
+			return false, err
 		}
+	}
+	// Replay begins by putting older images in the place of the pages that have changed since.
+	if redo := v.Log.Size.Boundary(start.Redo); x.settled > redo {
+		x.least.Unsettle(redo)
+	}
+	return known, nil
+}
+
+func (x *extents) checkStopped(ctx context.Context, v Snapshot, start server.Start) ([]shortfall, error) {
+	known, err := x.catchUp(ctx, v, start)
+	if err != nil {
+		return nil, err
 	}
 	// Data that has just been copied or rewound has its source's lengths.
 	if !known || start.Copied {
@@ -144,10 +178,14 @@ func (x *extents) load(v Snapshot, expected bool) (known bool, err error) {
 	for _, f := range stored.Files {
 		x.least[f.File] = f.Extent
 	}
+	// A failover that gives up writes may have cut what these rest on.
+	if x.term, x.forgiven = stored.Term, stored.Forgiven; x.settled > v.End || x.term != v.Eras.TermAt(x.settled) {
+		x.least.Unsettle(0)
+	}
 	return true, nil
 }
 
-// begin takes the files as they are for the least that they must hold. It keeps which pages are in use, since that is the same in any data of this log.
+// begin takes the files as they are for the least that they must hold. It keeps what their pages must hold, since that is the same in any data of this log.
 func (x *extents) begin(v Snapshot, redo wal.LSN) (err error) {
 	earlier, asOf := x.least, x.settled
 	if x.settled = redo; redo < v.Log.Start() {
@@ -161,14 +199,15 @@ func (x *extents) begin(v Snapshot, redo wal.LSN) (err error) {
 	}
 	for file, extent := range x.least {
 		extent.Used = earlier[file].Used.Below(extent.Pages)
+		extent.Stamps, extent.Tallies = earlier[file].Stamps, earlier[file].Tallies
 		x.least[file] = extent
 	}
-	x.unstored = true
+	x.term, x.unstored = v.Eras.TermAt(x.settled), true
 	return x.store()
 }
 
 func (x *extents) encode() []byte {
-	stored := storedExtents{Settled: x.settled}
+	stored := storedExtents{Settled: x.settled, Term: x.term, Forgiven: x.forgiven}
 	for file, extent := range x.least {
 		stored.Files = append(stored.Files, storedExtent{file, extent})
 	}
@@ -179,19 +218,36 @@ func (x *extents) store() error {
 	if !x.unstored {
 		return nil
 	}
-	if err := x.c.opts.Home.Put(x.c.beside(ExtentsFile), x.encode()); err != nil {
+	content := x.encode()
+	if err := x.c.opts.Home.Put(x.c.beside(ExtentsFile), content); err != nil {
 		return x.c.opts.Replica.CheckSync(err)
 	}
-	x.unstored, x.stored = false, x.settled
+	x.unstored, x.stored, x.storedBytes = false, x.settled, len(content)
 	return nil
+}
+
+// forgive takes in that an operator has accepted damage, if one has. Otherwise that would be found again, here and in every copy.
+func (x *extents) forgive() {
+	var before wal.LSN
+	if x.c.locked(func() { before = x.c.forgiven }); before <= x.forgiven {
+		return
+	}
+	for file, extent := range x.least {
+		extent.Used = nil
+		x.least[file] = extent
+	}
+	x.forgiven, x.unstored, x.storedBytes = before, true, 0
 }
 
 // settle takes in the records before a checkpoint's redo point, for about as long as limit.
 func (x *extents) settle(ctx context.Context, v Snapshot, redo wal.LSN, limit time.Duration) error {
 	began := time.Now()
 	goal := min(v.Log.Size.Boundary(redo), v.End)
+	if goal > x.goal {
+		x.earlierGoal, x.goal = cmp.Or(x.goal, goal), goal
+	}
 	err := x.c.readLog(ctx, v, x.settled, goal, func(records []byte, at wal.LSN) bool {
-		x.least.Settle(v.Log.Size, records, at)
+		x.least.Settle(v.Log.Size, x.version, records, at)
 		x.settled, x.shrunk, x.unstored, x.allDoubted = at+wal.LSN(len(records)), 0, true, true
 		x.advance()
 		return time.Since(began) < limit
@@ -200,7 +256,8 @@ func (x *extents) settle(ctx context.Context, v Snapshot, redo wal.LSN, limit ti
 		x.c.opts.Log.Warn("what the server's files must hold is no longer known", "error", err)
 		x.least, x.settled, x.unstored, err = wal.Extents{}, goal, true, nil
 	}
-	x.behind = err == nil && x.settled < goal
+	x.term, x.behind = v.Eras.TermAt(x.settled), err == nil && x.settled < goal
+	x.forgive()
 	return err
 }
 
@@ -220,7 +277,8 @@ func (x *extents) keepUp(ctx context.Context) error {
 	}
 	err := x.settle(ctx, v, v.Redo, LookEvery)
 	// What is stored outlasts a rewind, so it must not rest on a tail that may yet be cut.
-	if err == nil && !x.behind && x.settled <= v.Commit {
+	worthIt := x.storedBytes <= largeExtents || x.settled-x.stored >= wal.LSN(x.storedBytes)
+	if err == nil && !x.behind && x.settled <= v.Commit && worthIt {
 		err = x.store()
 	}
 	x.c.needLog(x.stored)
@@ -264,7 +322,7 @@ func (x *extents) check(ctx context.Context, removed map[wal.File]string, asked 
 		}
 	}
 	files, all := maps.Keys(x.doubted), asked || x.allDoubted && !time.Now().Before(x.due)
-	if x.many = len(x.least) > manyFiles; x.putsOff() {
+	if x.many.Store(len(x.least) > manyFiles); x.putsOff() {
 		all = false
 		x.doubt(false, x.filesOf(0))
 	} else if all {
@@ -315,7 +373,7 @@ func (x *extents) shortfalls(ctx context.Context, files iter.Seq[wal.File], gone
 		}
 		stale := func() bool {
 			read, _ := x.files.Read(wal.Page{File: file, Block: least.Block}, page) // as above
-			return len(read) > 0 && server.PageLSN(read) < least.Changed
+			return len(read) > 0 && server.PageLSN(read) <= least.Changed
 		}
 		// One read may overlap a write.
 		if found.stale = least.Changed != 0 && stale() && stale(); found.of(least) {
@@ -352,19 +410,23 @@ func (x *extents) report(short []shortfall) error {
 		name := x.files.Name(wal.Page{File: s.file, Block: s.pages})
 		switch {
 		case s.pages >= least.Pages:
-			name = x.files.Name(wal.Page{File: s.file, Block: least.Block})
-			found = append(found, Loss{File: s.file, What: fmt.Sprintf("block %d lacks a change that it once had, in the file %s", least.Block, name)})
+			found = append(found, flaw{Page: wal.Page{File: s.file, Block: least.Block}, fault: outdated}.loss(x.files))
 		case s.missing:
 			found = append(found, lostFile(s.file, name))
 		default:
-			found = append(found, Loss{File: s.file, What: fmt.Sprintf("%d of %d pages are left of the file %s", s.pages, least.Pages, name)})
+			found = append(found, flaw{Page: wal.Page{File: s.file, Block: s.pages}, fault: cutOff, least: least.Pages}.loss(x.files))
 		}
 	}
 	if err := x.c.Amend(func(l *Losses) { l.add(found...) }); err != nil {
 		return err
 	}
 	for _, s := range short {
-		delete(x.least, s.file)
+		// The server leaves an empty file of a table that was never committed. Of any other, the scrubber must still know what it lacks.
+		if least := x.least[s.file]; s.pages > 0 {
+			x.least[s.file] = wal.Extent{Pages: min(s.pages, least.Pages), Used: least.Used, Stamps: least.Stamps}
+		} else {
+			delete(x.least, s.file)
+		}
 		x.unstored = true
 	}
 	return nil

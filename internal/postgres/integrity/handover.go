@@ -9,12 +9,12 @@ import (
 )
 
 // HandOver returns the content of ExtentsFile for a whole copy that has been read, and whose replay begins at redo.
-// So its receiver knows which pages are in use. One of those that was read as zeros, and that replay would not write, joins the losses.
+// So its receiver knows what its pages must hold. One in use that was read as zeros, and that replay would not write, joins the losses.
 func (c *Checker) HandOver(ctx context.Context, redo wal.LSN, zeros map[wal.File]wal.Blocks) ([]byte, error) {
 	if err := c.opts.Replica.Drain(ctx); err != nil {
 		return nil, err
 	}
-	v, x := c.opts.Replica.Snapshot(), &extents{c: c, awaited: true}
+	v, x := c.opts.Replica.Snapshot(), &extents{c: c, version: c.opts.Home.Version(c.opts.Data), awaited: true}
 	if !v.Sound {
 		return nil, wal.ErrRewritten
 	}
@@ -47,7 +47,7 @@ func (c *Checker) HandOver(ctx context.Context, redo wal.LSN, zeros map[wal.File
 	}
 	var found []Loss
 	for file, blocks := range lost {
-		found = append(found, invalidPage(files, wal.Page{File: file, Block: blocks[0].From}))
+		found = append(found, flaw{Page: wal.Page{File: file, Block: blocks[0].From}, fault: invalid}.loss(files))
 	}
 	return x.encode(), c.Amend(func(l *Losses) { l.add(found...) })
 }

@@ -18,10 +18,20 @@ func (c *Checker) unchanged(s Snapshot) error {
 	return nil
 }
 
+func (s Snapshot) records(from wal.LSN, want int) ([]byte, error) {
+	switch {
+	case s.Tail == nil:
+		return s.Log.Records(from, s.End, want)
+	case from < s.TailFrom:
+		return s.Log.Records(from, s.TailFrom, want)
+	}
+	return s.Tail.Records(from, s.End, want)
+}
+
 // readLog passes use the records from one boundary to another, in runs, for as long as it asks for more.
 func (c *Checker) readLog(ctx context.Context, s Snapshot, from, to wal.LSN, use func(records []byte, at wal.LSN) (more bool)) error {
 	for more := true; more && from < to; {
-		records, err := s.Log.Records(from, s.End, int(min(to-from, readBytes)))
+		records, err := s.records(from, int(min(to-from, readBytes)))
 		if err := errors.Join(err, c.unchanged(s), ctx.Err()); err != nil {
 			return err
 		}

@@ -36,10 +36,6 @@ func lostFile(file wal.File, name string) Loss {
 	return Loss{File: file, What: "it has lost the file " + name}
 }
 
-func invalidPage(files *server.Files, at wal.Page) Loss {
-	return Loss{File: at.File, What: fmt.Sprintf("block %d is invalid in the file %s", at.Block, files.Name(at))}
-}
-
 func (l Losses) why() string {
 	if i := slices.IndexFunc(l.Files, func(f Loss) bool { return f.Holds != "" }); i >= 0 && l.Why == "" {
 		return fmt.Sprintf("%v: %s, which holds %s", server.ErrDamaged, l.Files[i].What, l.Files[i].Holds)
@@ -93,15 +89,6 @@ func readLosses(home *server.Home, data string) (stored Losses, _ error) {
 	return stored, nil
 }
 
-// StoredDamage says what a replica that is not running has found wrong with its data, or returns "".
-func StoredDamage(home *server.Home, data string) (string, error) {
-	stored, err := readLosses(home, data)
-	if doubt := stored.Doubt(); doubt != nil && stored.why() == "" {
-		return doubt.Error() + " until the replica runs again", err
-	}
-	return stored.why(), err
-}
-
 // Load reads the losses of data that has just become current, and forgets all else.
 func (c *Checker) Load() error {
 	c.amending.Lock()
@@ -111,7 +98,9 @@ func (c *Checker) Load() error {
 		return err
 	}
 	c.unstored = false
-	c.locked(func() { c.findings, c.accepted = Findings{Losses: stored, LogNeeded: c.findings.LogNeeded}, false })
+	c.locked(func() {
+		c.findings, c.accepted, c.forgiven = Findings{Losses: stored, LogNeeded: c.findings.LogNeeded}, false, 0
+	})
 	c.opts.Replica.Wake()
 	return nil
 }
@@ -127,7 +116,9 @@ func (c *Checker) Amend(change func(*Losses)) error {
 		return nil
 	}
 	c.locked(func() { c.findings.Losses = now })
-	c.opts.Replica.Wake()
+	if c.opts.Replica.Wake(); c.onlyLooks {
+		return nil
+	}
 	if why := now.why(); why != was.why() && why != "" {
 		c.opts.Log.Error("the server has lost files", "error", why)
 		// A standby's readers would be shown a table without its rows. A primary's clients stay, to drop that table if no replica can take over.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/pgbackrest"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
@@ -258,6 +259,10 @@ func (r *recovery) makeLog(ctx context.Context, to *wal.Moment) (*Result, error)
 func (r *recovery) finish(ctx context.Context, log *wal.Log) error {
 	err := errors.Join(r.home.RemoveAll(fetchedDir), r.home.RemoveAll(filepath.Join(resultData, "recovery.signal")))
 	if err := errors.Join(err, r.opts.Replica.Accept(ctx, filepath.Join(r.opts.Dir, resultData), r.cluster.System, log)); err != nil {
+		return err
+	}
+	r.repo.Progress.Begin("reading the pages")
+	if err := integrity.Describe(ctx, r.home, resultData, log, func() { r.repo.Progress.Reach(0) }); err != nil {
 		return err
 	}
 	return r.home.SyncTree(resultDir)

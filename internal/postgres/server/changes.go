@@ -159,6 +159,8 @@ func (c *Changes) note(dir, name string, mask uint32) (news child.News) {
 		}
 		c.since.Written[file] = true
 		return news | FilesWritten
+	case strings.HasSuffix(name, mapFork):
+		return news | FilesWritten
 	case name == mapFile || name == "PG_VERSION":
 		return news | FilesChanged | LoginsInDoubt
 	}

@@ -1,47 +1,15 @@
 package server
 
-import (
-	"encoding/binary"
-	"slices"
-
-	"cellmend/internal/postgres/wal"
-)
+import "encoding/binary"
 
 // The layout of bufpage.h.
 const checksumAt, flagsAt, lowerAt, upperAt, specialAt, validFlags = 8, 10, 12, 14, 16, 0x0007
 
-// The layout of visibilitymap.c: after its header, a page of the map has two bits for each page of the table.
-const mapHeader, pagesPerMapByte, pagesPerMapPage = 24, 4, (PageSize - 24) * 4
+// IsZeros reports whether a page is all zeros. The server takes such a page for one that has yet to be used.
+func IsZeros(page []byte) bool { return [PageSize]byte(page) == [PageSize]byte{} }
 
-// Sound reports whether content may be that page's. One of zeros has yet to be used, unless the caller knows better,
-// or it has been vacuumed, which is done only to a page in use.
-func (f *Files) Sound(content []byte, page wal.Page, inUse func(wal.Page) bool) bool {
-	if isZeros(content) {
-		return !inUse(page) && !f.allVisible(page)
-	}
-	return f.valid(content, page.Block)
-}
-
-func isZeros(content []byte) bool {
-	return !slices.ContainsFunc(content, func(b byte) bool { return b != 0 })
-}
-
-// allVisible reports whether a table's visibility map, as it is on disk, lists a page.
-func (f *Files) allVisible(page wal.Page) bool {
-	file, err := f.openName(f.Name(wal.Page{File: page.File}) + "_vm")
-	if err != nil {
-		return false // an index has none, and nor has a table until it is vacuumed
-	}
-	defer file.Close()
-	content, block, place := make([]byte, PageSize), page.Block/pagesPerMapPage, page.Block%pagesPerMapPage
-	if _, err := file.ReadAt(content, int64(block)*PageSize); err != nil || !f.valid(content, block) {
-		return false
-	}
-	return content[mapHeader+place/pagesPerMapByte]>>(2*(place%pagesPerMapByte))&1 != 0
-}
-
-// valid reports whether a page that is in use has the header and the checksum that the server would accept for that block.
-func (f *Files) valid(page []byte, block uint32) bool {
+// Valid reports whether a page that is in use has the header and the checksum that the server would accept for that block.
+func (f *Files) Valid(page []byte, block uint32) bool {
 	field := func(at int) uint16 { return binary.LittleEndian.Uint16(page[at:]) }
 	lower, upper, special := field(lowerAt), field(upperAt), field(specialAt)
 	ordered := lower <= upper && upper <= special && special <= PageSize

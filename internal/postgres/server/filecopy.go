@@ -242,7 +242,7 @@ func (f liveFile) noteZeros(pages []byte, offset int64) {
 		return
 	}
 	for block := f.segment*b.pages.segmentPages + uint32(offset/PageSize); len(pages) >= PageSize; block, pages = block+1, pages[PageSize:] {
-		if isZeros(pages[:PageSize]) {
+		if IsZeros(pages[:PageSize]) {
 			b.mu.Lock()
 			blocks := b.zeros[file]
 			blocks.Add(wal.Run{From: block, To: block + 1})
@@ -280,7 +280,7 @@ func (f liveFile) checkPage(page []byte, offset int64) error {
 	const longestPause = 256 * time.Millisecond
 	b := f.backup
 	block := f.segment*b.pages.segmentPages + uint32(offset/PageSize)
-	for pause := time.Millisecond; PageLSN(page) < b.Start && !b.pages.valid(page, block) && !isZeros(page); pause *= 2 {
+	for pause := time.Millisecond; PageLSN(page) < b.Start && !b.pages.Valid(page, block) && !IsZeros(page); pause *= 2 {
 		if pause > longestPause {
 			return fmt.Errorf("block %d fails its checksum", block)
 		}

@@ -9,9 +9,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +28,7 @@ const (
 	spacesDir                 = "pg_tblspc"
 	// initFork marks an unlogged relation, whose other files a crash may leave in any state.
 	initFork = "_init"
+	mapFork  = "_vm"
 )
 
 // statusDirs are indexed by the kinds of wal.File that are no relation.
@@ -127,8 +130,30 @@ func fileDirs(root string) (dirs []string) {
 }
 
 // List returns the files whose changes are logged.
-func (f *Files) List() (files []wal.File) {
+func (f *Files) List() []wal.File { return f.listIn(fileDirs(f.root)) }
+
+// Databases returns those that have a directory, in order.
+func (f *Files) Databases() (databases []uint32) {
 	for _, dir := range fileDirs(f.root) {
+		if id, err := strconv.ParseUint(filepath.Base(dir), 10, 32); err == nil {
+			databases = append(databases, uint32(id))
+		}
+	}
+	slices.Sort(databases)
+	return slices.Compact(databases)
+}
+
+// ListOf is List for one database. Those that all of them share, the files of statuses too, are of database 0.
+func (f *Files) ListOf(database uint32) []wal.File {
+	if database == 0 {
+		return f.listIn(append([]string{"global"}, statusDirs[1:]...))
+	}
+	dirs, _ := fs.Glob(os.DirFS(f.root), fmt.Sprint(spacesDir, "/*/*/", database)) // the pattern is sound
+	return f.listIn(append(dirs, fmt.Sprint("base/", database)))
+}
+
+func (f *Files) listIn(dirs []string) (files []wal.File) {
+	for _, dir := range dirs {
 		entries, _ := os.ReadDir(filepath.Join(f.root, dir)) // it may have gone
 		unlogged := map[string]bool{}
 		for _, entry := range entries {
@@ -211,6 +236,15 @@ func (f *Files) Pages(file wal.File) (pages uint32, missing bool, err error) {
 		}
 		pages += f.segmentPages
 	}
+}
+
+// Touched returns when the file that holds a page last changed, by the time that no program can set. It is zero if there is none.
+func (f *Files) Touched(page wal.Page) time.Time {
+	var info syscall.Stat_t
+	if syscall.Stat(filepath.Join(f.root, f.Name(page)), &info) != nil {
+		return time.Time{}
+	}
+	return time.Unix(info.Ctim.Unix())
 }
 
 // Read fills as much of buffer as it can with whole pages, from one on and within one segment. It returns none at the file's end.

@@ -27,6 +27,16 @@ func (b Blocks) Has(block uint32) bool {
 
 // Add changes the set in place, and reports whether it lacked any of the run.
 func (b *Blocks) Add(run Run) (grown bool) {
+	grown = b.merge(run)
+	if runs := *b; len(runs) > maxRuns {
+		shortest := slices.Index(runs, slices.MinFunc(runs, func(a, b Run) int { return cmp.Compare(a.To-a.From, b.To-b.From) }))
+		*b = slices.Delete(runs, shortest, shortest+1)
+	}
+	return grown
+}
+
+// merge is Add, for a set that must forget nothing.
+func (b *Blocks) merge(run Run) (grown bool) {
 	runs := *b
 	first := sort.Search(len(runs), func(i int) bool { return runs[i].To >= run.From })
 	end := first
@@ -36,11 +46,7 @@ func (b *Blocks) Add(run Run) (grown bool) {
 	if end > first && runs[first] == run {
 		return false
 	}
-	if runs = slices.Replace(runs, first, end, run); len(runs) > maxRuns {
-		shortest := slices.Index(runs, slices.MinFunc(runs, func(a, b Run) int { return cmp.Compare(a.To-a.From, b.To-b.From) }))
-		runs = slices.Delete(runs, shortest, shortest+1)
-	}
-	*b = runs
+	*b = slices.Replace(runs, first, end, run)
 	return true
 }
 

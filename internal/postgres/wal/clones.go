@@ -12,6 +12,7 @@ const (
 
 	maxBlockID             = 32
 	hasImage, sameRelation = 0x10, 0x80
+	startsAfresh           = 0x40
 	hasHole, compressed    = 0x01, 0x1C
 )
 
@@ -118,7 +119,10 @@ func (r *record) databases(body fields) (changed []uint32) {
 // blockRef is a page as a record names it.
 type blockRef struct {
 	Page
-	fork byte
+	// id is its place in the record.
+	id, fork byte
+	// whole says that replay makes the page with no regard to what it held.
+	whole bool
 	// used says that the page is not all zeros after the record. A bare image may be, as when a file is copied page by page.
 	// One with its free space left out is not, since only a page's header can say where that is.
 	used bool
@@ -131,6 +135,7 @@ func (r *record) blocks(body fields, visit func(blockRef)) (rest fields) {
 	var page blockRef
 	for left := r.length() - recordHeader; left > 0 && len(body) > 0 && body[0] <= maxBlockID; {
 		before, header := len(body), body.take(4)
+		page.id, page.whole = header[0], header[1]&(hasImage|startsAfresh) != 0
 		page.fork, page.used = header[1]&forkMask, r.header[recordManagerAt] != xlogManager
 		if left -= int(le.Uint16(header[2:])); header[1]&hasImage != 0 {
 			image := body.take(5)
@@ -147,4 +152,15 @@ func (r *record) blocks(body fields, visit func(blockRef)) (rest fields) {
 		left -= before - len(body)
 	}
 	return body
+}
+
+// mainData returns up to n bytes of what a whole record has beside its blocks. That comes last, and its length ends the headers.
+func (r *record) mainData(c cursor, head fields, n int) fields {
+	rest := r.blocks(head, func(blockRef) {})
+	length, understood := rest.mainLength()
+	if !understood || length > r.length() {
+		return nil
+	}
+	_ = c.take(r.length()-length, func([]byte) {}) // the record is whole
+	return c.gather(nil, min(n, length))
 }

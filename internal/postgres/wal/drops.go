@@ -89,14 +89,12 @@ func (d *drops) begunBefore(end LSN) (before time.Time, begun bool) {
 
 // sharedRow returns the row that a record changes, if that is a shared catalog's. Its number is so far into the record's main data.
 func (r *record) sharedRow(c cursor, itemAt int) (row sharedRow, shared bool) {
-	rest := r.blocks(r.head(c), func(page blockRef) { row.Page = page.Page })
-	headers := rest
-	if row.Database != 0 || !rest.skipHeaders() {
+	head := r.head(c)
+	r.blocks(head, func(page blockRef) { row.Page = page.Page })
+	main := r.mainData(c, head, itemAt+2)
+	if row.Database != 0 || main == nil {
 		return row, false
 	}
-	// The main data comes last. It is short, so its length is the last byte of the headers.
-	length := int(headers[len(headers)-len(rest)-1])
-	main := fields(c.gather(nil, r.length())[r.length()-length:])
 	main.take(itemAt)
 	row.item = binary.LittleEndian.Uint16(main.take(2))
 	return row, true

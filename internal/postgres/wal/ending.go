@@ -8,6 +8,9 @@ type ending struct {
 	subtransactions, files fields
 	// prepared is the rest of a prepared transaction's record. Where that names it depends on the server's version, so any number there may be its ID.
 	prepared fields
+	// has says which lists the record has.
+	has     uint32
+	commits bool
 }
 
 // data returns all that follows the headers of a whole record that has no blocks.
@@ -26,6 +29,7 @@ func (r *record) ending(c cursor) (e ending) {
 	if !prepared && operation != commitInfo && operation != abortInfo {
 		return e
 	}
+	e.commits = operation == commitInfo || operation == commitPreparedInfo
 	if e.own = binary.LittleEndian.Uint32(r.header[recordTransactionAt:]); info&hasMoreInfo == 0 {
 		return e
 	}
@@ -46,7 +50,7 @@ func (r *record) ending(c cursor) (e ending) {
 		e.files = list(12)
 	}
 	if prepared {
-		e.prepared = body
+		e.prepared, e.has = body, has
 	}
 	return e
 }
@@ -58,6 +62,30 @@ func (e ending) transactions(visit func(uint32)) {
 		for len(ids) >= 4 {
 			visit(ids.number())
 		}
+	}
+}
+
+// ended is transactions, but gives no other number, since it knows the server's major version.
+func (e ending) ended(version int, visit func(uint32)) {
+	const hasStatistics, invalidationBytes = 1 << 8, 16 // as in xact.h and sinval.h
+	if len(e.prepared) > 0 {
+		statisticBytes := 12
+		if version >= 18 {
+			statisticBytes = 16
+		}
+		if e.has&hasStatistics != 0 {
+			e.prepared.skipList(statisticBytes)
+		}
+		if e.has&hasInvalidations != 0 {
+			e.prepared.skipList(invalidationBytes)
+		}
+		e.own = e.prepared.number()
+	}
+	if e.own != 0 {
+		visit(e.own)
+	}
+	for len(e.subtransactions) >= 4 {
+		visit(e.subtransactions.number())
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 	// StatusPages is how many pages a file of transactions' statuses has.
 	StatusPages = 32
 	// These are how many entries such a file holds.
-	commitsPerFile, multisPerFile, membersPerFile = 32768 * StatusPages, 2048 * StatusPages, 1636 * StatusPages
+	commitsPerFile, multisPerFile, membersPerFile = commitsPerPage * StatusPages, multisPerPage * StatusPages, membersPerPage * StatusPages
 )
 
 // The kinds of file that hold transactions' statuses.
@@ -53,18 +53,39 @@ type Extent struct {
 	Changed LSN    `json:"changed,omitempty"`
 	// Used has pages that are in use, and so are not all zeros.
 	Used Blocks `json:"used,omitempty"`
+	// Stamps are of a relation's pages, and Tallies of the pages of a file of statuses.
+	Stamps  Stamps            `json:"stamps,omitempty"`
+	Tallies map[uint32]*Tally `json:"tallies,omitempty"`
+}
+
+// Newest returns an address that rises whenever the log adds to what some pages must hold.
+func (e Extent) Newest(run Run) LSN {
+	newest := e.Stamps.newest(run)
+	for _, tally := range e.Tallies {
+		newest = max(newest, tally.Last)
+	}
+	return newest
 }
 
 // Extents is what a server's files must hold. A file grows with the records that a checkpoint has put on disk, and
 // shrinks with any record at all, since the server removes pages as soon as that is logged or replayed.
 type Extents map[File]Extent
 
-// Settle takes whole records that begin at the boundary at, and whose changes are on disk.
-func (x Extents) Settle(s SegmentSize, records []byte, at LSN) {
+// Settle takes whole records that begin at the boundary at, and whose changes are on the disk of a server of that major version.
+func (x Extents) Settle(s SegmentSize, version int, records []byte, at LSN) {
 	s.each(records, at, func(r *record, c cursor, head fields) {
 		x.shrink(r, c, head, true)
 		x.grow(r, c.at, head)
+		x.tally(r, c, version)
 	})
+}
+
+// Unsettle forgets the stamps and the tallies that rest on the records from an address on.
+func (x Extents) Unsettle(from LSN) {
+	for _, extent := range x {
+		extent.Stamps.forget(func(stamp Stamp) bool { return stamp.At() >= from })
+		maps.DeleteFunc(extent.Tallies, func(_ uint32, tally *Tally) bool { return tally.Last >= from })
+	}
 }
 
 // Shrink takes whole records that begin at the boundary at, and whose changes may or may not have been made.
@@ -72,11 +93,11 @@ func (x Extents) Shrink(s SegmentSize, records []byte, at LSN) {
 	s.each(records, at, func(r *record, c cursor, head fields) { x.shrink(r, c, head, false) })
 }
 
-// Written passes visit each page that whole records change. They begin at the boundary at.
+// Written passes visit each page that whole records write all of, whatever it held. They begin at the boundary at.
 func (s SegmentSize) Written(records []byte, at LSN, visit func(Page)) {
 	s.each(records, at, func(r *record, _ cursor, head fields) {
 		r.blocks(head, func(page blockRef) {
-			if page.fork == mainFork {
+			if page.fork == mainFork && page.whole {
 				visit(page.Page)
 			}
 		})
@@ -122,11 +143,10 @@ func (x Extents) grow(r *record, at LSN, body fields) {
 		page := body.number() // the low half, where a later version has 64 bits
 		file := File{Database: kind, Number: page / StatusPages}
 		x[file] = reach(file, page%StatusPages)
+		delete(x[file].Tallies, page%StatusPages)
 		return
 	}
-	// Some other records name a page and leave its LSN alone.
-	manager := r.header[recordManagerAt]
-	stamps := manager == heapManager || manager == heap2Manager && r.header[recordInfoAt]&xactOperation == multiInsertInfo
+	var named bool
 	r.blocks(body, func(page blockRef) {
 		if page.fork != mainFork {
 			return
@@ -135,8 +155,11 @@ func (x Extents) grow(r *record, at LSN, body fields) {
 		if page.used {
 			extent.Used.Add(Run{From: page.Block, To: page.Block + 1})
 		}
-		if stamps {
-			extent.Block, extent.Changed, stamps = page.Block, at, false
+		if stamp := r.stamp(page, at); stamp != 0 {
+			extent.Stamps.set(page.Block, stamp)
+			if !named && !stamp.Loose() {
+				extent.Block, extent.Changed, named = page.Block, at, true
+			}
 		}
 		x[page.File] = extent
 	})
@@ -157,6 +180,7 @@ func (x Extents) shrink(r *record, c cursor, body fields, settled bool) {
 				extent.Block, extent.Changed = 0, 0
 			}
 			extent.Used = extent.Used.Below(pages)
+			extent.Stamps.cut(pages)
 			x[file] = extent
 		}
 	case manager == databaseManager && body.skipHeaders():
@@ -187,7 +211,7 @@ func (x Extents) remakeDatabase(body fields, cloned bool) {
 	clones := Extents{}
 	for f, extent := range x {
 		if cloned && f.Space == templateSpace && f.Database == template {
-			extent.Used = slices.Clone(extent.Used)
+			extent.Used, extent.Stamps = slices.Clone(extent.Used), extent.Stamps.clone()
 			clones[File{space, database, f.Number}] = extent
 		}
 		if f.IsRelation() && f.Database == database {

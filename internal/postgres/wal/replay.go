@@ -40,20 +40,24 @@ func (r *record) head(c cursor) fields {
 
 // skipHeaders passes those of a record that has no blocks, and reports whether it understood them.
 func (f *fields) skipHeaders() bool {
+	_, understood := f.mainLength()
+	return understood
+}
+
+// mainLength is skipHeaders, and also returns the length of the data that they announce.
+func (f *fields) mainLength() (length int, understood bool) {
 	for {
 		switch f.take(1)[0] {
 		case shortDataID:
-			f.take(1)
-			return true
+			return int(f.take(1)[0]), true
 		case longDataID:
-			f.take(4)
-			return true
+			return int(f.number()), true
 		case originID:
 			f.take(2)
 		case topTransactionID:
 			f.take(4)
 		default:
-			return false
+			return 0, false
 		}
 	}
 }

@@ -1,0 +1,177 @@
+package integrity
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
+)
+
+// maxFlaws is about how many are followed up at once.
+const maxFlaws = 1 << 18
+
+// inspection says how some parts are to be read.
+type inspection struct {
+	readers int
+	// No part is begun after until, unless that is zero.
+	until time.Time
+	// step may be nil. It is called as the work gets on, by one reader at a time.
+	step func()
+	// failed has the files that the server could not read either.
+	failed map[wal.File]bool
+}
+
+// inspect reads parts in order, and adds to the losses the flaws that a second reading shows too and that the log does not account for.
+// It returns how many parts are still due.
+func (s *scrubber) inspect(ctx context.Context, parts []part, how inspection) (left int, err error) {
+	if how.step == nil {
+		how.step = func() {}
+	}
+	for len(parts) > 0 {
+		v, found, err := s.readParts(ctx, parts, how)
+		if err != nil {
+			return left + len(parts), err
+		}
+		lost, err := s.confirm(ctx, v, parts, found, how)
+		for i, flaws := range found {
+			judged := len(flaws) == 0 || lost[parts[i].File]
+			if s.noteRead(parts[i], judged, len(flaws) > 0); !judged || parts[i].state == (partState{}) {
+				left++
+			}
+		}
+		if parts = parts[len(found):]; err != nil || how.over() {
+			return left + len(parts), err
+		}
+	}
+	return left, nil
+}
+
+func (how inspection) over() bool { return !how.until.IsZero() && time.Now().After(how.until) }
+
+// readParts returns the flaws of each of the first so many parts, which are at least one.
+func (s *scrubber) readParts(ctx context.Context, parts []part, how inspection) (view, [][]flaw, error) {
+	v, err := s.takeView(ctx)
+	if err != nil {
+		return v, nil, err
+	}
+	found := make([][]flaw, len(parts))
+	var readers sync.WaitGroup
+	var stepping sync.Mutex
+	var begun, flaws atomic.Int64
+	for range how.readers {
+		readers.Go(func() {
+			for buffer, more := new(window), true; more; more = !how.over() && flaws.Load() < maxFlaws && ctx.Err() == nil {
+				i := int(begun.Add(1) - 1)
+				if i >= len(parts) {
+					return
+				}
+				found[i] = s.flawsOf(ctx, v, parts[i], buffer)
+				flaws.Add(int64(len(found[i])))
+				stepping.Lock()
+				how.step()
+				stepping.Unlock()
+			}
+		})
+	}
+	readers.Wait()
+	return v, found[:min(int(begun.Load()), len(parts))], ctx.Err()
+}
+
+// confirm reads again each part that has a flaw with no excuse, and returns the files that it has added to the losses.
+func (s *scrubber) confirm(ctx context.Context, v view, parts []part, found [][]flaw, how inspection) (lost map[wal.File]bool, _ error) {
+	first := map[wal.Page]flaw{}
+	for _, f := range slices.Concat(found...) {
+		first[f.Page] = f
+	}
+	if err := s.excuse(ctx, v, first, how); err != nil || len(first) == 0 {
+		return nil, err
+	}
+	var suspects []part
+	for i, flaws := range found {
+		if slices.ContainsFunc(flaws, func(f flaw) bool { return first[f.Page] == f }) {
+			suspects = append(suspects, parts[i])
+		}
+	}
+	// A primary writes some files with no buffer, and may have yet to log what it has done to them.
+	if v.primary && !sched.Rest(ctx, LookEvery) {
+		return nil, ctx.Err()
+	}
+	how.until = time.Time{}
+	v, found, err := s.readParts(ctx, suspects, how)
+	if err != nil {
+		return nil, err
+	}
+	again, steady := slices.Concat(found...), map[wal.Page]flaw{}
+	for _, f := range again {
+		if was := first[f.Page]; was.fault == f.fault && was.sum == f.sum {
+			steady[f.Page] = f
+		}
+	}
+	if err := s.excuse(ctx, v, steady, how); err != nil || len(steady) == 0 || !s.c.opts.Replica.Snapshot().Sound {
+		return nil, err
+	}
+	var losses []Loss
+	lost = map[wal.File]bool{}
+	for _, f := range again {
+		if steady[f.Page] == f && !lost[f.File] {
+			losses, lost[f.File] = append(losses, f.loss(s.files)), true
+		}
+	}
+	defer s.c.opts.Home.Lull.Stir(server.FilesChanged) // the Check, which asks the catalog, may be asleep
+	return lost, s.c.Amend(func(l *Losses) {
+		var accepted bool
+		if s.c.locked(func() { accepted = s.c.forgiven > v.forgiven }); !accepted {
+			l.add(losses...)
+		}
+	})
+}
+
+// excuse takes out the flaws that the log accounts for. A file may have been cut or dropped. And a record that the server
+// had yet to apply may write a page whole, as the first after a checkpoint does, or change its bits in the visibility map.
+func (s *scrubber) excuse(ctx context.Context, v view, flaws map[wal.Page]flaw, how inspection) error {
+	if len(flaws) == 0 {
+		return nil
+	}
+	log, err := s.c.wholeLog(ctx)
+	if err != nil {
+		return err
+	}
+	size := log.Log.Size
+	read := func(from, to wal.LSN, applied bool) error {
+		uncut := wal.Extents{}
+		for page := range flaws {
+			uncut[page.File] = wal.Extent{Pages: math.MaxUint32}
+		}
+		err := s.c.readLog(ctx, log, from, to, func(records []byte, at wal.LSN) bool {
+			if uncut.Shrink(size, records, at); !applied {
+				size.Written(records, at, func(page wal.Page) {
+					if fault := flaws[page].fault; fault == outdated || fault == invalid && !how.failed[page.File] {
+						delete(flaws, page)
+					}
+				})
+				size.Remapped(records, at, func(page wal.Page) {
+					if flaws[page].fault == mismapped {
+						delete(flaws, page)
+					}
+				})
+			}
+			how.step()
+			return len(flaws) > 0
+		})
+		maps.DeleteFunc(flaws, func(page wal.Page, f flaw) bool {
+			return uncut[page.File].Pages <= page.Block && (!applied || !f.recent)
+		})
+		return err
+	}
+	if err := read(v.applied, log.End, false); err != nil || len(flaws) == 0 {
+		return err
+	}
+	return read(v.settled, v.applied, true)
+}

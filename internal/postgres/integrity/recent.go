@@ -1,0 +1,123 @@
+package integrity
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
+)
+
+// reopenAfter is the pause after a failure to find the server's buffers.
+const reopenAfter = 10 * time.Second
+
+// recent follows the log from where the extents end to where the server has got. A running server never replays that stretch again.
+// So each page that it changed must be either in a buffer that has yet to be written, or in its file.
+// If the buffers can't be read, the stretch is empty, and a page that has changed since the checkpoint is judged after the next.
+type recent struct {
+	mu sync.RWMutex
+	// process is nil until the server runs, and buffers until they have been found. tried is when that last failed.
+	process *server.Process
+	buffers *server.Buffers
+	tried   time.Time
+	stretch
+	changes wal.Recent
+}
+
+// stretch is the log between two boundaries. What comes before settled is in the files, and what comes before applied has been done.
+type stretch struct{ settled, applied wal.LSN }
+
+func (r *recent) attach(process *server.Process) (detach func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.process = process
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.buffers != nil {
+			_ = r.buffers.Close() // they were only read
+		}
+		r.process, r.buffers, r.applied, r.changes = nil, nil, r.settled, wal.Recent{}
+	}
+}
+
+// follow takes in what the server has done since the last call, for about as long as limit.
+func (s *scrubber) follow(ctx context.Context, limit time.Duration) error {
+	c, r, began, settled := s.c, &s.recent, time.Now(), s.extents.settledAt()
+	s.findBuffers(ctx)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if settled > r.settled {
+		r.changes.Forget(settled)
+		r.stretch = stretch{settled, max(r.applied, settled)}
+	}
+	v := c.opts.Replica.Snapshot()
+	if r.buffers == nil || !v.Sound {
+		return nil
+	}
+	if !v.Promoted {
+		v.End = min(v.End, v.Log.Size.Boundary(v.Replayed))
+	}
+	return c.readLog(ctx, v, r.applied, v.End, func(records []byte, at wal.LSN) bool {
+		r.changes.Add(v.Log.Size, records, at)
+		r.applied = at + wal.LSN(len(records))
+		return time.Since(began) < limit
+	})
+}
+
+// findBuffers holds no lock while it asks the server, which may never answer.
+func (s *scrubber) findBuffers(ctx context.Context) {
+	r, up := &s.recent, s.c.opts.Replica.Snapshot().Up
+	r.mu.RLock()
+	process, due := r.process, up && r.process != nil && r.buffers == nil && time.Since(r.tried) > reopenAfter
+	r.mu.RUnlock()
+	if !due {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, Patience)
+	defer cancel()
+	buffers, err := process.OpenBuffers(ctx, s.c.opts.Session)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case err != nil:
+		if r.tried.IsZero() && ctx.Err() == nil {
+			s.c.opts.Log.Warn("a page is checked only after a checkpoint, while the server's buffers can't be read", "error", err)
+		}
+		r.tried = time.Now()
+	case r.buffers == nil && r.process != nil:
+		r.buffers = buffers
+	default:
+		_ = buffers.Close() // they were only read
+	}
+}
+
+// view is how far the server had got, and then what it had yet to write. Pages are read only after it is taken.
+type view struct {
+	stretch
+	unwritten server.Unwritten
+	primary   bool
+	// forgiven is as in the extents.
+	forgiven wal.LSN
+}
+
+func (s *scrubber) takeView(ctx context.Context) (view, error) {
+	err := s.follow(ctx, Patience)
+	if err != nil {
+		return view{}, err
+	}
+	v, r := view{forgiven: s.extents.forgivenBefore()}, &s.recent
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if v.stretch = r.stretch; r.buffers != nil {
+		v.unwritten, err = r.buffers.Unwritten()
+	}
+	v.primary = s.c.opts.Replica.Snapshot().Promoted
+	return v, err
+}
+
+// counts reports whether a change since the checkpoint is sure to have been made to a buffer or a file.
+func (v view) counts(stamp wal.Stamp) bool {
+	return v.forgiven <= stamp.At() && stamp.At() < v.applied && (!v.primary || !stamp.Loose())
+}

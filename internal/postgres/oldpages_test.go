@@ -1,0 +1,206 @@
+package postgres
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"cellmend/api"
+	"cellmend/internal/backupplan"
+	"cellmend/internal/postgres/server"
+)
+
+// reversion is a change whose writes to one file a disk loses, from the first so many pages.
+type reversion struct {
+	// file is a query that gives its name.
+	file, change, says string
+	pages              int
+}
+
+const (
+	accountsFile = "select pg_relation_filepath('account')"
+	// The last account is changed last, so that no look at a file's last changed page finds the loss.
+	twoPayments = "update account set balance = 7 where id = 1; update account set balance = 7 where id = 5000"
+	sharedLock  = "begin; select from account where id = 1 for key share; savepoint s; update account set balance = 7 where id = 1; commit"
+)
+
+func oldPage() reversion { return reversion{accountsFile, twoPayments, "block 0 lacks a change", 1} }
+
+func reversions() map[string]reversion {
+	return map[string]reversion{
+		"table":   oldPage(),
+		"index":   {"select pg_relation_filepath('account_pkey')", "insert into account values (0), (5001)", "block 1 lacks a change", 2},
+		"map":     {accountsFile + " || '_vm'", "delete from account where id = 1", "map is wrong about block 0", 1},
+		"commits": {"select 'pg_xact/0000'", twoPayments, "differs from the log, in the file pg_xact/0000", 1},
+		"offsets": {"select 'pg_multixact/offsets/0000'", sharedLock, "pg_multixact/offsets/0000", 1},
+		"members": {"select 'pg_multixact/members/0000'", sharedLock, "pg_multixact/members/0000", 1},
+	}
+}
+
+// prepare makes the change on a pair, and returns a way to undo it in one node's file.
+func (r reversion) prepare(a, b, harmed *node) (undo func()) {
+	t := a.t
+	file := harmed.path(a.run("create table account (id int primary key, balance int) with (fillfactor = 50)",
+		"insert into account select generate_series(1, 5000), 100", "vacuum freeze account", r.file))
+	eventually(t, "the map lists every page", func() bool {
+		return a.run("vacuum account", "select relallvisible = relpages from pg_class where relname = 'account'") == "t"
+	})
+	b.settle(a, a.connect())
+	old, err := os.ReadFile(file)
+	must(t, err)
+	a.run(r.change)
+	b.settle(a, a.connect())
+	return func() { must(t, overwrite(file, 0, old[:r.pages*server.PageSize])) }
+}
+
+func (n *node) refusesToLead(term uint64, says string) {
+	n.t.Helper()
+	if err := n.do(func() error { return n.engine.Lead(term) }); !strings.Contains(fmt.Sprint(err), says) {
+		n.t.Fatalf("a promotion ended with %v", err)
+	}
+}
+
+func TestAStandbyThatStartsOnAnOldPageCannotLead(t *testing.T) {
+	t.Parallel()
+	for name, r := range reversions() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPair(t, "autovacuum=off")
+			undo := r.prepare(a, b, b)
+			must(t, b.engine.files.VerifyAfterCopy(t.Context()))
+			stop()
+			b.stop()
+			undo()
+			b.start()
+			b.refusesToLead(2, r.says)
+		})
+	}
+}
+
+func TestAnOldPageUnderAPrimaryIsFoundUnasked(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t, "autovacuum=off")
+	undo := oldPage().prepare(a, b, a)
+	must(t, a.engine.files.VerifyAfterCopy(t.Context()))
+	undo()
+	a.damaged(oldPage().says)
+}
+
+func TestAnOldPageIsNotCopiedAndACopyKnowsIt(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t, "autovacuum=off")
+	undo, file := oldPage().prepare(a, b, a), a.run(accountsFile)
+	c := a.newNode()
+	c.copyFrom(a)
+	a.storesExtents()
+	undo()
+	if err := a.tryCopy(); !strings.Contains(fmt.Sprint(err), oldPage().says) {
+		t.Errorf("the copy ended with %v", err)
+	}
+	old, err := os.ReadFile(a.path(file))
+	must(t, err)
+	c.stop()
+	must(t, overwrite(c.path(file), 0, old[:server.PageSize]))
+	c.start()
+	c.damaged(oldPage().says)
+}
+
+// A running server never replays these changes again, though they follow its checkpoint.
+func TestAStandbyThatLosesWhatFollowedItsCheckpointCannotLead(t *testing.T) {
+	t.Parallel()
+	for says, harm := range map[string]func(file string) error{
+		"block 3 is invalid":  func(file string) error { return overwrite(file, 3*server.PageSize, make([]byte, server.PageSize)) },
+		"its data is damaged": func(file string) error { return os.Truncate(file, 3*server.PageSize) },
+	} {
+		t.Run(says, func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPair(t, "autovacuum=off", "shared_buffers=1MB")
+			a.checkpointed()
+			file := b.path(a.run("create table account as select repeat('x', 1000) from generate_series(1, 5000)", accountsFile))
+			b.hasReplayed(a)
+			for _, n := range []*node{a, b} {
+				must(t, n.engine.files.VerifyAfterCopy(t.Context()))
+			}
+			stop()
+			must(t, harm(file))
+			b.refusesToLead(2, says)
+		})
+	}
+}
+
+func TestHarmToATableIsFoundOnceItsCreationCommits(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t, "autovacuum=off")
+	load := a.connect()
+	query(t, load, "begin; create table account as select generate_series(1, 5000)")
+	file := b.path(query(t, load, accountsFile))
+	b.settle(a, a.connect())
+	b.storesExtents()
+	must(t, os.Truncate(file, server.PageSize))
+	looks(t, b)
+	query(t, load, "commit")
+	b.hasReplayed(a)
+	stop()
+	b.refusesToLead(2, "pages are left")
+}
+
+func TestAnOldPageThatWasAcceptedIsNotFoundAgain(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t, "autovacuum=off")
+	undo := oldPage().prepare(a, b, b)
+	stop()
+	b.stop()
+	undo()
+	b.start()
+	b.damaged(oldPage().says)
+	must(t, b.do(b.engine.Features().FileKeeper.AcceptDamage))
+	b.lead(2)
+	c := a.newNode()
+	c.copyFrom(b)
+	replicate(b, c)
+	c.hasReplayed(b)
+	must(t, c.engine.files.VerifyAfterCopy(t.Context()))
+}
+
+func TestAReleaseFindsHarmFromAfterTheReplicaStopped(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"a", "b"} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPair(t, "autovacuum=off")
+			n := map[string]*node{"a": a, "b": b}[role]
+			undo := oldPage().prepare(a, b, n)
+			stop()
+			n.stop()
+			undo()
+			r := newRelease(t, n.dir, newPlain(t).data)
+			r.Replica, r.Record = role, &api.Record{Primary: "a", Term: 1, Cohort: []*api.Member{{Id: "a"}, {Id: "b"}}}
+			if _, err := r.Run(t.Context()); !strings.Contains(fmt.Sprint(err), oldPage().says) {
+				t.Fatalf("the release gave %v", err)
+			}
+		})
+	}
+}
+
+func TestDataFromABackupKnowsWhichPagesAreInUse(t *testing.T) {
+	t.Parallel()
+	a, _, stop, _ := newBackedUpPair(t, backupplan.Plan{})
+	// No record has ever named this index, and no server reads it unasked.
+	file, to := a.run("select pg_relation_filepath('pg_description_o_c_o_index')"), a.commitTime("kept")
+	a.restoreStep(api.RestoreStep_RESTORE_STEP_ARCHIVE, 0)
+	said := a.restoreStep(api.RestoreStep_RESTORE_STEP_PREPARE, to)
+	stop()
+	a.stop()
+	prepared, err := filepath.Glob(a.engine.home.Path("*/*/data/" + file))
+	if err != nil || len(prepared) != 1 {
+		t.Fatalf("it has prepared %v: %v", prepared, err)
+	}
+	must(t, overwrite(prepared[0], 3*server.PageSize, make([]byte, server.PageSize)))
+	a.start()
+	must(t, a.do(func() error {
+		return a.engine.backups.Install(4, &api.InstallRequest{Prepared: said.GetPrepared(), Lineage: said.GetLineage()})
+	}))
+	a.refusesToLead(5, "block 3 is invalid")
+}

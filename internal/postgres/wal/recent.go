@@ -1,0 +1,97 @@
+package wal
+
+import "maps"
+
+// The layout of relpath.h, visibilitymap.c and heapam_xlog.h.
+const (
+	// MapFork is a table's visibility map.
+	MapFork = 2
+	// MappedPages is how many of the table's pages one of the map's describes.
+	MappedPages = (PageSize - 24) * 4
+
+	insertInfo, updateInfo, hotUpdateInfo = 0x00, 0x20, 0x40
+	// These flags say that a record clears its page's bits in the map, or for an update either page's, or that it fills a frozen page.
+	clearsMap, updateClearsMap, fillsFrozen = 0x01, 0x03, 0x20
+)
+
+// Recent is what the records since a checkpoint have done. A server may have any of that only in its buffers. The zero value is empty.
+type Recent struct {
+	// changed has only stamps. remapped has, for each page, the last record that changed what the visibility map says of it.
+	changed, remapped Extents
+}
+
+// Add takes whole records that begin at the boundary at.
+func (n *Recent) Add(s SegmentSize, records []byte, at LSN) {
+	if n.changed == nil {
+		n.changed, n.remapped = Extents{}, Extents{}
+	}
+	s.each(records, at, func(r *record, c cursor, head fields) {
+		n.changed.shrink(r, c, head, false)
+		r.blocks(head, func(page blockRef) { n.changed.stamp(page.Page, r.stamp(page, c.at)) })
+		r.remapped(c, head, func(page Page) { n.remapped.stamp(page, Stamp(c.at)) })
+	})
+}
+
+func (x Extents) stamp(page Page, stamp Stamp) {
+	if stamp != 0 {
+		extent := x[page.File]
+		extent.Stamps.set(page.Block, stamp)
+		x[page.File] = extent
+	}
+}
+
+// Stamps returns a file's, which are valid until the next change.
+func (n *Recent) Stamps(file File) Stamps { return n.changed[file].Stamps }
+
+// Remapped reports whether a record has changed what the visibility map says of a page.
+func (n *Recent) Remapped(page Page) bool { return n.remapped[page.File].Stamps.Of(page.Block) != 0 }
+
+// Forget drops what it knows of the records before an address.
+func (n *Recent) Forget(before LSN) {
+	for _, files := range []Extents{n.changed, n.remapped} {
+		maps.DeleteFunc(files, func(_ File, extent Extent) bool {
+			extent.Stamps.forget(func(stamp Stamp) bool { return stamp.At() < before })
+			return len(extent.Stamps) == 0
+		})
+	}
+}
+
+// Remapped passes visit each page whose bits in the visibility map whole records change. They begin at the boundary at.
+func (s SegmentSize) Remapped(records []byte, at LSN, visit func(Page)) {
+	s.each(records, at, func(r *record, c cursor, head fields) { r.remapped(c, head, visit) })
+}
+
+func (r *record) remapped(c cursor, head fields, visit func(Page)) {
+	if r.is(xlogManager, imageInfo) {
+		r.blocks(head, func(page blockRef) {
+			for i := uint32(0); page.fork == MapFork && i < MappedPages; i++ {
+				visit(Page{page.File, page.Block*MappedPages + i})
+			}
+		})
+	} else if r.changesMap(c, head) {
+		r.blocks(head, func(page blockRef) {
+			if page.fork == mainFork {
+				visit(page.Page)
+			}
+		})
+	}
+}
+
+func (r *record) changesMap(c cursor, head fields) bool {
+	flags := func(at int) byte {
+		main := r.mainData(c, head, at+1)
+		return main.take(at + 1)[at]
+	}
+	switch manager, operation := r.header[recordManagerAt], r.header[recordInfoAt]&xactOperation; {
+	case manager == heap2Manager:
+		return operation == visibleInfo || operation == multiInsertInfo && flags(0)&(clearsMap|fillsFrozen) != 0
+	case manager != heapManager:
+		return false
+	case operation == insertInfo:
+		return flags(2)&clearsMap != 0
+	case operation == deleteInfo:
+		return flags(7)&clearsMap != 0
+	default:
+		return (operation == updateInfo || operation == hotUpdateInfo) && flags(7)&updateClearsMap != 0
+	}
+}
