@@ -82,6 +82,8 @@ func advise(out io.Writer, released adopt.Released) {
 	}
 	say(released.Position != "", "It may lack the last commits, so let it catch up before you promote it. "+
 		"If there is no primary, use release --promote.")
+	say(released.SlotsGivenUp, "Its logical slots are now invalid, since their consumers may have read writes that it lacks. "+
+		"Drop them, and have each consumer start again.")
 	say(released.Settings > 0, "The settings that it had from outside its data directory are now in its %s.", server.OverridesFile)
 	say(released.Queued > 0, "The WAL archive may lack %d files, which are queued for when this server leads. "+
 		"If its archive_command refuses one that it has, rename that .ready file to .done.", released.Queued)

@@ -33,7 +33,9 @@ func OpenStopped(home *server.Home) (adopt.Stopped, error) {
 		stopped.Term = eras[len(eras)-1].Term
 	}
 	stopped.Log, stopped.Position = v.forArchive(), book.position(v.end)
-	stopped.RestoreSlots = func() error { return restoreStoppedSlots(home, v) }
+	stopped.RestoreSlots = func(lossy bool) (bool, error) {
+		return lossy && v.Slots.AnyValid(), restoreStoppedSlots(home, v, lossy)
+	}
 	stopped.Damage = func(ctx context.Context) (string, error) { return stoppedDamage(ctx, home, v) }
 	return stopped, nil
 }
@@ -52,12 +54,16 @@ func stoppedDamage(ctx context.Context, home *server.Home, v view) (string, erro
 }
 
 // restoreStoppedSlots does for a replica with no engine what restoreSlots does before a promotion.
-func restoreStoppedSlots(home *server.Home, v view) error {
+func restoreStoppedSlots(home *server.Home, v view, lossy bool) error {
 	if v.Slots == nil {
 		return nil
 	}
 	keeper := slots.NewKeeper(slots.Options{Replica: stoppedSlots{v: v}, Home: home, Data: currentData, Beside: current, Log: slog.Default()})
-	keeper.Reset(v.Slots)
+	if keeper.Reset(v.Slots); lossy {
+		if err := keeper.GiveUp(); err != nil {
+			return err
+		}
+	}
 	// What the archive lacks is in pg_wal already, so a segment that is restored now needs no archiving.
 	queue := archive.Queue{Home: home, Data: currentData}
 	if err := errors.Join(keeper.Mappings.Tend(v.Slots), v.restoreSlotWAL(home, v.Slots, v.end, queue.Withdraw)); err != nil {
@@ -75,4 +81,7 @@ type stoppedSlots struct {
 func (s stoppedSlots) View() slots.View { return s.v.forSlots() }
 
 // Amend stores nothing, since the data is about to leave.
-func (stoppedSlots) Amend(func(*slots.Stored)) error { return nil }
+func (s stoppedSlots) Amend(change func(*slots.Stored)) error {
+	change(&s.v.Stored)
+	return nil
+}

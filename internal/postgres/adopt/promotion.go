@@ -33,6 +33,11 @@ func (p *Promotion) leavesOnly(record *api.Record, replica string) bool {
 	})
 }
 
+// mayLackWrites reports whether there is a promotion, and the members that it gives as lost could have been a whole write quorum.
+func (p *Promotion) mayLackWrites(record *api.Record) bool {
+	return p != nil && shard.Count(record.GetCohort(), func(id string) bool { return slices.Contains(p.Against, id+"="+lostMember) }) > max(shard.K(record), 1)
+}
+
 // check refuses unless the replica's log is the longest that is left. The name breaks a tie.
 func (p *Promotion) check(record *api.Record, replica string, own shard.Position) error {
 	positions := map[string]shard.Position{}

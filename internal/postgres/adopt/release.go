@@ -48,7 +48,8 @@ type Stopped struct {
 	Term   uint64
 	Secret server.Secret
 	// RestoreSlots gives the shard's logical slots to a standby's data that has been promoted.
-	RestoreSlots func() error
+	// If that may lack writes which a consumer has read, it makes them invalid, and reports whether there were any.
+	RestoreSlots func(lossy bool) (givenUp bool, _ error)
 }
 
 // Released says what a Release left in the data directory.
@@ -60,6 +61,8 @@ type Released struct {
 	Term              uint64
 	// DataDamage is Damage in Stopped.
 	DataDamage string
+	// SlotsGivenUp says that its logical slots have been made invalid.
+	SlotsGivenUp bool
 	// Position is a standby's, as Promotion takes it.
 	Position string
 	// Settings counts those that the replica gave the server, and that are now in its postgresql.auto.conf.
@@ -160,7 +163,9 @@ func (r *Release) releaseCurrent(ctx context.Context, stopped Stopped) (Released
 		if err := r.home.PromoteAlone(ctx, currentData); err != nil {
 			return Released{}, fmt.Errorf("its data can't be promoted: %w", err)
 		}
-		if err := stopped.RestoreSlots(); err != nil {
+	}
+	if lossy := r.Promotion.mayLackWrites(r.Record); lossy || released.Promoted && !released.Primary {
+		if released.SlotsGivenUp, err = stopped.RestoreSlots(lossy); err != nil {
 			return Released{}, fmt.Errorf("its data can't be given the shard's logical slots: %w", err)
 		}
 		released.Primary = true
