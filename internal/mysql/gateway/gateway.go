@@ -100,18 +100,22 @@ func (g *Gateway) serve(ctx context.Context, conn net.Conn, route Route) {
 	carrying.Wait()
 }
 
-// passLogin insists on TLS from another machine, since a replica on the gateway's own would take the client for a local one.
+// passLogin marks a client from another machine, and insists on its TLS. A replica on the gateway's own machine would take it for a local one.
 func passLogin(from, to net.Conn) error {
-	var head [wire.HeaderBytes + 2]byte
+	var head [wire.HeaderBytes + wire.RemoteMarkAt + 1]byte
+	payload := head[wire.HeaderBytes:]
 	if _, err := io.ReadFull(from, head[:]); err != nil {
 		return err
 	}
-	if wire.Capabilities(head[len(head)-1])<<8&wire.TLS == 0 && !wire.IsLocal(from) {
-		_, _ = io.CopyN(io.Discard, from, int64(wire.PayloadBytes(head[:])-2)) // Unread bytes would keep the client from hearing why.
+	if wire.Capabilities(payload[1])<<8&wire.TLS == 0 && !wire.IsLocal(from) {
+		_, _ = io.CopyN(io.Discard, from, int64(wire.PayloadBytes(head[:])-len(payload))) // Unread bytes would keep the client from hearing why.
 		reply := wire.Reply(wire.NeedsTLS())
 		reply[wire.HeaderBytes-1]++
 		_, err := from.Write(reply)
 		return errors.Join(errors.New("it has no TLS"), err)
+	}
+	if !wire.IsLocal(from) {
+		payload[wire.RemoteMarkAt] = wire.RemoteMark
 	}
 	_, err := to.Write(head[:])
 	return err

@@ -116,3 +116,13 @@ func TestARemoteClientMustUseTLS(t *testing.T) {
 		t.Fatalf("the client heard %q", said)
 	}
 }
+
+func TestTheReplicaIsToldOfARemoteClient(t *testing.T) {
+	theirs, ours := net.Pipe()
+	link, replica := net.Pipe()
+	go func() { _ = passLogin(ours, link); ours.Close(); link.Close() }()
+	go func() { _ = (&wire.Conn{W: theirs}).Write([]byte{1: byte(wire.TLS >> 8), 31: 0}) }()
+	if said, _ := io.ReadAll(replica); len(said) <= wire.HeaderBytes+wire.RemoteMarkAt || said[wire.HeaderBytes+wire.RemoteMarkAt] != wire.RemoteMark {
+		t.Fatalf("the replica heard %q", said)
+	}
+}

@@ -41,6 +41,8 @@ type login struct {
 	chosen wire.Capabilities
 	id     uint32
 	secure bool
+	// remote says that the client is on another machine.
+	remote bool
 }
 
 // logIn relays a login. It calls proving before the server gets the credentials.
@@ -55,6 +57,7 @@ func (p *Port) logIn(ctx context.Context, client, server net.Conn, service *Serv
 		return nil, err
 	}
 	reply, chosen, err := l.readReply()
+	l.remote = !wire.IsLocal(client) || err == nil && reply[wire.RemoteMarkAt] == wire.RemoteMark
 	if l.secure = chosen&wire.TLS != 0; l.secure {
 		client = tls.Server(client, p.tls)
 		l.client.R, l.client.W = client, client
@@ -63,7 +66,7 @@ func (p *Port) logIn(ctx context.Context, client, server net.Conn, service *Serv
 	if err != nil {
 		return nil, err
 	}
-	if !l.secure && !wire.IsLocal(client) {
+	if !l.secure && l.remote {
 		return nil, errors.Join(wire.ErrorIn(wire.NeedsTLS()), l.client.Write(wire.NeedsTLS()))
 	}
 	proving()
@@ -101,7 +104,7 @@ func (l *login) readReply() ([]byte, wire.Capabilities, error) {
 func (l *login) authenticate(ctx context.Context) error {
 	for {
 		said, err := l.server.Read()
-		if err == nil && bytes.HasPrefix(said, []byte{wire.OK}) && !wire.IsLocal(l.conn) {
+		if err == nil && bytes.HasPrefix(said, []byte{wire.OK}) && l.remote {
 			said, err = l.checkHost(ctx, slices.Clone(said))
 		}
 		if err == nil {

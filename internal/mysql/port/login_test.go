@@ -61,7 +61,7 @@ func startLinked(t *testing.T) *server.Process {
 }
 
 // become logs in as the first user, and changes to each of the others. None has a password.
-func become(t *testing.T, addr string, users ...string) error {
+func become(t *testing.T, addr string, mark byte, users ...string) error {
 	const secureConnection, pluginAuth, takesExpiry, plugin = 1 << 15, 1 << 19, 1 << 22, "caching_sha2_password\x00"
 	must := mysqltest.Must
 	conn, err := net.Dial("tcp", addr)
@@ -73,7 +73,9 @@ func become(t *testing.T, addr string, users ...string) error {
 	must(t, err)
 	head := [32]byte{8: 45}
 	binary.LittleEndian.PutUint32(head[:], uint32(wire.Protocol41|wire.TLS|secureConnection|pluginAuth|takesExpiry))
-	must(t, port.Write(head[:]))
+	request := head
+	request[wire.RemoteMarkAt] = mark
+	must(t, port.Write(request[:]))
 	secure := tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
 	port.R, port.W = secure, secure
 	must(t, port.Write(head[:], []byte(users[0]+"\x00\x00"+plugin)))
@@ -93,16 +95,22 @@ func become(t *testing.T, addr string, users ...string) error {
 }
 
 func TestARemoteClientCannotUseALocalAccount(t *testing.T) {
-	ctx, process, listener := t.Context(), startLinked(t), listen(t)
+	ctx, process := t.Context(), startLinked(t)
 	mysqltest.Must(t, process.Exec(ctx, "set global read_only = 0", "create user near@localhost, far, other, other@'10.%'",
 		"create user oldnear@localhost, oldfar password expire"))
+	t.Run("directly", func(t *testing.T) { tryLocalAccounts(t, process, farListener{listen(t).(*net.TCPListener)}, 0) })
+	t.Run("by a gateway on this machine", func(t *testing.T) { tryLocalAccounts(t, process, listen(t), wire.RemoteMark) })
+}
+
+func tryLocalAccounts(t *testing.T, process *server.Process, listener net.Listener, mark byte) {
+	ctx := t.Context()
 	service := NewService(ctx, lone{standIn{room: 100}, process}, nil, slog.New(slog.DiscardHandler))
 	config := pkitest.New(t, "fleet").Issue("host", transport.RoleHost, "a").PublicTLS()
 	port := New(config, func(context.Context) (*Service, error) { return service, nil })
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() {
-		if err := port.Serve(ctx, farListener{listener.(*net.TCPListener)}); err != nil {
+		if err := port.Serve(ctx, listener); err != nil {
 			t.Error(err)
 		}
 	})
@@ -111,7 +119,7 @@ func TestARemoteClientCannotUseALocalAccount(t *testing.T) {
 		1045: {{"near"}, {"oldnear"}, {"far", "near"}, {"far", "other", "near"}, {"far", "'near'"}},
 	} {
 		for _, users := range ways {
-			if err := become(t, listener.Addr().String(), users...); server.Refusal(err) != refusal {
+			if err := become(t, listener.Addr().String(), mark, users...); server.Refusal(err) != refusal {
 				t.Errorf("%q ended with %v", users, err)
 			}
 		}

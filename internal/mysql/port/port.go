@@ -187,7 +187,7 @@ func (p *Port) serve(ctx context.Context, arrivals *arrival.Meter, conn net.Conn
 	arrived.Admit()
 	lobby.Trust(conn)
 	s.tracker, s.screen = exchange.NewTracker(in.chosen), service.backend.Screen().NewSession(in.id, service.gate == nil)
-	s.id, s.remote = in.id, !wire.IsLocal(in.conn)
+	s.id, s.remote = in.id, in.remote
 	policy := &heldSession{session: s, from: conn.RemoteAddr()}
 	defer service.holder.add(policy)()
 	pump.Run(proxy.End{Socket: client, Conn: in.conn}, proxy.End{Socket: server, Conn: server}, policy, nil)

@@ -28,6 +28,13 @@ func IsLocal(client net.Conn) bool {
 	return ok && from.IP.IsLoopback()
 }
 
+// A gateway puts RemoteMark at RemoteMarkAt of a remote client's request for TLS, which is the first byte of its filler. A port that
+// is reached over loopback would otherwise take that client for a local one. A client that sends the mark itself only loses by it.
+const (
+	RemoteMarkAt = 9
+	RemoteMark   = 'R'
+)
+
 // NeedsTLS is the message that refuses any other client that has none.
 func NeedsTLS() []byte {
 	const insecure = 3159
