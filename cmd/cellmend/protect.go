@@ -20,6 +20,7 @@ func protectCommand() *cobra.Command {
 		Short: "Give each key of this machine's bundle to the user of its unit",
 		Long: `Set the owners of a bundle's files, so that each kind of unit can read its own keys and no others.
 Run it as root after copying a bundle. The shipped units also run it when they start.
+It deletes the password that a bundle of version 0.3 has left on a host, once a newer bundle is there.
 Files outside the configuration's directory, and files of your own, are left as they are.`,
 		Example: "  sudo cellmend protect --config /etc/cellmend/cellmend.yaml",
 		Args:    cobra.NoArgs,

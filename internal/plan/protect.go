@@ -33,6 +33,7 @@ func public(file string) bool {
 
 // Protect gives each secret of an installed bundle to the users of the units that need it, and every other
 // file that the parts read to root. It changes nothing outside the configuration's directory.
+// It also deletes the password that an older bundle has left on a host.
 func Protect(cfg *config.Config, configPath string, lookUp func(user string) (Account, error)) error {
 	configPath, err := filepath.Abs(configPath)
 	if err != nil {
@@ -52,6 +53,9 @@ func Protect(cfg *config.Config, configPath string, lookUp func(user string) (Ac
 				return fmt.Errorf("%w: run `systemd-sysusers` to make the units' users", err)
 			}
 		}
+	}
+	if name, _ := filepath.Rel(bundle.Name(), cfg.PasswordFile); filepath.IsLocal(name) && passwordIsLeftOver(cfg, bundle.Name()) {
+		err = bundle.Remove(name)
 	}
 	for file, users := range readers {
 		name, _ := filepath.Rel(bundle.Name(), file) // both are absolute
@@ -78,6 +82,21 @@ func Protect(cfg *config.Config, configPath string, lookUp func(user string) (Ac
 		}
 	}
 	return err
+}
+
+// passwordIsLeftOver reports whether a bundle has the password, though its hashes have taken that one's place. The operator's
+// directory keeps its password, and so does a machine on which a command or a client of simdb could use it.
+func passwordIsLeftOver(cfg *config.Config, bundle string) bool {
+	has := func(file string) bool { _, err := os.Stat(file); return err == nil }
+	users := append(pki.Operators(cfg), "ca", pki.Operator)
+	for engine := range cfg.Engines {
+		if cfg.Kind(engine).OwnsKeys {
+			users = append(users, pki.Client)
+		}
+	}
+	hashed := has(config.VerifierFile(cfg.PasswordFile)) && (!cfg.NeedsSHA2() || has(config.SHA2File(cfg.PasswordFile)))
+	used := slices.ContainsFunc(users, func(name string) bool { return has(pki.Paths(cfg.Certs, name).Key) })
+	return has(cfg.PasswordFile) && has(filepath.Join(bundle, unitsFile)) && hashed && !used
 }
 
 // readersOf gives each of the fleet's files the sorted users that read it. A part is on this machine if its key is.

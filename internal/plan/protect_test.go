@@ -54,3 +54,28 @@ func TestEachKindOfUnitReadsOnlyItsOwnSecrets(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOlderBundlesPasswordIsDeletedOnceNothingNeedsIt(t *testing.T) {
+	for _, c := range []struct {
+		added, removed string
+		kept           bool
+	}{{}, {removed: "password.verifier", kept: true}, {removed: "units", kept: true}, {added: "certs/operator.key", kept: true}, {added: "certs/client.key", kept: true}} {
+		dir := t.TempDir()
+		path, bundle := filepath.Join(dir, "cellmend.yaml"), dir+"/out/10.0.1.1/"
+		must(0, plan.Init(arrange(1, 1, 1), path))
+		_, _, err := plan.WriteBundles(must(config.Load(path)), path, dir+"/out")
+		must(0, errors.Join(err, os.Link(dir+"/password", bundle+"password")))
+		if c.added != "" {
+			must(0, os.Link(dir+"/"+c.added, bundle+c.added))
+		} else if c.removed != "" {
+			must(0, os.Remove(bundle+c.removed))
+		}
+		err = plan.Protect(must(config.Load(bundle+"cellmend.yaml")), bundle+"cellmend.yaml", func(string) (plan.Account, error) { return plan.Account{}, nil })
+		if os.Geteuid() == 0 { // nobody else can give the other files away
+			must(0, err)
+		}
+		if _, missing := os.Stat(bundle + "password"); (missing == nil) != c.kept {
+			t.Errorf("with %+v, a look for the password gives %v", c, missing)
+		}
+	}
+}
