@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -49,10 +50,11 @@ func TestMoves(t *testing.T) {
 		{"doubtful sessions", door.testDoubtfulSessions},
 		{"the same session", door.testSameSession},
 		{"login trigger", door.testLoginTrigger},
-		{"tickets", door.testTickets},
 		{"long transactions", door.testLongTransactions},
 		{"pipelined calls", door.testPipelinedCalls},
 		{"failover", door.testIdleThroughFailover},
+		// This comes last, since it revokes the gateway's certificate.
+		{"tickets", door.testTickets},
 	} {
 		if !t.Run(part.name, func(t *testing.T) { part.run(d, t) }) {
 			return
@@ -476,4 +478,12 @@ func (d door) testTickets(t *testing.T) {
 		_, _, err := logIn(c.shard, c.login, c.ticket)
 		expectCode(t, err, "28000")
 	}
+
+	output(t, d.Command(t.Context(), "init", "--dir", filepath.Dir(d.configPath), "--revoke", "gateway1"))
+	creds, err = pki.Load(d.config.Certs, d.config.Fleet, "gateway1")
+	must(t, err)
+	_, _, err = logIn("s0001", "user=app password=first", nil)
+	must(t, err)
+	_, _, err = logIn("s0001", "user=app", taker.ticket)
+	expectCode(t, err, "28000")
 }

@@ -169,6 +169,15 @@ func (c *Credentials) Revoked() int {
 	return len(r.revoked)
 }
 
+// CheckUnrevoked fails if a certificate, in DER, is in the revocation list.
+func (c *Credentials) CheckUnrevoked(der []byte) error {
+	chain, err := x509.ParseCertificates(der)
+	if err != nil {
+		return err
+	}
+	return c.revocations.check(chain)
+}
+
 // OnRevoked calls cut, on a goroutine of its own, within seconds of the
 // revocation of a connection's peer. Call stop when the connection closes.
 func (c *Credentials) OnRevoked(state tls.ConnectionState, cut func()) (stop func()) {

@@ -54,6 +54,8 @@ type ticket struct {
 	Proof    relogin.Proof
 	// Term is the shard's at the login.
 	Term uint64
+	// Certificate is the gateway's at the login. Revoking that ends the ticket, also for a successor of the same name.
+	Certificate []byte
 }
 
 func holderOf(client front.Client) string {
@@ -86,7 +88,7 @@ func (m moves) BeginTicket(ctx context.Context, client front.Client) func(relogi
 		if err := errors.Join(unread, stopped); err != nil {
 			return "", err
 		}
-		plain, _ := json.Marshal(ticket{holderOf(client), defaults, proof, record.GetTerm()}) // it has only plain values
+		plain, _ := json.Marshal(ticket{holderOf(client), defaults, proof, record.GetTerm(), client.Certified.PeerCertificates[0].Raw}) // it has only plain values
 		return sealedTicket.Seal(plain, m.secret())
 	}
 }
@@ -97,6 +99,9 @@ func (m moves) RedeemTicket(ctx context.Context, client front.Client, sealed str
 	plain, err := sealedTicket.Open(sealed, secret)
 	if err != nil || secret == "" || json.Unmarshal(plain, &t) != nil || t.Holder != holderOf(client) {
 		return key, fmt.Errorf("%w: this shard gave no such ticket for this gateway, role and database", front.ErrForbidden)
+	}
+	if err := m.e.opts.Creds.CheckUnrevoked(t.Certificate); err != nil {
+		return key, fmt.Errorf("%w: since it logged in, %w", front.ErrForbidden, err)
 	}
 	if err := m.checkUnbrokenSince(t.Term); err != nil {
 		return key, err
