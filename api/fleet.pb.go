@@ -206,7 +206,9 @@ type Spec struct {
 	// The id of its Origin. It is 0 for a shard that was made before 0.3.
 	OriginId uint64 `protobuf:"fixed64,40,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
 	// Every replica has a signed placement, and every agent and host can give a new one its own. It is never unset.
-	HostsChecked  bool `protobuf:"varint,50,opt,name=hosts_checked,json=hostsChecked,proto3" json:"hosts_checked,omitempty"`
+	HostsChecked bool `protobuf:"varint,50,opt,name=hosts_checked,json=hostsChecked,proto3" json:"hosts_checked,omitempty"`
+	// The SCRAM verifier of the fleet's password, with this shard's own salt. It is needed only until the shard has a record.
+	FirstVerifier string `protobuf:"bytes,85,opt,name=first_verifier,json=firstVerifier,proto3" json:"first_verifier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +374,13 @@ func (x *Spec) GetHostsChecked() bool {
 		return x.HostsChecked
 	}
 	return false
+}
+
+func (x *Spec) GetFirstVerifier() string {
+	if x != nil {
+		return x.FirstVerifier
+	}
+	return ""
 }
 
 // Registration is a replica as its host lists it in the cell store.
@@ -1143,7 +1152,7 @@ var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\vfleet.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\x1a\fsigned.proto\"\xa8\x05\n" +
+	"\vfleet.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\x1a\fsigned.proto\"\xcf\x05\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1a\n" +
@@ -1166,7 +1175,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\vdeclaration\x18\x1e \x01(\v2\x18.cellmend.v1.DeclarationR\vdeclaration\x12.\n" +
 	"\x05trial\x18\x1f \x01(\v2\x18.cellmend.v1.DeclarationR\x05trial\x12\x1b\n" +
 	"\torigin_id\x18( \x01(\x06R\boriginId\x12#\n" +
-	"\rhosts_checked\x182 \x01(\bR\fhostsChecked\"\x92\x02\n" +
+	"\rhosts_checked\x182 \x01(\bR\fhostsChecked\x12%\n" +
+	"\x0efirst_verifier\x18U \x01(\tR\rfirstVerifier\"\x92\x02\n" +
 	"\fRegistration\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x16\n" +

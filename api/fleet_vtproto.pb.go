@@ -41,6 +41,7 @@ func (m *Spec) CloneVT() *Spec {
 	r.Trial = m.Trial.CloneVT()
 	r.OriginId = m.OriginId
 	r.HostsChecked = m.HostsChecked
+	r.FirstVerifier = m.FirstVerifier
 	if rhs := m.Cohort; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -349,6 +350,9 @@ func (this *Spec) EqualVT(that *Spec) bool {
 		return false
 	}
 	if this.HostsChecked != that.HostsChecked {
+		return false
+	}
+	if this.FirstVerifier != that.FirstVerifier {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -703,6 +707,15 @@ func (m *Spec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FirstVerifier) > 0 {
+		i -= len(m.FirstVerifier)
+		copy(dAtA[i:], m.FirstVerifier)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstVerifier)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.HostsChecked {
 		i--
@@ -1603,6 +1616,10 @@ func (m *Spec) SizeVT() (n int) {
 	if m.HostsChecked {
 		n += 3
 	}
+	l = len(m.FirstVerifier)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2416,6 +2433,38 @@ func (m *Spec) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HostsChecked = bool(v != 0)
+		case 85:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstVerifier", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstVerifier = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

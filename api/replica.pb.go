@@ -1943,7 +1943,9 @@ type SyncRequest struct {
 	// The target is to lead, so if its files are damaged it takes a whole copy, though its log could be continued.
 	ReplaceDamage bool `protobuf:"varint,20,opt,name=replace_damage,json=replaceDamage,proto3" json:"replace_damage,omitempty"`
 	// The target is to lead on damaged files, since no replica has better and an operator has accepted the loss.
-	AcceptDamage  bool `protobuf:"varint,21,opt,name=accept_damage,json=acceptDamage,proto3" json:"accept_damage,omitempty"`
+	AcceptDamage bool `protobuf:"varint,21,opt,name=accept_damage,json=acceptDamage,proto3" json:"accept_damage,omitempty"`
+	// At bootstrap, the spec's first_verifier.
+	FirstVerifier string `protobuf:"bytes,85,opt,name=first_verifier,json=firstVerifier,proto3" json:"first_verifier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2025,6 +2027,13 @@ func (x *SyncRequest) GetAcceptDamage() bool {
 		return x.AcceptDamage
 	}
 	return false
+}
+
+func (x *SyncRequest) GetFirstVerifier() string {
+	if x != nil {
+		return x.FirstVerifier
+	}
+	return ""
 }
 
 // LocateRequest is a client's question, answered with a Location once the
@@ -2524,7 +2533,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\bR\x04keep\x12\x1c\n" +
 	"\tsuccessor\x18\x03 \x01(\bR\tsuccessor\x12)\n" +
-	"\x05peers\x18\x14 \x03(\v2\x13.cellmend.v1.MemberR\x05peers\"\x9f\x02\n" +
+	"\x05peers\x18\x14 \x03(\v2\x13.cellmend.v1.MemberR\x05peers\"\xc6\x02\n" +
 	"\vSyncRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12+\n" +
 	"\x06source\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06source\x12$\n" +
@@ -2532,7 +2541,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x05until\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\x05until\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12%\n" +
 	"\x0ereplace_damage\x18\x14 \x01(\bR\rreplaceDamage\x12#\n" +
-	"\raccept_damage\x18\x15 \x01(\bR\facceptDamage\"\xbc\x01\n" +
+	"\raccept_damage\x18\x15 \x01(\bR\facceptDamage\x12%\n" +
+	"\x0efirst_verifier\x18U \x01(\tR\rfirstVerifier\"\xbc\x01\n" +
 	"\rLocateRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x1d\n" +
 	"\n" +

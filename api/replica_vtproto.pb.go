@@ -418,6 +418,7 @@ func (m *SyncRequest) CloneVT() *SyncRequest {
 	r.WaitMs = m.WaitMs
 	r.ReplaceDamage = m.ReplaceDamage
 	r.AcceptDamage = m.AcceptDamage
+	r.FirstVerifier = m.FirstVerifier
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1255,6 +1256,9 @@ func (this *SyncRequest) EqualVT(that *SyncRequest) bool {
 		return false
 	}
 	if this.AcceptDamage != that.AcceptDamage {
+		return false
+	}
+	if this.FirstVerifier != that.FirstVerifier {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3071,6 +3075,15 @@ func (m *SyncRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FirstVerifier) > 0 {
+		i -= len(m.FirstVerifier)
+		copy(dAtA[i:], m.FirstVerifier)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstVerifier)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.AcceptDamage {
 		i--
 		if m.AcceptDamage {
@@ -4057,6 +4070,10 @@ func (m *SyncRequest) SizeVT() (n int) {
 	}
 	if m.AcceptDamage {
 		n += 3
+	}
+	l = len(m.FirstVerifier)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8418,6 +8435,38 @@ func (m *SyncRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptDamage = bool(v != 0)
+		case 85:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstVerifier", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstVerifier = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,6 +16,9 @@ func (c *Console) Shard(request *api.ShardRequest) (*api.ShardReport, error) {
 	report = report.CloneVT() // the spec is the directory's own
 	hideValues(report.GetInspection().GetSpec().GetDeclaration())
 	hideValues(report.GetInspection().GetSpec().GetTrial())
+	if spec := report.GetInspection().GetSpec(); spec.GetFirstVerifier() != "" {
+		spec.FirstVerifier = hidden
+	}
 	for _, s := range report.GetInspection().GetReplicas() {
 		if s.GetStatus().GetComplaint() != "" {
 			s.Status.Complaint = hidden

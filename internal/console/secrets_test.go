@@ -15,7 +15,7 @@ func TestOnlyAnOperatorReadsDeclaredValues(t *testing.T) {
 	declared := &api.Declaration{Revision: 1, Settings: []string{"archive_command=push --key=s3cret"}, Access: []string{"host all all all ldap ldapbindpasswd=s3cret"}}
 	f.world.Do(f.operator, func() {
 		global, others := f.clients(f.operator, "apply")
-		spec := &api.Spec{Shard: "s0001", Group: "main", Revision: 2, Cohort: f.records["s0001"].GetCohort(), Declaration: declared, Trial: declared}
+		spec := &api.Spec{Shard: "s0001", Group: "main", Revision: 2, Cohort: f.records["s0001"].GetCohort(), Declaration: declared, Trial: declared, FirstVerifier: "s3cret"}
 		f.check(store.NewAdmin(f.operator, f.config.Fleet, global, others).PutSpecs([]*api.Spec{spec}))
 	})
 	f.world.Run(time.Second)

@@ -19,6 +19,13 @@ type Features struct {
 	BackupKeeper     BackupKeeper
 	Streamer         Streamer
 	LogKeeper        LogKeeper
+	VerifierTaker    VerifierTaker
+}
+
+// VerifierTaker is implemented by an engine whose database stores the fleet's password as a SCRAM verifier.
+type VerifierTaker interface {
+	// TakeVerifier comes just before Seed, which is then to use the shard's own verifier in place of the machine's. It does not yield.
+	TakeVerifier(verifier string)
 }
 
 // Declarer is implemented by an engine whose database can be described in a fleet file.

@@ -38,6 +38,8 @@ type Options struct {
 	Sampler KeySampler
 	// Notary signs placements. Apply sets it.
 	Notary transport.Notary
+	// Password reads the fleet's. Apply sets it.
+	Password func() (string, error)
 	// As names the operator's certificate. The default is the shared one.
 	As string
 	// Patience is how long a store or host may fail to answer. The default is 30 s.
@@ -62,7 +64,7 @@ func Apply(ctx context.Context, cfg *config.Config, file File, opts Options) (pl
 	if err != nil {
 		return nil, err
 	}
-	opts.Sampler, opts.Notary = portSampler(ctx, cfg, creds), creds
+	opts.Sampler, opts.Notary, opts.Password = portSampler(ctx, cfg, creds), creds, cfg.Password
 	turns := sched.NewReal()
 	stores, err := etcd.OpenAll(turns, cfg, creds, "")
 	if err != nil {
@@ -129,6 +131,7 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 	if err := a.tryDeclarations(plan); err != nil {
 		return plan, a.undoTrials(err)
 	}
+	a.saltPassword(plan)
 	endorse := func(plan *Plan) error { return a.endorse(plan, state) }
 	placeBefore := func(plan *Plan) error { return a.place(plan, (*Shard).beforeSpec) }
 	placeAfter := func(plan *Plan) error { return a.place(plan, (*Shard).afterSpec) }

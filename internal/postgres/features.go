@@ -15,6 +15,7 @@ func (e *Engine) Features() engine.Features {
 		RoomKeeper:       &e.room,
 		Quiescer:         moves{e},
 		BackupKeeper:     e.backups,
+		VerifierTaker:    founder{e},
 		Greeter:          e.slots,
 	}
 }

@@ -28,6 +28,9 @@ func (f founder) expectAdoption() error {
 	return err
 }
 
+// TakeVerifier implements engine.VerifierTaker.
+func (f founder) TakeVerifier(verifier string) { f.e.opts.Password = verifier }
+
 // Seed implements engine.Engine. The first entry is the shutdown checkpoint of
 // the adopted data if there is any, and else of a new cluster.
 func (e *Engine) Seed(term uint64) error {

@@ -239,6 +239,8 @@ func (c *termChange) copy(m *api.Member, sources []*api.Member, until shard.Posi
 		if len(sources) > 0 {
 			source := sources[turn%len(sources)]
 			request.Source, request.SourceBootId, request.Until = source, c.seen[source.GetId()].GetBootId(), until.Proto()
+		} else {
+			request.FirstVerifier = c.Directory.Spec(c.plan.Shard).GetFirstVerifier()
 		}
 		// A replica answers on time however long the copy takes, so silence need not be waited out.
 		status, err := c.sendWithin(c.stepDeadline()/4+c.Allowance, m, request)

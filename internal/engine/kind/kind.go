@@ -31,6 +31,8 @@ type Kind struct {
 	Adopts bool
 	// StoresSHA2 says that its databases keep the fleet's password as a password.SHA2, which a host's bundle must then have.
 	StoresSHA2 bool
+	// StoresVerifier says that they keep it as a password.Verifier, which must have another salt in each shard.
+	StoresVerifier bool
 	// ManySessions says that each of its server's processes leads a session of its own, which the kernel may weigh by itself.
 	ManySessions bool
 	// GatewayProtocol is the ALPN name with which its gateway takes TLS at once, if it does.

@@ -18,7 +18,7 @@ import (
 func postgres() Kind {
 	return Kind{
 		Name: "postgres", Title: "PostgreSQL", Program: "cellmend-postgres", GatewayProtocol: "postgresql", Adopts: true, ManySessions: true,
-		Slot: "logical slot", SlotRemedy: "let their consumers catch up, or drop them",
+		Slot: "logical slot", SlotRemedy: "let their consumers catch up, or drop them", StoresVerifier: true,
 	}
 }
 
@@ -117,7 +117,7 @@ func (p *Postgres) settingsOf(shard string) map[string]string {
 
 // Declaration implements Block.
 func (p *Postgres) Declaration(shard string) *api.Declaration {
-	d := &api.Declaration{Locale: p.Locale, Objects: p.objects(), ClientAuthority: p.ClientCertificates.declared()}
+	d := &api.Declaration{Locale: p.Locale, Objects: p.objects(shard), ClientAuthority: p.ClientCertificates.declared()}
 	d.Settings = listSettings(p.settingsOf(shard), shard)
 	for _, line := range p.Access {
 		d.Access = append(d.Access, strings.TrimSpace(line))

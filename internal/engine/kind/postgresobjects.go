@@ -18,7 +18,8 @@ type Role struct {
 	MemberOf     []string `yaml:"member-of,omitempty"`
 	Attributes   []string `yaml:"attributes,omitempty"`
 
-	verifier password.Verifier
+	// secret is the password, and fleet is part of each of its salts.
+	secret, fleet string
 }
 
 // Database is one that each of a group's shards has.
@@ -81,7 +82,16 @@ func (p *Postgres) checkObjects() (key string, err error) {
 	return "", nil
 }
 
-// ReadSecrets implements SecretReader. A role has the same verifier on each shard, as a pooler needs, and in each apply.
+// verifier is empty if the role has no password. It is the same in each apply. Each shard's has a salt
+// of its own, or a host that saw a login to one shard could log in to all the others.
+func (r Role) verifier(shard string) string {
+	if r.secret == "" {
+		return ""
+	}
+	return string(password.For(r.secret, "the role "+r.Name+" of "+r.fleet+"/"+shard))
+}
+
+// ReadSecrets implements SecretReader.
 func (p *Postgres) ReadSecrets(fleet string, read func(file string) (string, error)) (string, error) {
 	for i, r := range p.Roles {
 		if r.PasswordFile == "" {
@@ -91,20 +101,20 @@ func (p *Postgres) ReadSecrets(fleet string, read func(file string) (string, err
 		if err != nil {
 			return fmt.Sprintf("roles[%d].password-file", i), err
 		}
-		p.Roles[i].verifier = password.For(secret, "the role "+r.Name+" of "+fleet)
+		p.Roles[i].secret, p.Roles[i].fleet = secret, fleet
 	}
 	return "", nil
 }
 
 // objects is nil if none is declared.
-func (p *Postgres) objects() *api.Objects {
+func (p *Postgres) objects(shard string) *api.Objects {
 	if len(p.Roles)+len(p.Databases) == 0 {
 		return nil
 	}
 	all := new(api.Objects)
 	for _, r := range p.Roles {
 		attributes := strings.Fields(strings.ToLower(strings.Join(r.Attributes, " ")))
-		all.Roles = append(all.Roles, &api.DeclaredRole{Name: r.Name, Verifier: string(r.verifier), MemberOf: r.MemberOf, Attributes: attributes})
+		all.Roles = append(all.Roles, &api.DeclaredRole{Name: r.Name, Verifier: r.verifier(shard), MemberOf: r.MemberOf, Attributes: attributes})
 	}
 	for _, d := range p.Databases {
 		all.Databases = append(all.Databases, &api.DeclaredDatabase{Name: d.Name, Owner: d.Owner, Extensions: d.Extensions})

@@ -100,7 +100,7 @@ func (c *Catchup) runSync(job *syncJob) error {
 	}
 	source := job.request.GetSource()
 	if source == nil {
-		return c.DB.Exclusively(allowed, c.seed)
+		return c.DB.Exclusively(allowed, func() error { return c.seed(job.request.GetFirstVerifier()) })
 	}
 	fenced := &api.Fenced{Term: job.grant.Token.GetTerm(), BootId: job.request.GetSourceBootId()}
 	err := engine.ErrNeedsCopy
@@ -137,7 +137,7 @@ func (c *Catchup) UnmarkNewborn() error {
 }
 
 // seed writes a shard's first entry, unless an earlier attempt at bootstrap did.
-func (c *Catchup) seed() error {
+func (c *Catchup) seed(verifier string) error {
 	state := c.DB.Engine.State()
 	switch {
 	case c.Promise.Record() != nil || state.HasClientData:
@@ -146,6 +146,9 @@ func (c *Catchup) seed() error {
 		return api.Refuse(api.Code_CODE_UNAVAILABLE, "the disk is damaged")
 	case state.End != shard.Position{}:
 		return nil
+	}
+	if taker := c.DB.Features.VerifierTaker; taker != nil && verifier != "" {
+		taker.TakeVerifier(verifier)
 	}
 	if err := c.DB.Engine.Seed(c.Promise.Term()); err != nil {
 		return err
