@@ -688,11 +688,13 @@ type Preparation struct {
 	Failure string                 `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
 	// Absent unless there is data that is ready to be put in place.
 	Prepared *Prepared `protobuf:"bytes,3,opt,name=prepared,proto3" json:"prepared,omitempty"`
-	// What a new history must know of the replica's present one, in the engine's own encoding.
+	// What a new history must know of the replica's present one, in the engine's own encoding. It may hold secrets.
 	Lineage []byte `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The time by the database's clock, which is the one that a restore's point goes by.
 	NowUnixMicros int64 `protobuf:"varint,8,opt,name=now_unix_micros,json=nowUnixMicros,proto3" json:"now_unix_micros,omitempty"`
-	// The roles that the prepared data admits with a password that the present data does not. Unless the two were compared, that says nothing.
+	// The roles that the prepared data admits with a password that the present data does not. Those that are revoked stay so, and
+	// those that are returning do not. Unless the two were compared, neither list says anything.
+	RevokedLogins   []string `protobuf:"bytes,20,rep,name=revoked_logins,json=revokedLogins,proto3" json:"revoked_logins,omitempty"`
 	ReturningLogins []string `protobuf:"bytes,9,rep,name=returning_logins,json=returningLogins,proto3" json:"returning_logins,omitempty"`
 	LoginsCompared  bool     `protobuf:"varint,10,opt,name=logins_compared,json=loginsCompared,proto3" json:"logins_compared,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -762,6 +764,13 @@ func (x *Preparation) GetNowUnixMicros() int64 {
 		return x.NowUnixMicros
 	}
 	return 0
+}
+
+func (x *Preparation) GetRevokedLogins() []string {
+	if x != nil {
+		return x.RevokedLogins
+	}
+	return nil
 }
 
 func (x *Preparation) GetReturningLogins() []string {
@@ -1079,13 +1088,14 @@ const file_backup_proto_rawDesc = "" +
 	"\x04step\x18\x02 \x01(\x0e2\x18.cellmend.v1.RestoreStepR\x04step\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12/\n" +
 	"\x05point\x18\x04 \x01(\v2\x19.cellmend.v1.RestorePointR\x05point\x12:\n" +
-	"\vdeclaration\x18\x05 \x01(\v2\x18.cellmend.v1.DeclarationR\vdeclaration\"\x9d\x02\n" +
+	"\vdeclaration\x18\x05 \x01(\v2\x18.cellmend.v1.DeclarationR\vdeclaration\"\xc4\x02\n" +
 	"\vPreparation\x12+\n" +
 	"\x04work\x18\x01 \x01(\v2\x17.cellmend.v1.BackupWorkR\x04work\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x121\n" +
 	"\bprepared\x18\x03 \x01(\v2\x15.cellmend.v1.PreparedR\bprepared\x12\x18\n" +
 	"\alineage\x18\x04 \x01(\fR\alineage\x12&\n" +
-	"\x0fnow_unix_micros\x18\b \x01(\x03R\rnowUnixMicros\x12)\n" +
+	"\x0fnow_unix_micros\x18\b \x01(\x03R\rnowUnixMicros\x12%\n" +
+	"\x0erevoked_logins\x18\x14 \x03(\tR\rrevokedLogins\x12)\n" +
 	"\x10returning_logins\x18\t \x03(\tR\x0freturningLogins\x12'\n" +
 	"\x0flogins_compared\x18\n" +
 	" \x01(\bR\x0eloginsCompared\"\xc3\x01\n" +

@@ -204,6 +204,11 @@ func (m *Preparation) CloneVT() *Preparation {
 		copy(tmpBytes, rhs)
 		r.Lineage = tmpBytes
 	}
+	if rhs := m.RevokedLogins; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RevokedLogins = tmpContainer
+	}
 	if rhs := m.ReturningLogins; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -583,6 +588,15 @@ func (this *Preparation) EqualVT(that *Preparation) bool {
 	}
 	if this.LoginsCompared != that.LoginsCompared {
 		return false
+	}
+	if len(this.RevokedLogins) != len(that.RevokedLogins) {
+		return false
+	}
+	for i, vx := range this.RevokedLogins {
+		vy := that.RevokedLogins[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1251,6 +1265,17 @@ func (m *Preparation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RevokedLogins) > 0 {
+		for iNdEx := len(m.RevokedLogins) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RevokedLogins[iNdEx])
+			copy(dAtA[i:], m.RevokedLogins[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevokedLogins[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.LoginsCompared {
 		i--
 		if m.LoginsCompared {
@@ -1762,6 +1787,12 @@ func (m *Preparation) SizeVT() (n int) {
 	}
 	if m.LoginsCompared {
 		n += 2
+	}
+	if len(m.RevokedLogins) > 0 {
+		for _, s := range m.RevokedLogins {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3327,6 +3358,38 @@ func (m *Preparation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LoginsCompared = bool(v != 0)
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedLogins", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevokedLogins = append(m.RevokedLogins, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

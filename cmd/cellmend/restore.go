@@ -133,9 +133,13 @@ func describePrepared(w io.Writer, s *upkeep.ShardRestore) {
 	if len(s.Lost) > 0 {
 		fmt.Fprintf(w, "%s goes on without the replicas that do not answer: %s\n", s.Shard, strings.Join(s.Lost, ", "))
 	}
+	if len(s.RevokedLogins) > 0 {
+		fmt.Fprintf(w, "%s keeps the present passwords of these roles, and gives no login to those that now have none: %q\n", s.Shard, s.RevokedLogins)
+	}
 	if len(s.ReturningLogins) > 0 {
-		fmt.Fprintf(w, "%s will admit these roles again, as they were before their logins or passwords were revoked: %q\n", s.Shard, s.ReturningLogins)
-	} else if !s.LoginsCompared {
+		fmt.Fprintf(w, "%s will admit these roles again with their revoked passwords, since no other superuser could log in: %q\n", s.Shard, s.ReturningLogins)
+	}
+	if !s.LoginsCompared {
 		fmt.Fprintf(w, "%s could not compare its roles with the restored ones, so revoke again any login or password that was revoked since then\n", s.Shard)
 	}
 }

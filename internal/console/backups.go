@@ -53,7 +53,11 @@ func (c backupAPI) relayRestoreStep(from transport.Peer, r *api.RelayRestoreStep
 	request := cmp.Or(r.GetRequest(), new(api.RestoreStepRequest))
 	request.Target = shard.Identity(c.Config.Fleet, r.GetShard(), r.GetReplica())
 	request.Declaration = c.Directory.Spec(r.GetShard()).GetDeclaration()
-	return relay(c.Console, from, r, "restore-"+api.Word(request.GetStep()), request, new(api.Preparation))
+	said, err := relay(c.Console, from, r, "restore-"+api.Word(request.GetStep()), request, new(api.Preparation))
+	if said != nil {
+		said.Lineage = nil // it has secrets, and only the agent that makes the restore needs it
+	}
+	return said, err
 }
 
 func (c backupAPI) restore(from transport.Peer, request *api.RestoreRequest) (*api.Repair, error) {

@@ -73,6 +73,8 @@ type ledger struct {
 	slots.Stored
 	// Restores are those that led to this history, oldest first.
 	Restores []restore.Made `json:"restores,omitempty"`
+	// Revoked is from the last of those. Each primary makes the changes that are still due.
+	Revoked restore.Revoked `json:"revoked,omitempty"`
 	// Founding says that the data was adopted, and its first primary has yet to pass on its slots, settings and access rules.
 	Founding bool `json:"founding,omitempty"`
 	// Led says that the server was told to promote, so pg_wal may be ahead of the log.

@@ -83,6 +83,9 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error
 	if err := p.awaitDeclaredPassword(ctx, client); err != nil {
 		return nil, err
 	}
+	if err := p.awaitRevocation(ctx, client); err != nil {
+		return nil, err
+	}
 	if err := p.checkRoom(ctx, client); err != nil {
 		return nil, err
 	}

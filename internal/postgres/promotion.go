@@ -310,7 +310,7 @@ func (p *promotion) startLeading(ctx context.Context) error {
 	p.relay = nil
 	in := &intake{e: e, log: p.from.log}
 	e.leadership.start(e.life,
-		e.sequences.Load().Run, e.objects.Run, e.settings.Debt.Pay,
+		e.sequences.Load().Run, e.objects.Run, e.backups.revokeAgain, e.settings.Debt.Pay,
 		func(ctx context.Context) { in.keepRelaying(ctx, relay, process.RelayName, opened) },
 		func(ctx context.Context) { e.commits.Run(ctx, process, e.serverWAL(opened.Timeline)) },
 		func(ctx context.Context) { e.archive.Lead(ctx, opened.Timeline, opened.Begin) },

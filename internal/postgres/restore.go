@@ -28,7 +28,7 @@ func (k *backupKeeper) RestoreStep(request *api.RestoreStepRequest) (report *api
 		} else {
 			report, err = k.preparer.Step(k.e.life, request)
 		}
-		if request.GetStep() == api.RestoreStep_RESTORE_STEP_PREPARE && report.GetPrepared() != nil {
+		if report.GetPrepared() != nil {
 			k.compareLogins(report)
 		}
 	})
@@ -38,18 +38,19 @@ func (k *backupKeeper) RestoreStep(request *api.RestoreStepRequest) (report *api
 // Install implements engine.BackupKeeper.
 func (k *backupKeeper) Install(term uint64, request *api.InstallRequest) error {
 	e := k.e
-	lineage, err := restore.DecodeLineage(request.GetLineage())
-	if err != nil {
-		return err
-	}
 	return e.change("putting the restored data in place", func() error {
 		if e.look().lastRestore().Term == term {
 			return nil
 		}
 		return k.preparer.Take(request.GetPrepared(), func(result *restore.Result, dir string) error {
+			bequest, err := k.preparer.Inherit(result, request.GetLineage())
+			if err != nil {
+				return err
+			}
 			made := restore.Made{To: result.Point, At: request.GetAtUnixMicros(), Term: term}
 			e.opts.Log.Warn("restored data takes the place of the present data", "to", request.GetPrepared().GetPoint().Words())
-			book, mark := restoredLedger(result, lineage, made), e.archive.Mark()
+			book, mark := restoredLedger(result, bequest.Lineage, made), e.archive.Mark()
+			book.Secret, book.Revoked = bequest.Secret, bequest.Revoked
 			book.Archived.Repository, book.Archived.Folder, book.Archived.Spared = mark.Repository, mark.Folder, mark.Spared
 			if err := e.home.Put(filepath.Join(dir, ledgerFile), book.encode()); err != nil {
 				return err
@@ -65,7 +66,7 @@ func restoredLedger(result *restore.Result, lineage restore.Lineage, made restor
 	made.Timeline = max(timelineAfter(lineage.Timeline, lineage.Term, made.Term), taken+1)
 	made.Left = lineage.Timeline
 	book := &ledger{
-		System: result.Cluster.System, Secret: result.Cluster.Secret, SegmentSize: result.SegmentSize, Ancestry: result.Ancestry + made.Comment(),
+		System: result.Cluster.System, SegmentSize: result.SegmentSize, Ancestry: result.Ancestry + made.Comment(),
 		Sealed: result.End, Data: sound, Restores: lineage.With(made),
 		// The old history's timelines look skipped from this one. The archive must keep their true history files.
 		Archived: archive.Mark{Segment: result.SegmentSize.Floor(result.End), Timeline: taken, Checked: true},

@@ -2,6 +2,8 @@ package postgres
 
 import (
 	"context"
+	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -10,13 +12,19 @@ import (
 	"cellmend/api"
 	"cellmend/internal/postgres/access"
 	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/restore"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/sched"
 )
 
 // compareLoginsTimeout leaves time to answer the request that is waiting.
 const compareLoginsTimeout = time.Second
 
-// compareLogins adds to a report the revoked logins that the prepared data would bring back. Without present data, none can be named.
+// A revocation that fails is tried again after revokeRetry. A client that waits for one looks every revokePoll.
+const revokeRetry, revokePoll = time.Second, 50 * time.Millisecond
+
+// compareLogins finds the revoked logins that the prepared data would bring back, and adds them to a report. Without present data, none is known.
+// An agent asks for a report just before it fences the shard, so a revocation also counts if it came after the preparation.
 func (k *backupKeeper) compareLogins(report *api.Preparation) {
 	result := k.preparer.Result()
 	if result == nil || result.Logins == nil {
@@ -30,14 +38,68 @@ func (k *backupKeeper) compareLogins(report *api.Preparation) {
 	if err != nil {
 		return
 	}
-	prepared := result.Logins
-	for _, role := range slices.Sorted(maps.Keys(prepared)) {
-		password, admitted := present[role]
-		if revoked := !admitted || prepared[role] != password && prepared[role] != ""; revoked && role != server.GuardRole && k.e.objects.Password(role) == "" {
-			report.ReturningLogins = append(report.ReturningLogins, strings.ToValidUTF8(role, "?"))
+	prepared := maps.Clone(result.Logins)
+	maps.DeleteFunc(prepared, func(role server.RoleKey, _ server.RoleLogin) bool { return k.e.objects.Password(role.Name()) != "" })
+	revoked, spared := restore.CompareLogins(prepared, k.revoked().Over(present))
+	k.preparer.NoteRevoked(result, revoked, report)
+	report.RevokedLogins, report.ReturningLogins, report.LoginsCompared = roleNames(maps.Keys(revoked)), roleNames(slices.Values(spared)), true
+}
+
+func roleNames(roles iter.Seq[server.RoleKey]) (names []string) {
+	for _, role := range slices.Sorted(roles) {
+		names = append(names, strings.ToValidUTF8(role.Name(), "?"))
+	}
+	return names
+}
+
+func (k *backupKeeper) revoked() (revoked restore.Revoked) {
+	k.e.get(func() {
+		if k.e.ledger != nil {
+			revoked = k.e.ledger.Revoked
+		}
+	})
+	return revoked
+}
+
+// revokeAgain has a primary take back the logins that the last restore brought back. It returns once it has, or ctx has ended.
+func (k *backupKeeper) revokeAgain(ctx context.Context) {
+	due := maps.Clone(k.revoked())
+	if len(due) == 0 || k.e.await(ctx, k.e.commits.Serving) != nil {
+		return
+	}
+	session := k.e.home.NewSession()
+	defer session.Close()
+	for {
+		maps.DeleteFunc(due, func(role server.RoleKey, change server.LoginChange) bool {
+			// The declaration gives such a role its password, which this must not overwrite.
+			return k.e.objects.Password(role.Name()) != "" || session.ChangeLogin(ctx, role, change) == nil
+		})
+		if len(due) == 0 || !sched.Rest(ctx, revokeRetry) {
+			return
 		}
 	}
-	report.LoginsCompared = true
+}
+
+var errStillRevoked = errors.New("this shard has been restored, and has yet to take back that role's revoked login")
+
+// awaitRevocation holds a client until this server has the change that revokeAgain makes to its role.
+func (p port) awaitRevocation(ctx context.Context, client front.Client) error {
+	name, _ := access.LoginNames(client)
+	role := server.KeyOfRole(name)
+	change, revoked := p.e.backups.revoked()[role]
+	if !revoked {
+		return nil
+	}
+	patience, cancel := context.WithTimeout(ctx, admitPatience)
+	defer cancel()
+	for {
+		if due, err := p.e.access.AskForLogin(ctx, change.Query(role)); err != nil || due == nil {
+			return err
+		}
+		if !sched.Rest(patience, revokePoll) {
+			return errStillRevoked
+		}
+	}
 }
 
 // awaitDeclaredPassword holds a client of a restored standby until that has its role's declared password, as a primary has before it opens.

@@ -112,27 +112,55 @@ func suspendProcess(t *testing.T, pid int) (resume func()) {
 	return resume
 }
 
-func TestARestoreKeepsALateAlterSystemAndNamesTheLoginsThatReturn(t *testing.T) {
+func TestARestoreKeepsALateAlterSystemAndTheLoginsThatWereRevoked(t *testing.T) {
 	t.Parallel()
 	a, b, stop, repository := newBackedUpPair(t, backupplan.Plan{})
 	a.run("alter system set work_mem = '7MB'")
 	b.noted("7MB")
-	a.run(`create role leaver login password 'old'; create role app login password 'old'; create role barred login; create role timed login password 'old';
+	for _, role := range []string{"leaver", "timed", "late"} {
+		a.run("create role " + role + " login password '" + password + "'")
+	}
+	a.run(`create role app login password 'old'; create role barred login;
 		create role stays login password 'same' valid until 'infinity'; create role long_gone login; create role lapsed login password 'old' valid until '2020-01-01'`,
 		"vacuum full pg_authid", "drop role long_gone", "begin; create role never login; drop role stays; rollback")
 	to := a.commitTime("kept")
-	a.run("drop role leaver; alter role app password 'new'; alter role barred nologin; alter role timed valid until '2020-01-01'; alter role lapsed password 'new'")
+	a.run("drop role leaver; alter role app password '" + password + "'; alter role barred nologin;" +
+		"alter role timed valid until '2020-01-01'; alter role lapsed password 'new'")
 	a.archiveRow(repository, "wrong")
 	var said *api.Preparation
 	eventually(t, "the logins are compared", func() bool {
 		said = a.restoreStep(api.RestoreStep_RESTORE_STEP_PREPARE, to)
 		return said.GetLoginsCompared()
 	})
-	if got := said.GetReturningLogins(); !slices.Equal(got, []string{"app", "barred", "leaver", "timed"}) {
-		t.Errorf("the logins that return are %q", got)
+	if got := said.GetRevokedLogins(); !slices.Equal(got, []string{"app", "barred", "leaver", "timed"}) {
+		t.Errorf("the logins that stay revoked are %q", got)
 	}
+	a.run("drop role late")
+	eventually(t, "the late revocation is seen", func() bool {
+		return slices.Contains(a.restoreStep(api.RestoreStep_RESTORE_STEP_ASK, to).GetRevokedLogins(), "late")
+	})
 	stop()
 	restoreTo(a, b, to, 2, time.Now())
+	for _, n := range []*node{b, a} {
+		for _, role := range []string{"leaver", "timed", "late"} {
+			eventually(t, "the server refuses "+role, func() bool {
+				_, err := n.dial(role, "")
+				if err == nil {
+					t.Fatalf("%s got in again", role)
+				}
+				return strings.Contains(err.Error(), "password authentication failed")
+			})
+		}
+		eventually(t, "the present password works", func() bool { _, err := n.dial("app", ""); return err == nil })
+	}
+	eventually(t, "only the revoked roles have lost their logins", func() bool {
+		return a.run("select string_agg(rolname, ' ' order by rolname) from pg_roles where not rolcanlogin and rolname !~ '^pg_'") == "barred late leaver"
+	})
+	a.run("alter role leaver login")
+	a.engine.backups.revokeAgain(t.Context())
+	if a.run("select rolcanlogin from pg_roles where rolname = 'leaver'") != "t" {
+		t.Error("a later primary revokes a login that has been given back")
+	}
 	if got := a.run("show work_mem"); got != "7MB" {
 		t.Errorf("after the restore work_mem is %s", got)
 	}

@@ -7,11 +7,16 @@
 **Why.** Only a primary waited for the declared roles. Nothing compared the restored roles with the present ones.
 
 **The fix.** A restored standby holds, and then refuses, a declared role until it has replayed that role's password or the whole declaration.
-Other roles are data, and go back with the rest, since a wrong `DROP ROLE` may be the reason for the restore. Each member compares them, and the command names those that return, before it asks.
+Other roles go back with the data, since a wrong `DROP ROLE` may be the reason for the restore. At first the command only named those whose logins returned.
+Now each member compares them again just before the fence, and one member's list of changes goes into every ledger. A primary gives each such role its present password, or `NOLOGIN`.
+A port holds the role's clients until its server has that. A change is due only while the role's row has its restored `xmin`, so no later primary undoes an administrator's `ALTER ROLE`.
+If that would leave no superuser with a password, the superusers go back, and the command says so.
+
+**Still open.** With every disk lost there is nothing to compare. Privileges, memberships and undeclared access rules go back, as in a plain server's restore.
 
 The first try read the catalog's file, and found none of the roles: a recovery that ends with no new checkpoint does not write its buffers.
 So a standby is started on the prepared data, fed from the new log. A pause at a recovery target would have promoted a server that could not take sessions yet.
 
 **Cost.** A preparation starts one more server, which replays from the last checkpoint, for a minute at most. And one query for each such login until the standby has the declaration. Not measured. Memberships and privileges are not compared.
 
-**Tests.** `TestARestoredStandbyTakesNoPasswordThatTheDeclarationHasWithdrawn`, `TestARestoreKeepsALateAlterSystemAndNamesTheLoginsThatReturn`.
+**Tests.** `TestARestoredStandbyTakesNoPasswordThatTheDeclarationHasWithdrawn`, `TestARestoreKeepsALateAlterSystemAndTheLoginsThatWereRevoked`.

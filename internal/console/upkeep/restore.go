@@ -42,7 +42,9 @@ type ShardRestore struct {
 	// Restored says that the shard serves the restored data, and Already that an earlier run did that.
 	Restored bool `json:"restored"`
 	Already  bool `json:"already"`
-	// ReturningLogins names the roles whose revoked logins or passwords will work again. Unless LoginsCompared, that is not known.
+	// ReturningLogins names the roles whose revoked logins or passwords will work again, and RevokedLogins those for which
+	// the restore prevents that. Unless LoginsCompared, which takes every prepared member, neither is sure.
+	RevokedLogins   []string `json:"revokedLogins,omitempty"`
 	ReturningLogins []string `json:"returningLogins,omitempty"`
 	LoginsCompared  bool     `json:"loginsCompared"`
 	// Lost names the replicas that are taken to be gone for good.
@@ -233,7 +235,7 @@ func (s *ShardRestore) agree(record *api.Record, said map[string]*api.Preparatio
 		if !shard.HasQuorum(&api.Record{Primary: leader.GetId(), Cohort: record.GetCohort(), Policy: record.GetPolicy()}, has) {
 			continue
 		}
-		s.Prepared, s.data = nil, data
+		s.Prepared, s.data, s.LoginsCompared = nil, data, true
 		for _, m := range record.GetCohort() {
 			if has(m.GetId()) {
 				s.Prepared = append(s.Prepared, m.GetId())
@@ -249,9 +251,9 @@ func (s *ShardRestore) agree(record *api.Record, said map[string]*api.Preparatio
 }
 
 func (s *ShardRestore) noteLogins(said *api.Preparation) {
-	roles := slices.Concat(s.ReturningLogins, said.GetReturningLogins())
-	slices.Sort(roles)
-	s.ReturningLogins, s.LoginsCompared = slices.Compact(roles), s.LoginsCompared || said.GetLoginsCompared()
+	union := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
+	s.ReturningLogins, s.RevokedLogins = union(s.ReturningLogins, said.GetReturningLogins()), union(s.RevokedLogins, said.GetRevokedLogins())
+	s.LoginsCompared = s.LoginsCompared && said.GetLoginsCompared()
 }
 
 // stepAll sends a request to some replicas at once.

@@ -51,6 +51,8 @@ type Files interface {
 	RemoveAll(name string) error
 	// ShareRules gives the server the text of data's pg_hba.conf to parse, and returns it.
 	ShareRules(data string) (text string, unread, err error)
+	// LocalRules returns the lines that ShareRules puts before that text.
+	LocalRules(text string) string
 }
 
 // Session is the guard's lasting session with the server.
@@ -259,8 +261,8 @@ func (k *Keeper) parse(ctx context.Context, process *server.Process) (edited boo
 		return false, unread, err
 	}
 	var rules hba.Rules
-	local := server.LocalRules(text)
-	if local != server.LocalRules(own.goodText) || local != server.LocalRules(own.text) {
+	local := k.files.LocalRules(text)
+	if local != k.files.LocalRules(own.goodText) || local != k.files.LocalRules(own.text) {
 		if err := process.Reload(); err != nil {
 			return false, unread, err
 		}

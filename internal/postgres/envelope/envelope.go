@@ -4,7 +4,6 @@ package envelope
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -13,6 +12,12 @@ import (
 
 // Kind names what an envelope holds. A sealed text is "cellmend", the kind, the format's version, a colon, and the ciphertext in base64.
 type Kind string
+
+// Rules and Note are the kinds that the catalog holds.
+const (
+	Rules Kind = "access rules"
+	Note  Kind = "note"
+)
 
 const version = "1"
 
@@ -53,8 +58,7 @@ func (k Kind) Open(text, secret string) ([]byte, error) {
 }
 
 func (k Kind) cipher(secret string) (cipher.AEAD, error) {
-	key := sha256.Sum256([]byte(k.prefix() + secret))
-	block, err := aes.NewCipher(key[:])
+	block, err := aes.NewCipher(k.key(secret))
 	if err != nil {
 		return nil, err
 	}

@@ -91,15 +91,13 @@ func (rules Rules) String() string {
 	return text.String()
 }
 
-const sealedRules envelope.Kind = "access rules"
-
 // Seal encrypts the rules, since they are kept where every role can read them.
 func (s *ShardRules) Seal(secret string) (string, error) {
 	plain, err := json.Marshal(ShardRules{Escape(s.Text), s.Sets, true})
 	if err != nil {
 		return "", err
 	}
-	return sealedRules.Seal(plain, secret)
+	return envelope.Rules.Seal(plain, secret)
 }
 
 // ErrForeign means that a text was not sealed with this secret.
@@ -107,7 +105,7 @@ var ErrForeign = envelope.ErrForeign
 
 // Unseal undoes Seal.
 func Unseal(text, secret string) (*ShardRules, error) {
-	plain, err := sealedRules.Open(text, secret)
+	plain, err := envelope.Rules.Open(text, secret)
 	if err != nil {
 		return nil, err
 	}

@@ -1,22 +1,16 @@
 package restore
 
 import (
-	"encoding/base64"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
 
-	"cellmend/internal/postgres/pgbackrest"
-	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
 
 const (
-	// Each backup has these notes. The number is the format's version.
-	lineageNote, secretNote = "cellmend-lineage-1", "cellmend-secret-1"
 	// madeComment begins Made.Comment.
 	madeComment = "# cellmend-restore-1 "
 	// maxMade bounds the restores that are remembered.
@@ -105,36 +99,6 @@ func (l Lineage) withArchived(timelines []uint32, history func(uint32) (string, 
 		}
 	}
 	return l, nil
-}
-
-// Cluster is what a replica keeps of its shard beside the data. It is zero if the replica has lost that.
-type Cluster struct {
-	System  uint64
-	Secret  server.Secret
-	Lineage Lineage
-}
-
-// Notes returns those that let a backup be restored once every replica has lost its Cluster.
-func (c Cluster) Notes() map[string]string {
-	return map[string]string{lineageNote: base64.RawURLEncoding.EncodeToString(c.Lineage.Encode()), secretNote: string(c.Secret)}
-}
-
-// within completes a replica's own Cluster from a repository.
-func (c Cluster) within(contents pgbackrest.Contents) (Cluster, error) {
-	if c.System != 0 && c.System != contents.System {
-		return c, errors.New("the repository holds another cluster under this shard's name")
-	}
-	// The newest backup need not have the highest term, since a region that was given up goes on taking them.
-	for _, b := range contents.Backups {
-		encoded, _ := base64.RawURLEncoding.DecodeString(b.Notes[lineageNote]) // a backup that was taken by hand has none
-		if noted, err := DecodeLineage(encoded); err == nil && noted.Term > c.Lineage.Term {
-			c = Cluster{contents.System, server.Secret(b.Notes[secretNote]), noted}
-		}
-	}
-	if c.System == 0 {
-		return c, errors.New("this replica has lost its data, and the repository has no backup that cellmend took")
-	}
-	return c, nil
 }
 
 // Branch is a timeline, from where it left its parent.

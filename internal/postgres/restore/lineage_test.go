@@ -34,8 +34,12 @@ func TestADescentIsCutToALog(t *testing.T) {
 func TestABackupKnowsTheClusterOfAReplicaThatIsEmptyOrBehind(t *testing.T) {
 	noted := Cluster{System: 7, Secret: "SECRET", Lineage: Lineage{Term: 4, Timeline: 5, Restores: []Made{{Term: 3}}}}
 	contents := pgbackrest.Contents{System: 7, Backups: []pgbackrest.Backup{{Notes: noted.Notes()}, {Label: "taken by hand"}}}
-	behind, ahead := Cluster{System: 7, Lineage: Lineage{Term: 2}}, Cluster{System: 7, Lineage: Lineage{Term: 6}}
-	for _, c := range [][2]Cluster{{{}, noted}, {behind, noted}, {ahead, ahead}} {
+	behind, ahead := Cluster{System: 7, Secret: "SECRET", Lineage: Lineage{Term: 2}}, Cluster{System: 7, Secret: "SECRET", Lineage: Lineage{Term: 6}}
+	// The notes have the lineage and the keys.
+	if got, err := (Cluster{}).within(contents); err != nil || got.System != 7 || !got.Proposed || !reflect.DeepEqual(got.Notes(), noted.Notes()) {
+		t.Errorf("an empty replica's became %+v, with %v", got, err)
+	}
+	for _, c := range [][2]Cluster{{behind, noted}, {ahead, ahead}} {
 		if got, err := c[0].within(contents); err != nil || !reflect.DeepEqual(got, c[1]) {
 			t.Errorf("%+v became %+v, with %v", c[0], got, err)
 		}

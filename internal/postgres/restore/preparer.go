@@ -38,7 +38,10 @@ type Result struct {
 	End      wal.LSN  `json:"end"`
 	Ancestry string   `json:"ancestry"`
 	// Logins are those that the data admits, or nil if that is not known.
-	Logins server.Logins `json:"logins,omitempty"`
+	Logins server.Logins `json:"roles,omitempty"`
+
+	// revoked is guarded by the Preparer's mu.
+	revoked Revoked
 }
 
 // Timeline is the one on which the log ends.
@@ -171,14 +174,7 @@ func (p *Preparer) report(j *job) *api.Preparation {
 		return report
 	}
 	result := p.Result()
-	lineage := p.opts.Replica.Cluster().Lineage
-	if result != nil {
-		if lineage.Term < result.Cluster.Lineage.Term {
-			lineage = result.Cluster.Lineage
-		}
-		lineage.Archived = result.Cluster.Lineage.Archived
-	}
-	report.Prepared, report.Lineage, report.NowUnixMicros = result.message(), lineage.Encode(), time.Now().UnixMicro()
+	report.Prepared, report.Lineage, report.NowUnixMicros = result.message(), p.bequest(result).Encode(), time.Now().UnixMicro()
 	return report
 }
 

@@ -38,9 +38,9 @@ const (
 )
 
 // LocalRules returns the lines that the server applies. They come before the operator's text in its file.
-func LocalRules(text string) string {
-	if passwordless := hba.Passwordless(text); passwordless != "" {
-		return "local all,replication " + GuardRole + " scram-sha-256\n" + passwordless + localRules
+func (d *Dir) LocalRules(text string) string {
+	if passwordless := hba.Passwordless(text); passwordless != "" || d.succession.inherited.Load() {
+		return guardRule + passwordless + localRules
 	}
 	return localRules
 }
@@ -114,6 +114,7 @@ func CheckSetting(setting string) error {
 
 // configure writes the server's files.
 func (d *Dir) configure(data string, settings []string) error {
+	d.succession.trusting.Store(d.succession.inherited.Load())
 	_, _, err := d.ShareRules(data)
 	if _, missing := d.Lstat(filepath.Join(data, MainFile)); err == nil && errors.Is(missing, fs.ErrNotExist) {
 		err = d.Put(filepath.Join(data, MainFile), []byte(blankMain))
@@ -197,6 +198,8 @@ func (d *Dir) Disown(data string) error {
 // server parses them and never applies them. If the operator's file can't be read,
 // unread says why, and the rules that were last shared stay.
 func (d *Dir) ShareRules(data string) (text string, unread, err error) {
+	d.sharing.Lock()
+	defer d.sharing.Unlock()
 	rules, unread := d.ReadFile(filepath.Join(data, RulesFile))
 	if text = string(rules); unread != nil {
 		shared, lost := d.ReadFile(filepath.Join(data, hbaFile)) // with none, no client is let in
@@ -208,9 +211,12 @@ func (d *Dir) ShareRules(data string) (text string, unread, err error) {
 		}
 	}
 	d.sharedRules.Store(&text)
-	local := LocalRules(text)
-	if local != localRules {
+	if hba.Passwordless(text) != "" {
 		d.passwordless.Store(true)
+	}
+	local := d.LocalRules(text)
+	if d.succession.trusting.Load() {
+		local = strings.Replace(local, guardRule, trustedGuardRule, 1)
 	}
 	return text, unread, d.PutIfChanged(filepath.Join(data, hbaFile), local+text)
 }

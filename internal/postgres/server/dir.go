@@ -8,6 +8,7 @@ import (
 	"os/user"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -27,6 +28,9 @@ type Dir struct {
 	treeSyncs atomic.Uint64
 	// sharedRules is the text that ShareRules last gave.
 	sharedRules atomic.Pointer[string]
+	// sharing is held by ShareRules.
+	sharing    sync.Mutex
+	succession succession
 	// passwordless is what MayAskNoPassword returns.
 	passwordless atomic.Bool
 	// As root, programs run as uid. Where a user namespace maps no such user,

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/internal/password"
+	"cellmend/internal/postgres/envelope"
 )
 
 // GuardRole is the superuser that a guard logs in as, so that nothing an
@@ -165,7 +166,10 @@ func (l *Launcher) runAlone(ctx context.Context, data, statements string, more .
 }
 
 // UseSecret sets the password of the sessions and programs that start from now on.
-func (c *Connector) UseSecret(secret Secret) { c.secret.Store(&secret) }
+func (c *Connector) UseSecret(secret Secret) {
+	c.secret.Store(&secret)
+	c.home.succession.inherited.Store(envelope.HasInheritedKeys(string(secret)))
+}
 
 func (c *Connector) password() string {
 	if secret := c.secret.Load(); secret != nil {

@@ -3,31 +3,72 @@ package server
 import (
 	"context"
 	"encoding/hex"
-	"strings"
+	"encoding/json"
+	"fmt"
 )
 
-// Logins has, for each role that may log in, a digest of its password's hash. That is empty if it has none, or if that has expired.
-type Logins map[string]string
+// RoleKey is a role's name in hexadecimal, since the name may be in any encoding.
+type RoleKey string
 
-// loginsQuery gives the names in hexadecimal, since they may be in any encoding.
-const loginsQuery = Briefly + `select string_agg(encode(convert_to(rolname, getdatabaseencoding()), 'hex') || ' ' ||
-	case when rolvaliduntil < now() then '' else coalesce(encode(sha256(convert_to(rolpassword, 'SQL_ASCII')), 'hex'), '') end, E'\n')
-	from pg_catalog.pg_authid where rolcanlogin`
+// KeyOfRole returns that of a name.
+func KeyOfRole(name string) RoleKey { return RoleKey(hex.EncodeToString([]byte(name))) }
+
+// Name undoes KeyOfRole.
+func (k RoleKey) Name() string {
+	name, _ := hex.DecodeString(string(k)) // a damaged key names no role
+	return string(name)
+}
+
+// RoleLogin is how a role logs in. Its zero value is that of a role which can't.
+type RoleLogin struct {
+	// Version is the xmin of its row, which any ALTER ROLE of its attributes or password changes.
+	Version uint32 `json:"version"`
+	// Hash is that of its password. It is empty if it has none, or if that has expired.
+	Hash      []byte `json:"hash,omitempty"`
+	Superuser bool   `json:"superuser,omitempty"`
+}
+
+// Allowed reports whether the role has the attribute LOGIN.
+func (l RoleLogin) Allowed() bool { return l.Version != 0 }
+
+// Logins has the roles that may log in, apart from the guard's.
+type Logins map[RoleKey]RoleLogin
+
+const loginsQuery = Briefly + `select coalesce(json_object_agg(encode(convert_to(rolname, getdatabaseencoding()), 'hex'), json_build_object(
+	'version', xmin::text::bigint, 'superuser', rolsuper,
+	'hash', case when rolvaliduntil < now() then null else encode(convert_to(rolpassword, 'SQL_ASCII'), 'base64') end)), '{}')
+	from pg_catalog.pg_authid where rolcanlogin and rolname <> '` + GuardRole + `'`
 
 // Logins returns those of the running server.
-func (s *Session) Logins(ctx context.Context) (Logins, error) {
+func (s *Session) Logins(ctx context.Context) (logins Logins, _ error) {
 	row, err := s.Row(ctx, loginsQuery)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = json.Unmarshal([]byte(row[0]), &logins)
 	}
-	logins := Logins{}
-	for line := range strings.SplitSeq(row[0], "\n") {
-		encoded, password, _ := strings.Cut(line, " ")
-		name, err := hex.DecodeString(encoded)
-		if err != nil {
-			return nil, err
-		}
-		logins[string(name)] = password
+	return logins, err
+}
+
+// LoginChange is to be made to a role for as long as its row has the version From.
+type LoginChange struct {
+	From uint32    `json:"from"`
+	To   RoleLogin `json:"to"`
+}
+
+// Query gives the statement that makes the change, or no row if it is not due.
+func (c LoginChange) Query(role RoleKey) string {
+	attribute := "nologin"
+	if c.To.Allowed() {
+		attribute = "login"
 	}
-	return logins, nil
+	return Briefly + fmt.Sprintf(`select format('alter role %%I %s password %%L', rolname, nullif(convert_from('\x%x', 'SQL_ASCII'), ''))
+		from pg_catalog.pg_authid where rolname = convert_from('\x%x', getdatabaseencoding())::name and xmin = '%d'`, attribute, c.To.Hash, role.Name(), c.From)
+}
+
+// ChangeLogin makes a change, if it is due.
+func (s *Session) ChangeLogin(ctx context.Context, role RoleKey, change LoginChange) error {
+	statement, err := s.Row(ctx, change.Query(role))
+	if statement != nil && err == nil {
+		_, err = s.Row(ctx, "set transaction read write; set local synchronous_commit = local; "+Briefly+statement[0])
+	}
+	return err
 }

@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	noteKind envelope.Kind = "note"
 	// A primary's overrides are read every overridesEvery, for edits by hand. The note is read when they change, and otherwise
 	// every noteEvery, or up to noteAtLeastEvery where the comparison of libraries is slow.
 	overridesEvery, noteEvery, noteAtLeastEvery = 100 * time.Millisecond, time.Second, 10 * time.Second
@@ -71,7 +70,7 @@ func (k *Keeper) readNote(ctx context.Context, session *server.Session) (last no
 	if err != nil {
 		return last, own, err
 	}
-	plain, err := noteKind.Open(row[0], k.opts.Replica.Snapshot().Secret)
+	plain, err := envelope.Note.Open(row[0], k.opts.Replica.Snapshot().Secret)
 	if err == nil {
 		err = json.Unmarshal(plain, &last)
 	} else if errors.Is(err, envelope.ErrForeign) {
@@ -130,7 +129,7 @@ func (k *Keeper) updateNote(ctx context.Context, session *server.Session) error 
 	if own.same(last) {
 		return nil
 	}
-	text, err := noteKind.Seal(own.encode(), k.opts.Replica.Snapshot().Secret)
+	text, err := envelope.Note.Seal(own.encode(), k.opts.Replica.Snapshot().Secret)
 	if err == nil {
 		_, err = session.Row(ctx, fmt.Sprintf(writeNote, text))
 	}

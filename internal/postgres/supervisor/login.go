@@ -19,6 +19,11 @@ const databaseLocks = `pg_locks where locktype = 'object' and classid = 'pg_data
 // keepLogin makes sure that the next session can be opened, while this one still is.
 // Restoring another cluster's roles gives the guard's that cluster's password.
 func (w *watch) keepLogin(ctx context.Context, r Reading, now Snapshot) error {
+	if r.verifier == now.Secret.Verifier() {
+		if err := w.Process.DemandSecret(); err != nil {
+			w.Log.Warn("the server goes on asking no password of the guard's role", "error", err)
+		}
+	}
 	switch {
 	case r.Promoted && now.Led && r.verifier != now.Secret.Verifier():
 		ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
