@@ -12,3 +12,7 @@ The part "a secret" of `TestStandbyStartsFromTheLastFilesThatLoadedWhicheverHasA
 
 A server's refusal of an extension's setting quoted the value in the same way. That value and the error's detail are now left out too, which added 3 lines and removed 1.
 `TestLastWordsNameTheCauseAndBlameOnlyTheData` failed before. The server's own settings that can hold a secret are commands, and it refuses no value of those.
+
+A model that read the code found two more ways on MySQL. Drift quoted the declared value, and so did a refusal, such as that of a misspelt variable with its password.
+Both now name only the setting. `TestDriftNamesTheSettingAndNotItsValue` and `TestARefusalNamesTheSettingAndNotItsValue` show them.
+A server's refusal of a number, or of the name of a library, zone or character set, still quotes that, since the operator has no other way to see which one is wrong.

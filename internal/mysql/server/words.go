@@ -65,7 +65,7 @@ func (w *words) hear(line string) {
 	}
 	blamesFiles := passedOver || slices.Contains(strings.Fields(damageCodes), code)
 	if level == "[ERROR]" && len(w.failures) < maxFailures {
-		w.failures = append(w.failures, text)
+		w.failures = append(w.failures, WithoutValues(text))
 	}
 	if blamesFiles && w.damage == "" {
 		w.damage = text
@@ -91,6 +91,14 @@ const (
 	damageCodes = missingCode + " MY-011906 MY-011971"
 	missingCode = "MY-012351"
 )
+
+// refusedValue finds a setting's value in the server's refusal of it. The groups are what stays.
+var refusedValue = regexp.MustCompile(`(?s)(unknown variable '[^=']*=).*(')|(to the value of ').*(')|(setting value ').*(' to ')|(\(value ').*('\))`)
+
+// WithoutValues hides the settings' values in one of the server's errors. Any of them may be a secret, and viewers see these errors.
+func WithoutValues(text string) string {
+	return refusedValue.ReplaceAllString(text, "$1$3$5$7(hidden)$2$4$6$8")
+}
 
 // explain adds the server's own errors to the reason that it ended.
 func (w *words) explain(ended error) error {

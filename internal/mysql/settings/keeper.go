@@ -173,7 +173,7 @@ func (k *Keeper) Watched() []string {
 func (k *Keeper) NoteDrift(lacking []string) {
 	var drift []string
 	for _, setting := range lacking {
-		drift = append(drift, strings.Replace(setting, "=", " is no longer ", 1))
+		drift = append(drift, server.NameOf(setting)+" is no longer as declared")
 	}
 	k.locked(func() {
 		if k.run.report != nil && !slices.Equal(drift, k.run.report.GetDrift()) {
@@ -210,7 +210,7 @@ func (k *Keeper) Apply(ctx context.Context, session *server.Session) error {
 		case server.Refusal(err) == server.NotDynamic:
 			report.AwaitsRestart = append(report.AwaitsRestart, name)
 		case server.Refusal(err) != 0:
-			report.Objections = append(report.Objections, fmt.Sprintf("the server refuses %s: %v", name, err))
+			report.Objections = append(report.Objections, fmt.Sprintf("the server refuses %s: %s", name, server.WithoutValues(err.Error())))
 		default:
 			return err
 		}
