@@ -198,6 +198,8 @@ func (f *execFlags) logIn(ctx context.Context, cfg *config.Config, record *api.R
 		"sslmode": {"verify-full"}, "sslrootcert": {pki.Paths(cfg.Certs, "").CA}, "connect_timeout": {"10"},
 		"target_session_attrs": {"primary"}, "application_name": {"cellmend_exec"}, "client_encoding": {"UTF8"},
 		"options": {"-c " + front.ShardOption + "=" + record.GetShard()},
+		// A host that has been broken into must not get the password itself by asking for it.
+		"require_auth": {"!password,!md5"},
 	}
 	login, err := pgconn.ParseConfig("postgres://" + shard.Primary(record).GetDbAddr() + "?" + strings.ReplaceAll(options.Encode(), "+", "%20"))
 	if err != nil {

@@ -9,10 +9,12 @@ import (
 	"strings"
 
 	"cellmend/cmd/internal/program"
+	"cellmend/internal/postgres/enclosure"
 	"cellmend/internal/postgres/server"
 )
 
 func main() {
+	enclosure.Enter()
 	root := program.Root("cellmend-postgres", "Run a stock PostgreSQL server under cellmend's guard",
 		"cellmend lab up --dir lab --engine postgres --shards 1 --replicas 3")
 	var programs programsFlag

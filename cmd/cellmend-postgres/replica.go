@@ -18,6 +18,7 @@ import (
 	"cellmend/internal/engine"
 	"cellmend/internal/lab/inject"
 	"cellmend/internal/postgres"
+	"cellmend/internal/postgres/enclosure"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/serverlog"
 	"cellmend/internal/replica"
@@ -73,6 +74,8 @@ func opener(options postgres.Options, audit auditLog) replica.Engine {
 		options.Shard = env.Launch.Identity.GetFleet() + "/" + env.Launch.Identity.GetShard()
 		options.AbandonedDir = env.Launch.AbandonedDir
 		options.HostDir = filepath.Dir(filepath.Dir(env.Launch.Dir))
+		hostDir := options.HostDir
+		options.Walls = func() enclosure.Walls { return wallsOf(env.Launch, hostDir) }
 		options.Creds, options.Log = env.Creds, env.Log
 		options.Disk, options.FreeSpace = env.Data, disk.FreeSpace
 		if err := audit.logServer(env, &options); err != nil {

@@ -26,6 +26,7 @@ import (
 	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/collation"
 	"cellmend/internal/postgres/commitgate"
+	"cellmend/internal/postgres/enclosure"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/objects"
@@ -84,6 +85,8 @@ type Options struct {
 	Programs string
 	// Keeper is as in server.Hooks.
 	Keeper []string
+	// Walls, if set, confine the server. This program must then call enclosure.Enter as it starts.
+	Walls func() enclosure.Walls
 	// PasswordFile is as in server.Hooks.
 	PasswordFile string
 	// Password is given to a new cluster's superuser.
@@ -199,6 +202,7 @@ func Open(opts Options, gate engine.Gate) (*Engine, error) {
 		if e.home, err = server.OpenHome(filepath.Join(opts.Dir, homeDir), opts.Programs); err != nil {
 			return
 		}
+		e.confine()
 		e.home.DiskStalled, e.home.PasswordFile = e.pulse.Overdue, opts.PasswordFile
 		e.session, e.home.AllowsPolls = e.home.NewSession(), e.allowsPolls
 		e.files, e.access, e.slots = newChecker(e), newAccessKeeper(e), newSlotKeeper(e)

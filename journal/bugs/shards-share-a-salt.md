@@ -16,4 +16,4 @@ A host that lies can still relay a client's login to another shard while it happ
 **Cost.** One key derivation for each declared role on each shard, in every `apply`. Not measured. The first `apply` after the upgrade counts as a new password for each declared role,
 so their open sessions end at the next move.
 
-**Tests.** `TestShardsThatOneHostMadeShareNoSalt`, `TestADeclaredRoleHasAnotherSaltOnEachShard`.
+**Tests.** `TestTheShardsOfOneHostShareNeitherSaltNorFiles`, `TestADeclaredRoleHasAnotherSaltOnEachShard`.

@@ -62,6 +62,9 @@ func (a *Archive) checkFolder(ctx context.Context, folder string, declared bool)
 			"replicas share there. If this is that folder, or the archive is to move here, create that file", folder, filepath.Base(marker))
 	})
 	if err == nil && leads {
+		err = a.inFolder(ctx, func() error { return a.home.CheckSeen(folder) })
+	}
+	if err == nil && leads {
 		a.noteFolder(folder)
 	}
 	return err

@@ -220,6 +220,7 @@ func (p *Preparer) recover(ctx context.Context, plan *backupplan.Shard, j *job) 
 		return err
 	}
 	defer home.Close()
+	home.ConfineLike(p.opts.Home.Launcher)
 	repo := pgbackrest.Repository{Home: home, Plan: plan, Data: resultData, Progress: &j.Progress}
 	result, err := (&recovery{opts: p.opts, home: home, repo: repo, point: j.point}).run(ctx)
 	if err == nil {

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"cellmend/internal/postgres/enclosure"
 	"cellmend/internal/sched"
 
 	"golang.org/x/sys/unix"
@@ -27,6 +28,8 @@ type Launcher struct {
 	control  atomic.Pointer[controlReading]
 	// connector is told of each server that starts, and has the password for the programs that log in.
 	connector *Connector
+	// walls is nil unless Confine has succeeded.
+	walls func() enclosure.Walls
 }
 
 // Hooks are how a server depends on its guard. All are set before the first Start.
@@ -121,7 +124,7 @@ func runThen(cmd *exec.Cmd, started func()) error {
 		if _, _ = log.Write(stderr); log.err() != nil {
 			return log.err()
 		}
-		return fmt.Errorf("%s: %w: %s", filepath.Base(cmd.Path), err, bytes.TrimSpace(strayToken.ReplaceAll(stderr, nil)))
+		return fmt.Errorf("%s: %w: %s", filepath.Base(cmd.Args[0]), err, bytes.TrimSpace(strayToken.ReplaceAll(stderr, nil)))
 	}
 	return nil
 }

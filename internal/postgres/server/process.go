@@ -125,7 +125,7 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 		return nil
 	}
 	// The server's log has the cause of its end.
-	if err := child.Start(p.cmd, filter, func(error) { shut(); close(p.exited) }); err != nil {
+	if err := child.Start(l.enclose(p.cmd, true), filter, func(error) { shut(); close(p.exited) }); err != nil {
 		return nil, err
 	}
 	p.alarm.postmaster.Store(int64(p.PID()))

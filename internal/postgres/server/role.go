@@ -157,7 +157,7 @@ func (l *Launcher) runAlone(ctx context.Context, data, statements string, more .
 	for _, database := range []string{UsualDatabase, spareDatabase} {
 		alone := l.command(ctx, "postgres", slices.Concat([]string{"--single"}, l.arguments(data, slices.Concat(settings, more)), []string{database})...)
 		alone.Stdin = strings.NewReader(statements)
-		if err = run(alone); err == nil {
+		if err = run(l.enclose(alone, true)); err == nil {
 			return nil
 		}
 		failures = errors.Join(failures, err)

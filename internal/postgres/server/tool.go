@@ -40,7 +40,7 @@ func (l *Launcher) RunTool(ctx context.Context, tool Tool) error {
 	cmd := l.commandIn(ctx, filepath.Dir(path), filepath.Base(path), tool.Args...)
 	cmd.Env = append(cmd.Env, tool.Env...)
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) } // its workers too
-	return runByLine(cmd, tool.Line)
+	return runByLine(l.enclose(cmd, false), tool.Line)
 }
 
 // GuardEnv returns libpq's variables for a Tool that logs in as GuardRole, to the server of that data.
@@ -108,7 +108,7 @@ func (l *Launcher) runAside(ctx context.Context, data, signalFile string, stop s
 	cmd.ExtraFiles, cmd.SysProcAttr.Pdeathsig = []*os.File{marked}, syscall.SIGQUIT
 	cmd.Cancel = func() error { return cmd.Process.Signal(stop) }
 	var words lastWords
-	err = runByLine(cmd, func(text string) { _, _ = words.Write([]byte(text + "\n")); line(text) })
+	err = runByLine(l.enclose(cmd, true), func(text string) { _, _ = words.Write([]byte(text + "\n")); line(text) })
 	if err != nil && words.err() != nil {
 		err = words.err()
 	}
