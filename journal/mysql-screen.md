@@ -36,6 +36,6 @@ One run each, with one Python client on a lab of three replicas, on four shared 
 
 ## What it does not do
 
-Replicas still do not compare their tables, so a mistake in the lists goes unnoticed. Rows can be compared only at the same entry of the log. That needs marks in the log, and a snapshot that holds up the table's next `ALTER`.
+A mistake in the lists is found only afterwards, when [replicas compare their tables](mysql-claims.md).
 
 `TestRandomStatementsLeaveReplicasAlike` compares them in tests, and takes `-seeds`. It found no difference in 40 seeds on 8.4 and 20 on 9.6, of 300 commands each, but for how `SHOW CREATE TABLE` spells a copied column's collation.

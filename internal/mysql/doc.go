@@ -22,8 +22,9 @@
 //
 //   - wire and binlog have MySQL's own formats, and home the layout of a replica's directory. replay finds a server's place in
 //     the log.
-//   - server runs mysqld and has all of the guard's SQL, and settings applies what a fleet file declares.
-//   - screen refuses statements that would make servers differ, and pages finds files that are corrupt or have been put back.
+//   - server runs mysqld and has most of the guard's SQL, and settings applies what a fleet file declares.
+//   - screen refuses statements that would make servers differ, and compare finds tables that differ nonetheless.
+//   - pages finds files that are corrupt or have been put back.
 //   - exchange says what each answer needs of the read gate, and brake slows a primary whose followers lag.
 //   - gateway gives a shard a fixed address, and handover adopts, releases and backs up its data.
 //

@@ -32,6 +32,8 @@ import (
 // DefaultKeepLog is how much log is kept for followers that fall behind.
 const DefaultKeepLog = 1 << 30
 
+const defaultClaimDelay = 20 * time.Millisecond
+
 // Options configure an Engine.
 type Options struct {
 	Sched *sched.Real
@@ -52,6 +54,8 @@ type Options struct {
 	SegmentBytes int64
 	// MaxStaleness is how old the rows that a follower shows may be, or 0 for no bound.
 	MaxStaleness time.Duration
+	// ClaimDelay is how long a primary lets DDL gather before it describes the tables to its followers. It has a default.
+	ClaimDelay time.Duration
 	// TLS is that of the database port.
 	TLS *tls.Config
 	Log *slog.Logger
@@ -112,6 +116,7 @@ type files struct {
 // Open opens the data in opts.Dir, and starts its server as a follower whatever it was before. It needs the turn.
 func Open(opts Options, gate engine.Gate) (*Engine, error) {
 	opts.SegmentBytes = cmp.Or(opts.SegmentBytes, txlog.DefaultSegmentBytes)
+	opts.ClaimDelay = cmp.Or(opts.ClaimDelay, defaultClaimDelay)
 	e := &Engine{opts: opts, t: timing.Default().Engine(), gate: gate, home: home.In(opts.Dir), stopSupervision: func() {}}
 	e.wanted, e.moved.L = &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true}, &e.mu
 	e.reads, e.door = e.newReadGate(), port.New(opts.TLS, e.admit)

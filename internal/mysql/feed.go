@@ -28,7 +28,7 @@ func (r *run) feed(ctx context.Context, to *stream.Feed) {
 		}
 		return upTo > after
 	}
-	feeder := replay.Feeder{Server: r.process, Log: r.log, Feed: to, Moved: r.carry}
+	feeder := replay.Feeder{Server: r.process, Log: r.log, Feed: to, Moved: r.carry, Check: r.checkClaim}
 	for e.await(ctx, due) == nil {
 		err := feeder.Send(ctx, replay.Stretch{After: after, UpTo: upTo})
 		if err != nil && !errors.Is(err, replay.ErrHungUp) && !errors.Is(err, context.Canceled) {

@@ -66,6 +66,7 @@ type opened struct {
 	*Engine
 	addr  string
 	admin mysqltest.Client
+	said  *lockedBuffer
 	shut  func()
 }
 
@@ -80,19 +81,27 @@ func (b *lockedBuffer) Write(p []byte) (int, error) {
 	return b.text.Write(p)
 }
 
+func (b *lockedBuffer) has(words string) bool {
+	b.Lock()
+	defer b.Unlock()
+	return strings.Contains(b.text.String(), words)
+}
+
 func open(t *testing.T, turns *sched.Real, dir string, gate engine.Gate, adjust ...func(*Options)) *opened {
 	log := new(lockedBuffer)
 	opts := Options{
 		Sched: turns, Dir: dir, Disk: disk.NewOS(turns), Shard: "fleet/s0001", Program: mysqltest.Program(t),
 		Password: password.SHA2For(adminPassword, "host"), Settings: SmallServer(), KeepLog: DefaultKeepLog,
 		TLS: pkitest.New(t, "fleet").Issue("host", transport.RoleHost, "a").PublicTLS(), Log: slog.New(slog.NewTextHandler(log, nil)),
+		// Most tests must know every entry of the log, so only those that ask for it get claims.
+		ClaimDelay: time.Hour,
 	}
 	for _, change := range adjust {
 		change(&opts)
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	o := &opened{addr: listener.Addr().String()}
+	o := &opened{addr: listener.Addr().String(), said: log}
 	must(t, turns.Enter(func() { o.Engine, err = Open(opts, gate) }))
 	must(t, err)
 	ctx, cancel := context.WithCancel(context.Background())

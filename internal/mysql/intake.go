@@ -11,6 +11,7 @@ import (
 	"cellmend/internal/child"
 	"cellmend/internal/disk"
 	"cellmend/internal/mysql/binlog"
+	"cellmend/internal/mysql/compare"
 	"cellmend/internal/mysql/stream"
 	"cellmend/internal/mysql/txlog"
 	"cellmend/internal/sched"
@@ -30,6 +31,7 @@ type intake struct {
 	// permit holds the term in which entries may be appended. An append borrows it, and a suspension keeps it.
 	permit   chan uint64
 	unsynced bell
+	witness  *compare.Witness
 	// uuid is the run's own. Number is that of its last transaction in the log, or 0.
 	uuid   binlog.UUID
 	number uint64
@@ -50,6 +52,12 @@ type intake struct {
 	acknowledged binlog.Position
 	// prepared has the XA transactions that the binlog has prepared, and has not ended.
 	prepared map[binlog.XID]bool
+}
+
+// arrival is a transaction that has passed its check. Text says that it is a statement which each follower runs by itself.
+type arrival struct {
+	stream.Transaction
+	text bool
 }
 
 type waitingEntry struct {
@@ -121,10 +129,11 @@ func (in *intake) heedBrake() {
 }
 
 // gather waits for a transaction, and returns those that have arrived and that an earlier dump has not brought.
-func (in *intake) gather(dump *stream.Dump) (batch []stream.Transaction, err error) {
+func (in *intake) gather(dump *stream.Dump) (batch []arrival, err error) {
 	due := binlog.GTID{Source: in.uuid, Number: in.number + 1}
 	for size := 0; batch == nil || size < txlog.BatchBytes && dump.More(); {
-		t, err := dump.Next(func() { in.stirs.Add(1) })
+		var t arrival
+		t.Transaction, err = dump.Next(func() { in.stirs.Add(1) })
 		switch {
 		case err != nil:
 			return nil, err
@@ -136,7 +145,7 @@ func (in *intake) gather(dump *stream.Dump) (batch []stream.Transaction, err err
 		case t.GTID != due:
 			return nil, fmt.Errorf("%w: %s came where %s was due", stream.ErrUnfit, t.GTID, due)
 		default:
-			if t.Events, err = in.check(t.Events); err != nil {
+			if t.Events, t.text, err = in.check(t.Events); err != nil {
 				return nil, fmt.Errorf("%w: %w", stream.ErrUnfit, err)
 			}
 			due.Number++
@@ -147,15 +156,15 @@ func (in *intake) gather(dump *stream.Dump) (batch []stream.Transaction, err err
 }
 
 // check returns a transaction as followers are to get it, or says why they must not.
-func (in *intake) check(transaction []byte) ([]byte, error) {
+func (in *intake) check(transaction []byte) (_ []byte, text bool, _ error) {
 	contents, err := binlog.Open(transaction)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	thread, zone := contents.Session()
 	switch statement, found := contents.Statement(); {
 	case found && statement.XID() == "":
-		return transaction, in.checkStatement(statement)
+		return transaction, true, in.checkStatement(statement)
 	case found && contents.Prepares():
 		in.screen.NoteLogged(thread)
 		in.e.get(func() { in.prepared[statement.XID()] = true })
@@ -165,10 +174,10 @@ func (in *intake) check(transaction []byte) ([]byte, error) {
 	if own := in.screen.ZoneOf(thread); own != "" && zone == "" {
 		var usual string
 		if in.e.get(func() { usual = in.zone }); own != usual {
-			return binlog.WithZone(transaction, contents, own), nil
+			return binlog.WithZone(transaction, contents, own), false, nil
 		}
 	}
-	return transaction, nil
+	return transaction, false, nil
 }
 
 // checkStatement keeps every later commit waiting, so it gives up as soon as two probes would.
@@ -182,7 +191,7 @@ func (in *intake) checkStatement(statement binlog.Statement) error {
 }
 
 // appendWhenRoom keeps the commits waiting while the disk is full.
-func (in *intake) appendWhenRoom(batch []stream.Transaction) error {
+func (in *intake) appendWhenRoom(batch []arrival) error {
 	in.storing.Store(true)
 	defer in.storing.Store(false)
 	for {
@@ -193,7 +202,7 @@ func (in *intake) appendWhenRoom(batch []stream.Transaction) error {
 	}
 }
 
-func (in *intake) append(batch []stream.Transaction) error {
+func (in *intake) append(batch []arrival) error {
 	var at shard.Position
 	select {
 	case at.Term = <-in.permit:
@@ -216,6 +225,11 @@ func (in *intake) append(batch []stream.Transaction) error {
 		return err
 	}
 	in.unsynced.ring()
+	for i, t := range batch {
+		if t.text {
+			in.witness.Note(entries[i].index)
+		}
+	}
 	in.number, in.taken = in.number+at.Index-end, batch[len(batch)-1].End
 	in.carry(len(frames))
 	in.e.set(func() {

@@ -7,6 +7,7 @@ import (
 	"github.com/google/uuid"
 
 	"cellmend/internal/mysql/binlog"
+	"cellmend/internal/mysql/compare"
 	"cellmend/internal/mysql/server"
 )
 
@@ -61,7 +62,7 @@ func (w *watcher) beginIntake(ctx context.Context) error {
 	if _, known := w.log.State().Reach(seen.Executed); err != nil || !known {
 		return cmp.Or(err, stray(seen))
 	}
-	in.taken = in.acknowledged
+	in.taken, in.witness = in.acknowledged, compare.NewWitness(w.process.Session, w.log, w.e.opts.Log)
 	in.resume(w.log.State().End.Term)
 	w.e.set(func() {
 		if err = w.ctx.Err(); err == nil {
@@ -73,6 +74,7 @@ func (w *watcher) beginIntake(ctx context.Context) error {
 	}
 	w.helpers.Go(in.keepReading)
 	w.helpers.Go(in.keepSyncing)
+	w.helpers.Go(in.keepClaiming)
 	w.helpers.Go(func() { w.e.reads.Run(w.ctx) })
 	return nil
 }

@@ -60,8 +60,11 @@ func TestRandomStatementsLeaveReplicasAlike(t *testing.T) {
 	const rounds, statements = 20, 15
 	for seed := range uint64(*randomSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			p, random := newPair(t, fourAppliers).burningNumbers(), rand.New(rand.NewPCG(seed, 0))
-			for range rounds {
+			p, random := newPair(t, fourAppliers, claiming).burningNumbers(), rand.New(rand.NewPCG(seed, 0))
+			for round := range rounds {
+				if round == rounds/2 {
+					p.failOver()
+				}
 				conn, end := p.primary.session()
 				for i := range statements {
 					statement := expand(random, "{"+randomSetting+"|"+randomWrite+"|"+randomDefinition+"|begin; "+randomWrite+"; "+randomWrite+"; commit}")
@@ -72,10 +75,12 @@ func TestRandomStatementsLeaveReplicasAlike(t *testing.T) {
 					if t.Log(statement, err); err != nil && (i == 0 || server.Refusal(err) == 0) {
 						t.FailNow()
 					}
+					p.awaitClaims()
 				}
 				end()
 				p.expectAlike()
 			}
+			p.expectNoWarning()
 		})
 	}
 }

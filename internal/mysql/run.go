@@ -9,6 +9,7 @@ import (
 
 	"cellmend/internal/child"
 	"cellmend/internal/cpu"
+	"cellmend/internal/mysql/compare"
 	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/port"
 	"cellmend/internal/mysql/replay"
@@ -45,6 +46,7 @@ type run struct {
 	source  *stream.Source
 	screen  *screen.Screen
 	writer  *server.Writer
+	checker *compare.Checker
 	crowd   *child.Crowd
 	// ctx ends with the run, for the cause that is given to end. The helpers are waited for.
 	ctx     context.Context
@@ -54,6 +56,8 @@ type run struct {
 	wake, trimDue, marksDue, auditDue bell
 	// carried counts the bytes that have gone into its binlog since it was last trimmed.
 	carried atomic.Int64
+	// checking counts the claims that are being tested, for which its applier waits.
+	checking atomic.Int32
 	// cloning is held during a clone, since a server makes one at a time.
 	cloning chan struct{}
 
@@ -108,6 +112,9 @@ func (r *run) serve() error {
 	if r.writer != nil {
 		r.writer.Close()
 	}
+	if r.checker != nil {
+		r.checker.Close()
+	}
 	return why
 }
 
@@ -126,6 +133,9 @@ func (r *run) followAndWatch() (err error) {
 		return err
 	}
 	if r.writer, err = r.process.NewWriter(); err != nil {
+		return err
+	}
+	if r.checker, err = compare.NewChecker(r.process.Session); err != nil {
 		return err
 	}
 	if r.reached, r.source, err = replay.Attach(ctx, r.process, r.log); err != nil {

@@ -272,6 +272,7 @@ func (w *watcher) probeApplier(ctx context.Context, now *reading, promoted bool)
 	w.advanced, w.swept = cmp.Or(w.advanced, now.asked), now.asked
 	if now.heldUp = now.asked.Sub(w.advanced) > idleProbeEvery+slowAfter; now.heldUp && now.channel.Applying {
 		now.applierBusy, err = w.process.ApplierBusy(ctx)
+		now.applierBusy = now.applierBusy || w.checking.Load() > 0
 	}
 	if steps := w.e.steps.Load(); !now.heldUp || now.applierBusy || now.drifted() || steps != w.steps {
 		w.steps, w.stuckProbes = steps, 0

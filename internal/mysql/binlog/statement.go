@@ -41,6 +41,21 @@ func (c Contents) Statement() (Statement, bool) {
 	return Statement{}, false
 }
 
+// OriginAfter returns the rest of the statement that has changed a transaction's first rows, if that begins with a prefix.
+// The binlog has it only under binlog_rows_query_log_events.
+func (c Contents) OriginAfter(prefix string) (rest string, found bool) {
+	const rowsQuery, textAt = 29, 1
+	for header, body := range c {
+		if header.Type() == tableMap {
+			break
+		}
+		if header.Type() == rowsQuery && len(body) > textAt && bytes.HasPrefix(body[textAt:], []byte(prefix)) {
+			return string(body[textAt+len(prefix):]), true
+		}
+	}
+	return "", false
+}
+
 func onlyFrames(text []byte) bool {
 	verb, _, _ := bytes.Cut(text, []byte(" "))
 	return slices.Contains([]string{"BEGIN", "SAVEPOINT", "ROLLBACK", "COMMIT"}, string(verb))

@@ -3,8 +3,6 @@ package binlog
 import (
 	"encoding/binary"
 	"slices"
-
-	"cellmend/internal/mysql/wire"
 )
 
 const zoneCode = 5
@@ -45,30 +43,13 @@ func (c Contents) Session() (thread uint32, zone string) {
 // WithZone returns a transaction that had no time zone as it would be with one, and uncompressed.
 // An applier computes generated columns and checks in that zone, or else in the last that it was given.
 func WithZone(transaction []byte, contents Contents, zone string) []byte {
-	const longNumber = 0xfe
-	first, _ := First(transaction) // It has been read before.
-	at := headerBytes + bytesAt(first.body())
-	// The length of the whole is in its first event, so that gets room for any.
-	zoned := slices.Concat(first[:at], []byte{longNumber, 8: 0}, first[at+wire.NumberBytes(first[at]):])
-	firstBytes, given := len(zoned), false
-	zoned = slices.Grow(zoned, len(transaction)+len(zone))
-	for header, body := range contents {
-		if header.Type() == Begin {
-			continue
-		}
-		if header.Type() == query && !given {
+	var given bool
+	return rebuild(transaction, contents, func(kind Type, body []byte) []byte {
+		if kind == query && !given {
 			_, place := findZone(body)
 			body, given = slices.Concat(body[:place], []byte{zoneCode, byte(len(zone))}, []byte(zone), body[place:]), true
 			binary.LittleEndian.PutUint16(body[statusLengthAt:], uint16(statusEnd(body)-statusAt+2+len(zone)))
 		}
-		start := len(zoned)
-		zoned = append(append(append(zoned, header...), body...), 0, 0, 0, 0)
-		zoned[start:].seal()
-	}
-	if len(zoned) > MaxTransaction {
-		return transaction
-	}
-	binary.LittleEndian.PutUint64(zoned[at+1:], uint64(len(zoned)))
-	zoned[:firstBytes].seal()
-	return zoned
+		return body
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"cellmend/internal/mysql/binlog"
+	"cellmend/internal/mysql/compare"
 	"cellmend/internal/mysql/server"
 	"cellmend/internal/mysql/stream"
 	"cellmend/internal/mysql/txlog"
@@ -21,6 +22,8 @@ type Feeder struct {
 	Feed   *stream.Feed
 	// Moved is called as the transactions go.
 	Moved func(bytes int)
+	// Check, if set, is called for each claim, once the server has committed all before it.
+	Check func(ctx context.Context, index uint64, claim compare.Claim) error
 
 	// last is the latest transaction that it has given, or zero.
 	last binlog.GTID
@@ -33,12 +36,15 @@ type Feeder struct {
 
 // Send gives the next stretch. The server must have committed all that comes before the first.
 func (f *Feeder) Send(ctx context.Context, stretch Stretch) error {
-	return stretch.each(f.Feed, f.Log, func(gtid binlog.GTID, transaction []byte) error {
+	return stretch.each(f.Feed, f.Log, func(index uint64, gtid binlog.GTID, transaction []byte) error {
 		if err := f.renew(ctx); err != nil {
 			return err
 		}
 		contents, err := binlog.Open(transaction)
 		if err != nil {
+			return err
+		}
+		if err := f.check(ctx, index, contents); err != nil {
 			return err
 		}
 		if !binlog.ChangesRows(transaction) {
@@ -63,6 +69,17 @@ func (f *Feeder) Send(ctx context.Context, stretch Stretch) error {
 			return f.drain(ctx)
 		})
 	})
+}
+
+func (f *Feeder) check(ctx context.Context, index uint64, contents binlog.Contents) error {
+	claim, found := compare.ClaimIn(contents)
+	if !found || f.Check == nil {
+		return nil
+	}
+	if err := f.drain(ctx); err != nil {
+		return err
+	}
+	return f.Check(ctx, index, claim)
 }
 
 // renew gives the applier the settings that a new session of the primary's has.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"cellmend/internal/mysql/binlog"
+	"cellmend/internal/mysql/compare"
 	"cellmend/internal/mysql/server"
 	"cellmend/internal/mysql/stream"
 	"cellmend/internal/mysql/txlog"
@@ -62,12 +63,12 @@ func hungUp(err error) error {
 }
 
 // each calls send for the stretch's transactions, and flushes the feed after each batch.
-func (s Stretch) each(feed *stream.Feed, log *txlog.Log, send func(gtid binlog.GTID, transaction []byte) error) error {
+func (s Stretch) each(feed *stream.Feed, log *txlog.Log, send func(index uint64, gtid binlog.GTID, transaction []byte) error) error {
 	history := log.State().History
 	return log.Each(s.After, s.UpTo, func(frames []byte) error {
 		for entry := range txlog.Entries(frames) {
 			if gtid := history.GTIDAt(entry.Index); len(entry.Transaction) > 0 && !s.Except.Has(gtid) {
-				if err := send(gtid, entry.Transaction); err != nil {
+				if err := send(entry.Index, gtid, entry.Transaction); err != nil {
 					return err
 				}
 			}
@@ -76,7 +77,16 @@ func (s Stretch) each(feed *stream.Feed, log *txlog.Log, send func(gtid binlog.G
 	})
 }
 
-// Send gives a stretch of the log to a reader.
+// Send gives a stretch of the log to a reader. Of a claim that gets only the GTID, since its rows are no change to the users' data.
 func Send(feed *stream.Feed, log *txlog.Log, stretch Stretch) error {
-	return stretch.each(feed, log, func(_ binlog.GTID, transaction []byte) error { return hungUp(feed.Send(transaction, func(int) {})) })
+	return stretch.each(feed, log, func(_ uint64, _ binlog.GTID, transaction []byte) error {
+		contents, err := binlog.Open(transaction)
+		if err != nil {
+			return err
+		}
+		if _, found := compare.ClaimIn(contents); found {
+			transaction = binlog.Emptied(transaction, contents)
+		}
+		return hungUp(feed.Send(transaction, func(int) {}))
+	})
 }

@@ -31,9 +31,14 @@ func (s *Session) Cascades(ctx context.Context) (map[binlog.Change][]binlog.Chan
 
 // AwaitExecuted returns once the server has committed a transaction.
 func (s *Session) AwaitExecuted(ctx context.Context, gtid binlog.GTID) error {
+	return AwaitExecuted(ctx, s.db, gtid)
+}
+
+// AwaitExecuted is a Session's, on another connection.
+func AwaitExecuted(ctx context.Context, db Querier, gtid binlog.GTID) error {
 	for {
 		// Each wait is short, since the server would go on with one that the guard has given up.
-		if late, err := s.row(ctx, fmt.Sprintf("select wait_for_executed_gtid_set('%s', 1)", gtid)); err != nil || late[0] == "0" {
+		if _, late, err := Table(ctx, db, fmt.Sprintf("select wait_for_executed_gtid_set('%s', 1)", gtid)); err != nil || late[0][0] == "0" {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/go-sql-driver/mysql"
 
@@ -25,8 +26,8 @@ import (
 // GuardConnections is how many of a server's connections are kept from its clients.
 const GuardConnections = 8
 
-// connectionsApart are those of the dump, of three Catalogs and of a Writer.
-const connectionsApart = 5
+// connectionsApart are those of the dump, of three Catalogs, of a Writer and of the comparison of tables.
+const connectionsApart = 6
 
 // Session is the guard's pool of connections to one run of a server. Nothing that it does reaches the binlog.
 type Session struct {
@@ -82,6 +83,16 @@ func (s *Session) apart(variables map[string]string) (*sql.DB, error) {
 	return db, nil
 }
 
+// Occasional returns a pool of one more connection, with some variables of its own. That lasts only for a moment, since an old session
+// would lack the settings that have been declared since.
+func (s *Session) Occasional(variables map[string]string) (*sql.DB, error) {
+	db, err := s.apart(variables)
+	if err == nil {
+		db.SetConnMaxLifetime(time.Second)
+	}
+	return db, err
+}
+
 // Close ends its connections.
 func (s *Session) Close() { _, _ = s.db.Close(), s.run.Close() }
 
@@ -108,8 +119,13 @@ func (s *Session) Exec(ctx context.Context, statements ...string) error {
 	return nil
 }
 
+// Querier is a pool of connections, or a transaction.
+type Querier interface {
+	QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error)
+}
+
 // Table returns a query's rows as text, in which NULL is empty.
-func Table(ctx context.Context, db *sql.DB, query string, args ...any) (names []string, table [][]string, err error) {
+func Table(ctx context.Context, db Querier, query string, args ...any) (names []string, table [][]string, err error) {
 	rows, err := db.QueryContext(ctx, query, args...)
 	if err != nil {
 		return nil, nil, err

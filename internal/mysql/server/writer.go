@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"time"
 
 	"cellmend/internal/mysql/binlog"
 )
@@ -23,17 +22,25 @@ type Writer struct {
 
 // NewWriter connects when it is first used. The caller must Close it.
 func (s *Session) NewWriter() (*Writer, error) {
-	db, err := s.apart(map[string]string{"sql_log_bin": "1", "information_schema_stats_expiry": "0", "lock_wait_timeout": "1"})
+	db, err := s.Occasional(map[string]string{"sql_log_bin": "1", "information_schema_stats_expiry": "0", "lock_wait_timeout": "1"})
 	if err != nil {
 		return nil, err
 	}
-	// An old session would lack settings that have been declared since.
-	db.SetConnMaxLifetime(time.Second)
 	return &Writer{db: db, counters: map[binlog.Table]string{}}, nil
 }
 
 // Close ends its connection.
 func (w *Writer) Close() { w.db.Close() }
+
+// IdleTable is one that every server has, and that no client can change.
+func IdleTable() binlog.Table { return binlog.Table{Schema: "mysql", Name: "time_zone_transition"} }
+
+// IdleWrite returns two statements that get their transaction into the binlog, and together change nothing. No zone has the id 0.
+func IdleWrite() (do, undo string) {
+	key := rand.Int64()
+	return fmt.Sprintf("insert into %s values (0, %d, 0)", IdleTable(), key),
+		fmt.Sprintf("delete from %s where time_zone_id = 0 and transition_time = %d", IdleTable(), key)
+}
 
 // LogBranch replaces a prepared XA transaction that has changed nothing with one that the binlog has, and that comes to the same.
 func (w *Writer) LogBranch(ctx context.Context, xid binlog.XID) error {
@@ -42,13 +49,9 @@ func (w *Writer) LogBranch(ctx context.Context, xid binlog.XID) error {
 		return err
 	}
 	defer conn.Close()
-	// No zone has the id 0, and no client can alter this table.
-	key := rand.Int64()
+	do, undo := IdleWrite()
 	for _, statement := range []string{
-		"xa rollback " + string(xid), "xa start " + string(xid),
-		fmt.Sprintf("insert into mysql.time_zone_transition values (0, %d, 0)", key),
-		fmt.Sprintf("delete from mysql.time_zone_transition where time_zone_id = 0 and transition_time = %d", key),
-		"xa end " + string(xid), "xa prepare " + string(xid),
+		"xa rollback " + string(xid), "xa start " + string(xid), do, undo, "xa end " + string(xid), "xa prepare " + string(xid),
 	} {
 		if _, err := conn.ExecContext(ctx, statement); err != nil {
 			// The connection may be amid the transaction.
