@@ -11,6 +11,7 @@
 //   - supervise.go starts the server again and again. One run of it is in run.go, and watch.go probes it, and calls promote.go.
 //   - A follower's server, and any client that asks for the binlog, is fed by feed.go.
 //   - A primary's commits pass through intake.go. Package stream speaks for both.
+//   - claims.go has replicas compare their tables after DDL, and unappliable.go deals with an entry that no server can apply.
 //   - Clients come through package port, which asks service.go who may come in, and when an answer may leave.
 //   - copy.go gives and takes whole copies, in the format of package copies. seed.go makes a shard's first data.
 //   - upkeep.go trims the log, checks the files with package pages, and tries the disk.

@@ -109,6 +109,8 @@ type files struct {
 	damage string
 	// accepted says that an operator wants them used, whatever the server logs about them.
 	accepted bool
+	// waived lets them pass over entries that they can't apply, and passedOver says that they have. Both last until a promotion.
+	waived, passedOver bool
 	// copying counts the copies that need the log from flushed on, and reading those that need no server to start.
 	copying, reading int
 }
@@ -158,7 +160,7 @@ func (e *Engine) load() error {
 	old, size := e.currentLog(), server.Size(e.home.Path(home.CurrentData))
 	e.set(func() {
 		e.log, e.commit, e.disk, e.stop = log, 0, api.Disk_DISK_OK, stop{}
-		e.files.bytes, e.files.flushed, e.files.damage, e.files.accepted = size, 0, damage, false
+		e.files = files{bytes: size, damage: damage, copying: e.files.copying, reading: e.files.reading}
 	})
 	if old != nil {
 		old.Close()

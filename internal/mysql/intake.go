@@ -50,6 +50,8 @@ type intake struct {
 	waiting []waitingEntry
 	// acknowledged is where, in the server's binlog, the last entry with a write quorum ends.
 	acknowledged binlog.Position
+	// lastStatement is the index of the last that it has as text, and syncedUpTo one up to which InnoDB is known to have all on disk.
+	lastStatement, syncedUpTo uint64
 	// prepared has the XA transactions that the binlog has prepared, and has not ended.
 	prepared map[binlog.XID]bool
 }
@@ -227,6 +229,7 @@ func (in *intake) append(batch []arrival) error {
 	in.unsynced.ring()
 	for i, t := range batch {
 		if t.text {
+			in.e.get(func() { in.lastStatement = entries[i].index })
 			in.witness.Note(entries[i].index)
 		}
 	}

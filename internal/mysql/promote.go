@@ -29,7 +29,13 @@ func (w *watcher) promote(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	e.announce(func() { w.writable, w.heldUp = true, false })
+	e.announce(func() {
+		// A replica that was away may have applied what this one has passed over.
+		if w.writable, w.heldUp = true, false; e.files.passedOver {
+			w.intake.witness.OweAll()
+		}
+		e.files.waived, e.files.passedOver = false, false
+	})
 	w.auditDue.ring()
 	// The source gives nothing more, so clients need not wait for this.
 	return w.process.Unfollow(ctx)
@@ -75,6 +81,7 @@ func (w *watcher) beginIntake(ctx context.Context) error {
 	w.helpers.Go(in.keepReading)
 	w.helpers.Go(in.keepSyncing)
 	w.helpers.Go(in.keepClaiming)
+	w.helpers.Go(in.storeAuthorship)
 	w.helpers.Go(func() { w.e.reads.Run(w.ctx) })
 	return nil
 }

@@ -141,6 +141,10 @@ func (r *run) followAndWatch() (err error) {
 	if r.reached, r.source, err = replay.Attach(ctx, r.process, r.log); err != nil {
 		return err
 	}
+	if err := r.passOver(ctx); err != nil {
+		r.source.Close()
+		return err
+	}
 	r.resumeAt = r.log.State().End.Index
 	r.helpers.Go(func() { r.source.Serve(r.ctx, r.feed) })
 	r.helpers.Go(func() { r.crowd.Run(r.ctx) })

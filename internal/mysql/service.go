@@ -197,7 +197,7 @@ func (b backend) RefusedWrite() {
 func (b backend) Settled() bool {
 	var acknowledged binlog.Position
 	b.e.get(func() {
-		if b.intake != nil && len(b.intake.waiting) == 0 {
+		if b.intake != nil && len(b.intake.waiting) == 0 && b.intake.lastStatement <= b.intake.syncedUpTo {
 			acknowledged = b.intake.acknowledged
 		}
 	})
@@ -209,12 +209,18 @@ func (b backend) Settle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return b.e.await(ctx, func() bool {
-		reached, known := b.log.State().Reach(executed)
+	var reached uint64
+	err = b.e.await(ctx, func() bool {
+		var known bool
+		reached, known = b.log.State().Reach(executed)
 		settled := known && reached <= b.e.commit
 		if !settled && !b.drifted() {
 			b.wake.ring()
 		}
 		return settled
 	})
+	if err != nil {
+		return err
+	}
+	return b.syncStatements(ctx, reached)
 }

@@ -34,6 +34,8 @@ type stop struct {
 	fault, why error
 	// failedAfter is one more than the index after which an applier last failed, or 0.
 	failedAfter uint64
+	// unappliable is the index of an entry that the replica passes over if it leads, or 0.
+	unappliable uint64
 }
 
 // allowStart lets a server that has stopped start again, unless it has been this term's primary. The caller holds mu.
@@ -59,7 +61,7 @@ func (e *Engine) supervise(log *txlog.Log) {
 			}
 			// The next start may have no way to find the same damage.
 			if errors.Is(why, server.ErrDamaged) || ctx.Err() == nil && !errors.Is(why, errYielded) {
-				e.noteStop(reached, why)
+				e.noteStop(reached, e.passable(log, reached, why), why)
 			}
 		}
 	})
@@ -111,8 +113,8 @@ func (e *Engine) verifyFiles(ctx context.Context, r *run) error {
 	return err
 }
 
-// noteStop decides what the end of a run means.
-func (e *Engine) noteStop(reached uint64, why error) {
+// noteStop decides what the end of a run means. Passable is as that method returns it.
+func (e *Engine) noteStop(reached, passable uint64, why error) {
 	e.opts.Log.Error("the server stopped", "error", e.noteDisk(why))
 	var last stop
 	var roomy bool
@@ -124,7 +126,9 @@ func (e *Engine) noteStop(reached uint64, why error) {
 	case errors.Is(why, errApplyFailed) && roomy:
 		// A failure that a new start does not cure shows that the data is not what the primary had.
 		if next.fault, next.failedAfter = errApplyFailed, reached+1; last.failedAfter == next.failedAfter {
-			next.why = fmt.Errorf("%w: at each start, its %w", server.ErrDamaged, why)
+			if next.unappliable = passable; passable == 0 {
+				next.why = fmt.Errorf("%w: at each start, its %w", server.ErrDamaged, why)
+			}
 		}
 	}
 	if errors.Is(next.why, server.ErrDamaged) {
@@ -132,7 +136,12 @@ func (e *Engine) noteStop(reached uint64, why error) {
 			e.opts.Log.Warn("the damage could not be stored, so the next start must find it again", "error", err)
 		}
 	}
-	e.announce(func() { e.stop = next })
+	e.announce(func() {
+		// No other primary would get further, so this one does not wait to be replaced.
+		if e.stop = next; passable != 0 && roomy && e.term.leading() {
+			e.allowStart()
+		}
+	})
 }
 
 func (e *Engine) setDamage(why string) error {
@@ -157,13 +166,13 @@ func (e *Engine) damageAccepted() (accepted bool) {
 	return accepted
 }
 
-// AcceptDamage implements engine.FileKeeper. A server that can't be brought in line with its log still never takes a client.
+// AcceptDamage implements engine.FileKeeper. If the replica then leads, it passes over entries that it can't apply.
 func (e *Engine) AcceptDamage() error {
 	if e.currentLog() == nil {
 		return nil
 	}
 	return e.change("accepting the damage", func() error {
-		e.set(func() { e.files.accepted = true })
+		e.set(func() { e.files.accepted, e.files.waived = true, true })
 		return errors.Join(os.RemoveAll(e.home.Path(home.Marks)), e.setDamage(""))
 	})
 }

@@ -232,7 +232,8 @@ func (w *watcher) probe(ctx context.Context) error {
 	})
 	w.crowd.Expect(clients)
 	if now.channel.Failure != "" && now.channel.Source == now.wanted.Source {
-		return fmt.Errorf("%w: %s", errApplyFailed, now.channel.Failure)
+		on, err := w.process.FailedOn(ctx)
+		return cmp.Or[error](err, &applyFailure{now.channel.Failure, on})
 	}
 	// A longer gap between probes is a pause of the guard's own.
 	return w.probeIntake(min(now.asked.Sub(last.asked), idleProbeEvery))

@@ -38,6 +38,8 @@ type Witness struct {
 	read  uint64
 	// rowsOwedUntil is where the log ended when rows were last looked for. A table may have been renamed just before.
 	rowsOwedUntil uint64
+	// all says that every table is owed in full.
+	all bool
 
 	// mu guards the rest. Unread has the statements that have yet to become debts, and idle says that there are neither.
 	mu     sync.Mutex
@@ -55,6 +57,9 @@ func NewWitness(session *server.Session, entries *txlog.Log, log *slog.Logger) *
 
 // Note says that the entry at an index is a statement. It does not wait.
 func (w *Witness) Note(index uint64) { w.owe(stretch{index - 1, index}) }
+
+// OweAll has every table compared in full. It must come before Run.
+func (w *Witness) OweAll() { w.all = true }
 
 func (w *Witness) owe(s stretch) {
 	w.mu.Lock()
@@ -142,26 +147,23 @@ func (w *Witness) inherit(ctx context.Context) error {
 
 // takeUp adds a debt for each table that the statements of a stretch may have changed.
 func (w *Witness) takeUp(ctx context.Context, db *sql.DB, unread stretch) error {
-	var said *mentions
+	said := newMentions()
 	var last uint64
 	rowsOwed := slices.ContainsFunc(w.debts, func(d *debt) bool { return d.rest != "" })
 	err := w.each(ctx, unread, func(index uint64, contents binlog.Contents) {
 		if statement, found := contents.Statement(); found && statement.XID() == "" {
-			if said == nil {
-				said = newMentions()
-			}
 			said.add(statement, rowsOwed || index <= w.rowsOwedUntil)
 			last = index
 		}
 	})
-	if err != nil || said == nil || len(said.defined) == 0 {
-		return err
+	if err == nil && len(said.defined) > 0 {
+		err = server.AwaitExecuted(ctx, db, w.entries.State().GTIDAt(last))
 	}
-	if err := server.AwaitExecuted(ctx, db, w.entries.State().GTIDAt(last)); err != nil {
+	if err != nil || len(said.defined) == 0 && !w.all {
 		return err
 	}
 	_, tables, err := server.Table(ctx, db, "select table_schema, table_name from information_schema.tables where engine = 'InnoDB' and table_schema <> 'mysql'")
-	if len(said.computed) > 0 {
+	if w.all || len(said.computed) > 0 {
 		w.rowsOwedUntil = w.entries.State().End.Index
 	}
 	owed := map[binlog.Table]*debt{}
@@ -170,19 +172,19 @@ func (w *Witness) takeUp(ctx context.Context, db *sql.DB, unread stretch) error 
 	}
 	for _, row := range tables {
 		table := binlog.Table{Schema: row[0], Name: row[1]}
-		if !said.defined.names(table) {
+		if !w.all && !said.defined.names(table) {
 			continue
 		}
 		if owed[table] == nil {
 			owed[table] = &debt{table: table, after: unread.after}
 			w.debts = append(w.debts, owed[table])
 		}
-		if said.computed.names(table) {
+		if w.all || said.computed.names(table) {
 			owed[table].rest, owed[table].rows = everyRow, firstRows
 		}
 	}
 	if err == nil {
-		w.read = max(w.read, unread.upTo)
+		w.read, w.all = max(w.read, unread.upTo), false
 	}
 	return err
 }

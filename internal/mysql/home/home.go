@@ -28,6 +28,7 @@ const (
 	Outgoing = "outgoing"
 
 	Marks       = Current + "/marks"
+	Author      = Current + "/author"
 	Declaration = "declaration"
 	Pulse       = "pulse"
 	// damageFile says by being there that the server's files are wrong. Its text is only for a person.

@@ -44,6 +44,11 @@ func AwaitExecuted(ctx context.Context, db Querier, gtid binlog.GTID) error {
 	}
 }
 
+// FailedOn returns the GTIDs of the transactions at which the applier's threads have stopped with an error.
+func (s *Session) FailedOn(ctx context.Context) ([]string, error) {
+	return s.column(ctx, "select applying_transaction from performance_schema.replication_applier_status_by_worker where last_error_number <> 0")
+}
+
 // ApplyLeniently lets the applier pass over rows that it does not find, during some work.
 // It logs each, and any but a deletion from an excused table then shows as Damage.
 func (p *Process) ApplyLeniently(ctx context.Context, excused []binlog.Table, work func() error) error {

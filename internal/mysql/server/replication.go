@@ -122,7 +122,15 @@ func (s *Session) BinlogEnd(ctx context.Context) (binlog.Position, error) {
 // Flush puts on disk, within InnoDB, every transaction that was committed before the call, and its GTID.
 // InnoDB does not record the GTIDs of some statements by itself. The end of a binlog file writes them all to a table.
 func (s *Session) Flush(ctx context.Context) error {
-	return s.Exec(ctx, "flush local binary logs", "flush local engine logs")
+	if err := s.Exec(ctx, "flush local binary logs"); err != nil {
+		return err
+	}
+	return s.SyncEngine(ctx)
+}
+
+// SyncEngine puts on disk, within InnoDB, every transaction that was committed before the call.
+func (s *Session) SyncEngine(ctx context.Context) error {
+	return s.Exec(ctx, "flush local engine logs")
 }
 
 // PurgeBinlogs deletes those before a file.

@@ -93,6 +93,16 @@ func (h History) PastMarkers(index uint64) uint64 {
 	return index
 }
 
+// LastSource is that of the last transaction, or zero.
+func (h History) LastSource() binlog.UUID {
+	for i := len(h.Firsts) - 1; i >= 0; i-- {
+		if h.count(i) > 0 {
+			return h.Firsts[i].Source
+		}
+	}
+	return binlog.UUID{}
+}
+
 // HasTransactions reports whether any entry is more than a marker.
 func (h History) HasTransactions() bool { return h.End.Index > uint64(len(h.Markers)) }
 
