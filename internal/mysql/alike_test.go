@@ -112,6 +112,12 @@ func TestAPreparedTransactionThatChangedNothingOutlastsAFailover(t *testing.T) {
 	for _, xid := range xids {
 		must(t, p.primary.send("xa start "+xid, "update t set v = 1", "xa end "+xid, "xa prepare "+xid))
 	}
+	empty := func(xid string) string { return "xa start " + xid + "; xa end " + xid + "; xa prepare " + xid + "; " }
+	must(t, p.primary.send("create procedure p() begin "+empty("'called'")+"if false then xa prepare 'never'; end if; end", "call p"))
+	if err := p.primary.send(empty("'first'") + empty("'second'") + "table none"); server.Refusal(err) == 0 {
+		t.Fatalf("it ended with %v", err)
+	}
+	xids = append(xids, "'called'", "'first'", "'second'")
 	// An XA PREPARE that fails must leave another session's transaction alone.
 	must(t, p.primary.send("xa start 'z'", "insert into t values (2, 2)", "xa end 'z'", "xa prepare 'z'"))
 	if err := p.primary.send("xa prepare 'z'"); server.Refusal(err) == 0 {
@@ -125,6 +131,29 @@ func TestAPreparedTransactionThatChangedNothingOutlastsAFailover(t *testing.T) {
 	}
 	p.expectAlike()
 	p.follower.expect(rows, "1 2")
+}
+
+func TestPreparedTransactionsOfSeveralFormatsOutlastRestarts(t *testing.T) {
+	p := newPair(t)
+	xids := []string{"'x'", "'y1', 'b', 16", "'ab', 'c'", "'called'", "'z'"}
+	for i, xid := range xids {
+		must(t, p.primary.send("xa start "+xid, fmt.Sprintf("insert into t values (%d, 0)", i+2), "xa end "+xid, "xa prepare "+xid))
+	}
+	for range 2 {
+		p.settle()
+		p.follower.meddle("flush local engine logs")
+		p.unlink()
+		p.follower.halt()
+		p.follower.start()
+		p.link()
+		p.expectAlike()
+	}
+	p.failOver()
+	for _, xid := range xids {
+		p.primary.write("xa commit " + xid)
+	}
+	p.expectAlike()
+	p.primary.expect(rows, "1 2 3 4 5 6")
 }
 
 func TestAPlannedMoveGivesNoNumberTwice(t *testing.T) {

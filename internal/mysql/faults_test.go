@@ -123,6 +123,16 @@ func TestLostFilesAreDamage(t *testing.T) {
 	}
 }
 
+func TestFilesWhoseMarksAreDamagedAreNotTrusted(t *testing.T) {
+	p := newPair(t)
+	p.unlink()
+	p.follower.halt()
+	must(t, os.WriteFile(p.follower.home.Path(home.Marks), make([]byte, 4096), 0o600))
+	p.follower.start()
+	p.link()
+	p.reseed("can't be checked")
+}
+
 func TestALostLogIsDamage(t *testing.T) {
 	p := newPair(t)
 	p.unlink()

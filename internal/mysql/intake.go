@@ -168,7 +168,6 @@ func (in *intake) check(transaction []byte) (_ []byte, text bool, _ error) {
 	case found && statement.XID() == "":
 		return transaction, true, in.checkStatement(statement)
 	case found && contents.Prepares():
-		in.screen.NoteLogged(thread)
 		in.e.get(func() { in.prepared[statement.XID()] = true })
 	case found:
 		in.e.get(func() { delete(in.prepared, statement.XID()) })

@@ -3,6 +3,7 @@ package mysql
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -138,6 +139,9 @@ func (r *run) followAndWatch() (err error) {
 	if r.checker, err = compare.NewChecker(r.process.Session); err != nil {
 		return err
 	}
+	if err := r.forgetLostBranches(ctx); err != nil {
+		return err
+	}
 	if r.reached, r.source, err = replay.Attach(ctx, r.process, r.log); err != nil {
 		return err
 	}
@@ -156,6 +160,23 @@ func (r *run) followAndWatch() (err error) {
 	r.marksDue.ring()
 	r.trimDue.ring()
 	return (&watcher{run: r}).watch()
+}
+
+func (r *run) forgetLostBranches(ctx context.Context) error {
+	lost, err := replay.LostBranches(ctx, r.process, r.log)
+	if err != nil || len(lost) == 0 {
+		return err
+	}
+	r.e.opts.Log.Warn("the server's recovery has rolled back prepared XA transactions, which are prepared again", "gtids", lost)
+	// The mark stays if the guard is killed halfway.
+	unfinished := fmt.Errorf("%w: it was stopped while its GTIDs were being corrected", server.ErrDamaged)
+	if err := r.e.home.SetDamage(unfinished.Error()); err != nil {
+		return errors.Join(err, r.e.home.SetDamage(""))
+	}
+	if err := r.process.Forget(ctx, lost); err != nil {
+		return fmt.Errorf("%w: %w", unfinished, err)
+	}
+	return r.e.home.SetDamage("")
 }
 
 // carry notes that some bytes have gone into the server's binlog.

@@ -100,11 +100,17 @@ func TestADeposedPrimaryAnswersNothingThatCounts(t *testing.T) {
 
 	transaction, err := p.primary.admin.BeginTx(t.Context(), nil)
 	must(t, err)
-	_, err = transaction.ExecContext(t.Context(), "insert into d.t values (5, 5)")
-	must(t, err)
+	// A write within a transaction commits nothing, but its count of rows is a read.
+	counted := make(chan error, 1)
+	go func() {
+		_, err := transaction.ExecContext(t.Context(), "insert into d.t values (5, 5)")
+		counted <- err
+	}()
+	unanswered(t, counted)
 
-	// With reads on the lease, only the read is answered.
+	// With reads on the lease, only the reads are answered.
 	p.primary.onLease.Store(true)
+	must(t, <-counted)
 	must(t, <-requests[len(writes)])
 	unanswered(t, requests[:len(writes)]...)
 

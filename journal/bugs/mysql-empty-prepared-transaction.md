@@ -7,4 +7,5 @@ The guard rolls the empty branch back, and prepares one with the same XID, which
 
 `TestAPreparedTransactionThatChangedNothingOutlastsAFailover` shows it. Such branches now wait for a write quorum, one at a time, and lose their locks when they are prepared. The time was not measured.
 
-The port can do this only for an `XA PREPARE` that ends its command. One in a procedure, or with later statements in the same command, is still forgotten.
+At first the port did this only for an `XA PREPARE` that ended its command. It now gathers every XID that a command may prepare, in procedures too, and holds all of the command's answers.
+Afterwards it replaces those that the server has prepared and the log lacks, whether the command failed or not. Answers that fill the port's buffer go out earlier.

@@ -67,7 +67,7 @@ func (t *Tracker) lose() { t.stage, t.need = lost, readgate.Commit }
 func (t *Tracker) Request(p []byte) (read bool) {
 	t.spoke = false
 	t.requests.take(p, t.command)
-	return t.stage != nothing && t.need == readgate.Read
+	return t.stage != nothing && (t.need == readgate.Read || t.class == writes && !t.MayCommit())
 }
 
 func (t *Tracker) command(head []byte, _ bool) {
@@ -191,7 +191,7 @@ func (t *Tracker) message(head []byte, long bool) {
 			t.stage = nothing
 		}
 	case head[0] == wire.EOF && !long:
-		if _, status := t.outcome(head); t.stage == columns && status&cursorOpen == 0 {
+		if status := t.status(head); t.stage == columns && status&cursorOpen == 0 {
 			t.stage = rows
 		} else {
 			t.endResult(status)
@@ -202,7 +202,7 @@ func (t *Tracker) message(head []byte, long bool) {
 // guess takes a message for the end of a result if it looks like one. A row that only looks so is soon followed by the real end.
 func (t *Tracker) guess(head []byte) {
 	if t.spoke = true; head[0] == wire.OK || head[0] == wire.EOF {
-		_, status := t.outcome(head)
+		status := t.status(head)
 		t.spoke, t.inTransaction = status&moreResults == 0, status&inTransaction != 0
 	}
 }
@@ -210,13 +210,13 @@ func (t *Tracker) guess(head []byte) {
 func (t *Tracker) beginResult(head []byte) {
 	switch head[0] {
 	case wire.OK, wire.EOF:
-		changed, status := t.outcome(head)
+		status := t.status(head)
 		switch {
 		case status&inTransaction == 0:
-		case t.class == writes && changed, t.class == begins && !t.inTransaction && !t.failed:
+		case t.class == begins && !t.inTransaction && !t.failed:
 			t.need = readgate.Provisional
 		case t.class == writes:
-			t.need = readgate.Read
+			t.need = readgate.Read // Its count of rows tells of the database's state.
 		}
 		t.endResult(status)
 	case wire.LocalFile:
@@ -234,15 +234,15 @@ func (t *Tracker) endResult(status byte) {
 	}
 }
 
-// outcome reads a message that ends a result: whether any row was affected, and the low byte of the status.
-func (t *Tracker) outcome(head []byte) (affected bool, status byte) {
+// status returns the low byte of that in a message that ends a result.
+func (t *Tracker) status(head []byte) byte {
 	var fields [20]byte
 	copy(fields[:], head[1:])
 	if head[0] == wire.EOF && t.chosen&wire.DeprecateEOF == 0 {
-		return false, fields[2]
+		return fields[2]
 	}
 	at := wire.NumberBytes(fields[0])
-	return fields[0] != 0, fields[at+wire.NumberBytes(fields[at])]
+	return fields[at+wire.NumberBytes(fields[at])]
 }
 
 func (t *Tracker) notePrepared(head []byte) {

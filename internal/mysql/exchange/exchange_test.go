@@ -50,7 +50,7 @@ func TestWhatAnswersNeed(t *testing.T) {
 	selectOne := func(need readgate.Need) step { return query("select 1", need, "\x01", column, between, "\x00", end(0)) }
 	for name, steps := range map[string][]step{
 		"a transaction": {
-			query("BEGIN", provisional, ok(0, inTransaction)), query(" /* why */ Update t", provisional, ok(1, inTransaction)),
+			query("BEGIN", provisional, ok(0, inTransaction)), query(" /* why */ Update t", read, ok(1, inTransaction)),
 			query("delete from t", read, ok(0, inTransaction)), query("commit", commit, ok(0, 0)), selectOne(read),
 		},
 		"writes that commit": {query("insert into t", commit, ok(1, 0)), query("update t", commit, ok(0, 0))},
@@ -67,7 +67,7 @@ func TestWhatAnswersNeed(t *testing.T) {
 		"prepared statements": {
 			{"\x16insert into t values (?)", []string{"\x00\x07\x00\x00\x00\x00\x00\x01\x00", column, between}, read},
 			{"\x16select 1", []string{"\x00\x08\x00\x00\x00\x01\x00\x00\x00", column, between}, read},
-			{"\x17\x07\x00\x00\x00", []string{ok(1, inTransaction)}, provisional},
+			{"\x17\x07\x00\x00\x00", []string{ok(1, inTransaction)}, read},
 			{"\x17\x08\x00\x00\x00", []string{"\x01", column, end(cursorOpen)}, read},
 			{"\x1c\x08\x00\x00\x00", []string{"\x00\x00", end(0)}, read},
 			{request: "\x19\x07\x00\x00\x00"},

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"cellmend/internal/disk"
 	"cellmend/internal/mysql/home"
 	"cellmend/internal/mysql/server"
 	"cellmend/internal/sched"
@@ -74,7 +75,9 @@ func Open(ctx context.Context, data string, file home.Note) (*Keeper, error) {
 	}
 	defer dir.Close()
 	now, err := identify(dir)
-	if err = errors.Join(err, file.Load(&k.record)); err != nil {
+	if err = errors.Join(err, file.Load(&k.record)); errors.Is(err, disk.ErrCorrupt) {
+		return nil, fmt.Errorf("%w: they can't be checked: %w", server.ErrDamaged, err)
+	} else if err != nil {
 		return nil, err
 	}
 	if k.Changes == nil {

@@ -25,6 +25,8 @@ func (s standIn) MaxClients() int { return s.room }
 
 func (standIn) Screen() *screen.Screen { return new(screen.Screen) }
 
+func (standIn) Sessions(context.Context) ([]uint32, error) { return nil, nil }
+
 func (s standIn) Dial(ctx context.Context) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", s.listener.Addr().String())
 }

@@ -26,8 +26,10 @@ func nameIn(p []byte) string {
 	return string(name)
 }
 
-func checkName(ctx context.Context, backend Backend, user string) error {
-	local, err := backend.HasLocalAccount(ctx, user)
+func (s *Service) checkName(ctx context.Context, user string) error {
+	s.asking.Lock()
+	defer s.asking.Unlock()
+	local, err := s.backend.HasLocalAccount(ctx, user)
 	if local {
 		return errLocalAccount
 	}
@@ -37,6 +39,11 @@ func checkName(ctx context.Context, backend Backend, user string) error {
 // checkHost turns the server's welcome of a remote client into a refusal, unless its account is for any host.
 func (l *login) checkHost(ctx context.Context, welcome []byte) ([]byte, error) {
 	const wrongValue, passwordExpired = 1231, 1820
+	// A question in the client's own session would count against its MAX_QUERIES_PER_HOUR, so it is left for a name that is in doubt.
+	doubt := l.service.checkName(ctx, l.user)
+	if doubt == nil {
+		return welcome, nil
+	}
 	// This changes nothing, and its answer is one message either way.
 	const check = "set sql_warnings = if(substring_index(current_user(), '@', -1) in ('%', ''), @@sql_warnings, 2)"
 	if err := l.server.Begin(exchange.NewTracker(l.chosen).Query(check)[wire.HeaderBytes:]); err != nil {
@@ -50,10 +57,7 @@ func (l *login) checkHost(ctx context.Context, welcome []byte) ([]byte, error) {
 		return denial(errLocalAccount), nil
 	case refusal.Number == passwordExpired:
 		// The session runs nothing until it has a new password, so only its name can be judged.
-		if err := checkName(ctx, l.backend, l.user); err != nil {
-			return denial(err), nil
-		}
-		return welcome, nil
+		return denial(doubt), nil
 	}
 	return said, nil
 }
@@ -62,7 +66,7 @@ func (l *login) checkHost(ctx context.Context, welcome []byte) ([]byte, error) {
 // A refusal ends the session, as the server's own does.
 func (s *session) judgeNewUser(command []byte) {
 	user := nameIn(command[1:])
-	s.holdFor(func() error { return checkName(s.pump.Context(), s.service.backend, user) }, func(refusal error) error {
+	s.holdFor(func() error { return s.service.checkName(s.pump.Context(), user) }, func(refusal error) error {
 		if refusal == nil {
 			return nil
 		}

@@ -32,7 +32,7 @@ const wantsKey, proofAccepted, wantsPassword = 2, 3, 4
 // login is one client's, on its way to the server. Each side numbers its own packets, since only the client's has TLS.
 type login struct {
 	port           *Port
-	backend        Backend
+	service        *Service
 	user           string
 	client, server wire.Conn
 	nonce          []byte
@@ -51,7 +51,7 @@ func (p *Port) logIn(ctx context.Context, client, server net.Conn, service *Serv
 	if err := errors.Join(client.SetDeadline(deadline), server.SetDeadline(deadline)); err != nil {
 		return nil, err
 	}
-	l := &login{port: p, backend: service.backend, client: wire.Conn{R: client, W: client, Limit: maxLoginMessage}}
+	l := &login{port: p, service: service, client: wire.Conn{R: client, W: client, Limit: maxLoginMessage}}
 	l.server = wire.Conn{R: server, W: server, Limit: maxLoginMessage}
 	if err := l.greet(service.Role); err != nil {
 		return nil, err

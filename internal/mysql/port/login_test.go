@@ -46,6 +46,8 @@ func (l lone) HasLocalAccount(ctx context.Context, user string) (bool, error) {
 	return l.process.HasLocalAccount(ctx, user)
 }
 
+func (l lone) Sessions(ctx context.Context) ([]uint32, error) { return l.process.Sessions(ctx) }
+
 // startLinked runs a server by way of a link to its program.
 func startLinked(t *testing.T) *server.Process {
 	must, dir := mysqltest.Must, t.TempDir()
@@ -97,7 +99,7 @@ func become(t *testing.T, addr string, mark byte, users ...string) error {
 func TestARemoteClientCannotUseALocalAccount(t *testing.T) {
 	ctx, process := t.Context(), startLinked(t)
 	mysqltest.Must(t, process.Exec(ctx, "set global read_only = 0", "create user near@localhost, far, other, other@'10.%'",
-		"create user oldnear@localhost, oldfar password expire"))
+		"create user oldnear@localhost, oldfar password expire", "create user sparing with max_queries_per_hour 1"))
 	t.Run("directly", func(t *testing.T) { tryLocalAccounts(t, process, farListener{listen(t).(*net.TCPListener)}, 0) })
 	t.Run("by a gateway on this machine", func(t *testing.T) { tryLocalAccounts(t, process, listen(t), wire.RemoteMark) })
 }
@@ -115,7 +117,7 @@ func tryLocalAccounts(t *testing.T, process *server.Process, listener net.Listen
 		}
 	})
 	for refusal, ways := range map[uint16][][]string{
-		0:    {{"far"}, {"oldfar"}, {"far", "other", "far"}},
+		0:    {{"far"}, {"oldfar"}, {"sparing"}, {"sparing"}, {"far", "other", "far"}},
 		1045: {{"near"}, {"oldnear"}, {"far", "near"}, {"far", "other", "near"}, {"far", "'near'"}},
 	} {
 		for _, users := range ways {

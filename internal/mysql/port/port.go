@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"cellmend/internal/mysql/wire"
 	"cellmend/internal/quiesce"
 	"cellmend/internal/readgate"
+	"cellmend/internal/sched"
 	"cellmend/internal/transport/lobby"
 	"cellmend/internal/transport/proxy"
 )
@@ -46,12 +48,14 @@ type Backend interface {
 	RefusedWrite()
 	// Interrupt ends the present statement of one of the server's sessions. A commit that has begun goes on.
 	Interrupt(ctx context.Context, id uint32) error
+	// Sessions returns the ids of the server's.
+	Sessions(ctx context.Context) ([]uint32, error)
 	// HasLocalAccount reports whether a login by some name could be taken for an account that is only for localhost.
 	HasLocalAccount(ctx context.Context, user string) (bool, error)
 	// Screen judges its clients' statements.
 	Screen() *screen.Screen
-	// LogBranch puts a prepared XA transaction that has changed nothing into the log.
-	LogBranch(ctx context.Context, xid binlog.XID) error
+	// LogBranches puts into the log those of some XA transactions that are prepared and have changed nothing.
+	LogBranches(ctx context.Context, xids []binlog.XID) error
 	// SendLog answers a command that asks for the binlog.
 	SendLog(ctx context.Context, id uint32, command []byte, to *wire.Conn) error
 }
@@ -76,8 +80,11 @@ type Service struct {
 	// Bound may be set before it runs.
 	Bound   Bound
 	clients atomic.Int64
-	// interrupting is held to end a statement, so that many take only one of the guard's connections.
-	interrupting sync.Mutex
+	// asking is held to ask the backend about a client, so that many take only one of the guard's connections.
+	asking sync.Mutex
+	// sessions are the server's as they were at the time listed. Asking guards both.
+	sessions []uint32
+	listed   time.Time
 }
 
 // NewService returns one whose answers wait until it runs. The gate is nil for a follower, whose answers may be stale.
@@ -162,6 +169,8 @@ func (p *Port) serve(ctx context.Context, arrivals *arrival.Meter, conn net.Conn
 		wire.Refuse(conn, wire.TooManyConnections, errors.New("too many connections: raise max_connections"))
 		return
 	}
+	var abandoned uint32
+	defer func() { service.outlast(ctx, abandoned) }()
 	pump, err := p.pool.Add(service.ctx, client)
 	if err != nil {
 		wire.Refuse(conn, wire.Unavailable, err)
@@ -196,10 +205,38 @@ func (p *Port) serve(ctx context.Context, arrivals *arrival.Meter, conn net.Conn
 	if pump.Close(); s.tracker.AwaitsRowWork() {
 		service.interrupt(in.id)
 	}
+	if answered, _ := s.tracker.Standing(); !answered && !s.parted {
+		abandoned = in.id
+	}
+}
+
+// outlast returns once the server has ended the session with some id, if that is not 0. Until then it takes a client's place.
+func (s *Service) outlast(ctx context.Context, id uint32) {
+	const longestRest = 250 * time.Millisecond
+	for since, rest := time.Now(), time.Millisecond; id != 0 && sched.Rest(ctx, rest) && s.ctx.Err() == nil; rest = min(2*rest, longestRest) {
+		if !s.mayHave(ctx, id, since) {
+			return
+		}
+		since = time.Now()
+	}
+}
+
+// mayHave goes by a list of the server's sessions that is no older than some time.
+func (s *Service) mayHave(ctx context.Context, id uint32, since time.Time) bool {
+	s.asking.Lock()
+	defer s.asking.Unlock()
+	if now := time.Now(); s.listed.Before(since) {
+		sessions, err := s.backend.Sessions(ctx)
+		if err != nil {
+			return true
+		}
+		s.sessions, s.listed = sessions, now
+	}
+	return slices.Contains(s.sessions, id)
 }
 
 func (s *Service) interrupt(id uint32) {
-	s.interrupting.Lock()
-	defer s.interrupting.Unlock()
+	s.asking.Lock()
+	defer s.asking.Unlock()
 	_ = s.backend.Interrupt(s.ctx, id) // The statement then only runs to its end.
 }

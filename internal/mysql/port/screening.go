@@ -32,8 +32,8 @@ type screening struct {
 	prepared      map[uint32]string
 	preparedBytes int
 	preparing     string
-	// logging says that the answer to an XA PREPARE waits until the log has its transaction.
-	logging bool
+	// branching says that the present command has an XA PREPARE, and logging that its answer waits until the log has that transaction.
+	branching, logging bool
 }
 
 func (s *session) Request(p []byte) error {
@@ -102,6 +102,8 @@ func (s *session) textOf(command []byte, length int) (text string, enough bool) 
 	case wire.ComCloseStatement:
 		s.preparedBytes -= len(s.prepared[idIn(command)])
 		delete(s.prepared, idIn(command))
+	case wire.ComQuit:
+		s.parted = s.tracker.Idle()
 	case wire.ComResetConnection:
 		s.prepared, s.preparedBytes = nil, 0
 		s.screen.Reset()
@@ -122,7 +124,7 @@ func (s *session) judge(text string, prepares bool) {
 			s.unsent, s.passing = s.unsent[s.passing:], 0
 			return s.refuse(refusal, wire.Failure(errUnsafeStatement, "HY000", "cellmend: "+refusal.Error()))
 		}
-		if prepares && s.tracker.Idle() {
+		if s.branching = !prepares && s.screen.Branches(); prepares && s.tracker.Idle() {
 			s.preparing = text
 		}
 		return nil
@@ -162,13 +164,13 @@ func (s *session) logBranch() {
 	if answered, _ := s.tracker.Standing(); !answered || s.judging {
 		return
 	}
-	xid := s.screen.Answered(s.tracker.Succeeded())
-	if xid == "" {
+	xids := s.screen.Answered(s.tracker.Succeeded())
+	if s.branching = false; len(xids) == 0 {
 		return
 	}
 	s.logging = true
 	s.pump.Go(func() {
-		err := s.service.backend.LogBranch(s.pump.Context(), xid)
+		err := s.service.backend.LogBranches(s.pump.Context(), xids)
 		s.pump.Step(func() error {
 			if s.logging = false; err != nil {
 				return err
@@ -176,6 +178,12 @@ func (s *session) logBranch() {
 			return s.settle()
 		})
 	})
+}
+
+// awaitsBranches reports whether answers must wait, since one may be that of an XA PREPARE which the log lacks.
+// They don't if the command can't end before the client has heard them.
+func (s *session) awaitsBranches() bool {
+	return s.logging || s.branching && s.TakesAnswers()
 }
 
 func (s *screening) endScreening() {

@@ -25,6 +25,8 @@ type session struct {
 	id uint32
 	// remote says that its client is on another machine.
 	remote bool
+	// parted says that its client has said farewell, with every command answered.
+	parted bool
 	// ticket is that of the latest request.
 	ticket readgate.Ticket
 	// held is what the server has said and the client has not heard. Checked is being checked, and later has come since.
@@ -89,7 +91,7 @@ func (s *session) Answer(p []byte) error {
 
 // settle begins the checks of all that is held, unless some are under way.
 func (s *session) settle() error {
-	if s.checked.bytes > 0 || s.later.bytes == 0 || s.logging {
+	if s.checked.bytes > 0 || s.later.bytes == 0 || s.awaitsBranches() {
 		return nil
 	}
 	if s.checked, s.later = s.later, (stretch{}); s.checked.need == readgate.Provisional || s.service.backend.Settled() {
@@ -167,7 +169,9 @@ func (s *session) release() error {
 func (s *session) TakesAnswers() bool { return s.left == nil && len(s.held) < proxy.MaxHeld }
 
 func (s *session) ServerLeft(why error) error {
-	s.left = why
+	if s.left = why; s.branching {
+		return why
+	}
 	return nil
 }
 

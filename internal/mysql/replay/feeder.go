@@ -54,7 +54,7 @@ func (f *Feeder) Send(ctx context.Context, stretch Stretch) error {
 		if err != nil {
 			return err
 		}
-		transaction = f.inItsZone(transaction, contents)
+		transaction = markDisabling(f.inItsZone(transaction, contents), contents)
 		give := func() error { f.last = gtid; return hungUp(f.Feed.Send(transaction, f.Moved)) }
 		if len(excused) == 0 {
 			return give()

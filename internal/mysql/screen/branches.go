@@ -10,19 +10,18 @@ import (
 	"cellmend/internal/mysql/syntax"
 )
 
-// noteBranch keeps the XID of an XA PREPARE that ends a command, until the binlog shows it. The server logs none that has changed no row.
-func (w *walk) noteBranch(last syntax.Phrase, dialect syntax.Dialect) {
-	if !last.At(0).Is("xa") || !last.At(1).Is("prepare") {
+// noteBranch keeps the XID of an XA PREPARE, until its command has been answered. The server logs none that has changed no row.
+func (w *walk) noteBranch(statement syntax.Phrase, dialect syntax.Dialect) {
+	if !statement.At(0).Is("xa") || !statement.At(1).Is("prepare") {
 		return
 	}
-	parts := append(last.From(2).List(), nil, nil, nil)
+	parts := append(statement.From(2).List(), nil, nil, nil)
 	number, base := cmp.Or(parts[2].At(0).Text, "1"), 10
 	if digits, found := strings.CutPrefix(number, "0x"); found {
 		number, base = digits, 16
 	}
 	if format, err := strconv.ParseUint(number, base, 64); err == nil {
-		w.branch = binlog.NewXID(bytesOf(parts[0], dialect), bytesOf(parts[1], dialect), strconv.FormatUint(format, 10))
-		w.screen.locked(func() { w.screen.preparing[w.id] = true })
+		w.branches = append(w.branches, binlog.NewXID(bytesOf(parts[0], dialect), bytesOf(parts[1], dialect), strconv.FormatUint(format, 10)))
 	}
 }
 
@@ -49,21 +48,13 @@ func bytesOf(literal syntax.Phrase, dialect syntax.Dialect) string {
 	return string(number.FillBytes(make([]byte, (len(text)*digitBits+7)/8)))
 }
 
-// NoteLogged is told of each XA PREPARE in the binlog, by the id of its session.
-func (s *Screen) NoteLogged(id uint32) { s.locked(func() { delete(s.preparing, id) }) }
+// Branches reports whether the command that has been judged may prepare an XA transaction.
+func (s *Session) Branches() bool { return len(s.branches) > 0 }
 
-// Answered is called once a command has been answered. It returns the XID that the command was to prepare if the binlog lacks that, or "".
-func (s *Session) Answered(succeeded bool) (xid binlog.XID) {
-	if s.endTurn(); !succeeded {
-		s.branch, s.zoneUnsure = "", s.zoneUnsure || s.zoneSet
-	}
-	s.zoneSet = false
-	if xid, s.branch = s.branch, ""; xid != "" {
-		s.screen.locked(func() {
-			if !s.screen.preparing[s.id] {
-				xid = ""
-			}
-		})
-	}
-	return xid
+// Answered is called once a command has been answered. It returns the XIDs that the command may have prepared.
+func (s *Session) Answered(succeeded bool) (xids []binlog.XID) {
+	s.endTurn()
+	s.zoneUnsure = s.zoneUnsure || s.zoneSet && !succeeded
+	xids, s.branches, s.zoneSet = s.branches, nil, false
+	return xids
 }

@@ -30,9 +30,8 @@ type Screen struct {
 	shapes map[binlog.Table]*askedShape
 	// foreseen has each session as the port expected it to be at the latest statement that this mattered for.
 	foreseen map[uint32]server.Client
-	// zones has those that sessions have set, and preparing the sessions whose last XA PREPARE the binlog has not shown.
-	zones     map[uint32]string
-	preparing map[uint32]bool
+	// zones has those that sessions have set.
+	zones map[uint32]string
 	// spelledOut has the tables that each session's latest command creates from their whole definitions.
 	spelledOut map[uint32][]string
 }
@@ -44,7 +43,7 @@ type askedShape struct{ known *server.Shape }
 func Open(ctx context.Context, session *server.Session) (s *Screen, err error) {
 	s = &Screen{shapes: map[binlog.Table]*askedShape{}, foreseen: map[uint32]server.Client{}}
 	s.turn, s.spelledOut = make(chan struct{}, 1), map[uint32][]string{}
-	s.zones, s.preparing = map[uint32]string{}, map[uint32]bool{}
+	s.zones = map[uint32]string{}
 	for _, catalog := range []**server.Catalog{&s.forPort, &s.forCheck, &s.lookout} {
 		if *catalog, err = session.OpenCatalog(ctx); err != nil {
 			s.Close()

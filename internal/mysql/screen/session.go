@@ -22,9 +22,9 @@ type Session struct {
 	// temporary has the names of its temporary tables, and prepared the texts that PREPARE has named and that concern the screen.
 	temporary map[string]bool
 	prepared  map[string]string
-	// zoneUnsure says that it has set a time zone which only the server knows. Branch is what its present command prepares, or "".
+	// zoneUnsure says that it has set a time zone which only the server knows. Branches are what its present command may prepare.
 	zoneUnsure bool
-	branch     binlog.XID
+	branches   []binlog.XID
 	// These say that the present command sets a zone, and that a transaction was open before it.
 	zoneSet, inTransaction bool
 }
@@ -41,7 +41,6 @@ func (s *Session) Close() {
 		delete(s.screen.foreseen, s.id)
 		delete(s.screen.spelledOut, s.id)
 		delete(s.screen.zones, s.id)
-		delete(s.screen.preparing, s.id)
 	})
 }
 

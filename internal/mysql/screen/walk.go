@@ -106,8 +106,6 @@ func (w *walk) text(text string, in scope) error {
 				w.defined[lowerName(name.Skip("if", "not", "exists"))] = readProcedure(pieces, in.dialect)
 			}
 			i += len(pieces) - 1
-		} else if i == len(statements)-1 {
-			w.noteBranch(statements[i], in.dialect)
 		}
 	}
 	return nil
@@ -131,6 +129,8 @@ func (w *walk) statement(statement syntax.Phrase, in *scope) error {
 		return fmt.Errorf("a read-only server may log %s as a transaction of its own: send it to the primary", strings.ToUpper(verb.Text))
 	case builds:
 		return w.build(b, *in)
+	case verb.Is("xa"):
+		w.noteBranch(statement, in.dialect)
 	case definesProgram(statement):
 		return nil
 	case verb.Is("use"):

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"math"
 	"strings"
 
 	"cellmend/internal/password"
@@ -57,6 +58,10 @@ func (s *Session) UnsafeAccounts(ctx context.Context) ([]string, error) {
 		where account_locked = 'N' and (user, host) <> (?, 'localhost') order by 1`, GuardUser)
 }
 
+// DisablerID is a server id that no server has. An applier stores every event as disabled, with the id of the server that its statement
+// came from. So a follower is told that a statement which disables one has come from this id.
+const DisablerID = math.MaxUint32
+
 const enabledEvents = "select concat(event_schema, '.', event_name) from information_schema.events where status <> 'DISABLED'"
 
 // Alerts says what the database has that a failover would not keep, or that could break a promise.
@@ -75,7 +80,7 @@ func (s *Session) Alerts(ctx context.Context) (alerts []string, err error) {
 	if len(programs) > 0 {
 		alerts = append(alerts, "these stored programs go round the guard with their definers' privileges, so drop them: "+Some(programs))
 	}
-	events, err := s.column(ctx, enabledEvents+" order by 1")
+	events, err := s.column(ctx, enabledEvents+" and originator <> ? order by 1", uint32(DisablerID))
 	if len(events) > 0 {
 		alerts = append(alerts, "the event scheduler is off, so schedule these events outside the database, and drop them: "+Some(events))
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
@@ -102,7 +103,7 @@ func (p Program) launch(ctx context.Context, opts StartOptions) (*Process, error
 		"socket=" + socket, "pid_file=" + in("pid"), "init_file=" + in(scriptFile), "log_bin=" + in("binlog"), "relay_log=" + in("relay"),
 		"tmpdir=" + opts.Run,
 		// An applier passes over transactions that have its own server id, and this run may have to apply an earlier one's.
-		fmt.Sprint("server_id=", stream.GuardID+1+mathrand.Uint32N(1<<32-2)),
+		fmt.Sprint("server_id=", stream.GuardID+1+mathrand.Uint32N(DisablerID-stream.GuardID-1)),
 	}
 	process := &Process{Session: session, opts: opts, said: words{log: opts.Log, news: make(chan struct{}, 1)}, exited: make(chan struct{})}
 	cmd := p.command(context.WithoutCancel(ctx), opts.Data, defaultSettings(), opts.Settings, guardedSettings(), own)
@@ -210,6 +211,20 @@ func (p *Process) LastWords() error { return cmp.Or(p.Damage(), p.ended) }
 
 // Damage is ErrDamaged if the server has logged that its files are wrong.
 func (p *Process) Damage() error { return p.said.damaged() }
+
+// BranchesFound returns at least as many prepared XA transactions as the server's recovery has found.
+func (p *Process) BranchesFound(ctx context.Context) int {
+	// Its words may still be on their way, or an operator may have had them suppressed.
+	const patience = time.Second
+	for began := time.Now(); ; {
+		if branches, ended := p.said.recovery(); ended {
+			return branches
+		}
+		if !sched.Rest(ctx, time.Millisecond) || time.Since(began) > patience {
+			return math.MaxInt
+		}
+	}
+}
 
 // Kill returns once the server has gone.
 func (p *Process) Kill() {

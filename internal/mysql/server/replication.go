@@ -73,6 +73,16 @@ func (s *Session) ApplierBusy(ctx context.Context) (bool, error) {
 	}), err
 }
 
+// Sessions returns the ids of the server's.
+func (s *Session) Sessions(ctx context.Context) (ids []uint32, err error) {
+	threads, err := s.column(ctx, "show processlist")
+	for _, thread := range threads {
+		id, _ := strconv.ParseUint(thread, 10, 32) // It is a number.
+		ids = append(ids, uint32(id))
+	}
+	return ids, err
+}
+
 // EndClients kills the threads of clients. One that has lost its connection runs on until its statement ends, and keeps its locks.
 func (s *Session) EndClients(ctx context.Context) error {
 	_, threads, err := Table(ctx, s.db, "show processlist")
@@ -92,16 +102,37 @@ func (s *Session) CountAsExecuted(ctx context.Context, gtids []binlog.GTID) erro
 	if len(gtids) == 0 {
 		return nil
 	}
+	return s.Exec(ctx, "set global gtid_purged = '+"+listOf(gtids)+"'")
+}
+
+func listOf(gtids []binlog.GTID) string {
 	texts := make([]string, len(gtids))
 	for i, gtid := range gtids {
 		texts[i] = gtid.String()
 	}
-	return s.Exec(ctx, "set global gtid_purged = '+"+strings.Join(texts, ",")+"'")
+	return strings.Join(texts, ",")
+}
+
+// Forget has a server with no source take some transactions as not committed. If it fails, the server may have forgotten all.
+func (s *Session) Forget(ctx context.Context, gtids []binlog.GTID) error {
+	rest, err := s.row(ctx, "select gtid_subtract(@@global.gtid_executed, '"+listOf(gtids)+"')")
+	if err == nil {
+		err = s.SyncEngine(ctx)
+	}
+	if err == nil {
+		err = s.Exec(ctx, "reset binary logs and gtids", "set global gtid_purged = '"+rest[0]+"'")
+	}
+	if err != nil {
+		return err
+	}
+	return s.Flush(ctx)
 }
 
 // Prepared returns the XA transactions that wait for their outcome.
-func (s *Session) Prepared(ctx context.Context) (xids []binlog.XID, err error) {
-	_, rows, err := Table(ctx, s.db, "xa recover")
+func (s *Session) Prepared(ctx context.Context) ([]binlog.XID, error) { return prepared(ctx, s.db) }
+
+func prepared(ctx context.Context, db Querier) (xids []binlog.XID, err error) {
+	_, rows, err := Table(ctx, db, "xa recover")
 	for _, row := range rows {
 		length, _ := strconv.Atoi(row[1]) // It is a number.
 		xids = append(xids, binlog.NewXID(row[3][:length], row[3][length:], row[0]))

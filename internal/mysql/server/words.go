@@ -30,6 +30,9 @@ type words struct {
 	damage   string
 	// corrupt says that it has found more than that a file is missing.
 	corrupt bool
+	// branches counts the prepared XA transactions that its recovery has found. Ready says that this has ended.
+	branches int
+	ready    bool
 	// excused has the tables in which a deletion may find no row, as the server names them.
 	excused map[string]bool
 }
@@ -57,6 +60,9 @@ func (w *words) hear(line string) {
 		return
 	}
 	w.mu.Lock()
+	if w.ready = w.ready || code == readyCode; code == branchesCode {
+		_, _ = fmt.Sscanf(text, "Found %d", &w.branches) // Other words count as none.
+	}
 	passedOver := level == "[Warning]" && strings.Contains(text, "Could not execute ") && strings.Contains(text, "Error_code: 1032;")
 	_, table, _ := strings.Cut(text, "Delete_rows event on table ")
 	if table, _, _ = strings.Cut(table, "; "); passedOver && w.excused[table] {
@@ -90,6 +96,8 @@ const (
 	// damageCodes are those of a missing tablespace, of a page or a header that fails its check, and of a page that is newer than the redo log.
 	damageCodes = missingCode + " MY-011906 MY-011971"
 	missingCode = "MY-012351"
+
+	branchesCode, readyCode = "MY-010225", "MY-010931"
 )
 
 // refusedValue finds a setting's value in the server's refusal of it. The groups are what stays.
@@ -132,6 +140,12 @@ func (w *words) excuse(tables []binlog.Table) {
 	for _, table := range tables {
 		w.excused[table.String()] = true
 	}
+}
+
+func (w *words) recovery() (branches int, ended bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.branches, w.ready
 }
 
 func (w *words) forget() {

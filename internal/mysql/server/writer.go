@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"cellmend/internal/mysql/binlog"
@@ -42,16 +43,36 @@ func IdleWrite() (do, undo string) {
 		fmt.Sprintf("delete from %s where time_zone_id = 0 and transition_time = %d", IdleTable(), key)
 }
 
-// LogBranch replaces a prepared XA transaction that has changed nothing with one that the binlog has, and that comes to the same.
-func (w *Writer) LogBranch(ctx context.Context, xid binlog.XID) error {
+// LogBranches replaces each of some XA transactions that is prepared and is not logged, and so has changed nothing,
+// with one that the binlog has and that comes to the same.
+func (w *Writer) LogBranches(ctx context.Context, xids []binlog.XID, logged func(binlog.XID) bool) error {
+	if len(xids) == 0 {
+		return nil
+	}
 	conn, err := w.db.Conn(ctx)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
+	waiting, err := prepared(ctx, conn)
+	for _, xid := range waiting {
+		if err == nil && slices.Contains(xids, xid) && !logged(xid) {
+			err = replaceBranch(ctx, conn, xid)
+		}
+	}
+	return err
+}
+
+func replaceBranch(ctx context.Context, conn *sql.Conn, xid binlog.XID) error {
+	if _, err := conn.ExecContext(ctx, "xa rollback "+string(xid)); err != nil {
+		if waiting, unasked := prepared(ctx, conn); unasked == nil && !slices.Contains(waiting, xid) {
+			return nil // Another session has ended it meanwhile.
+		}
+		return err
+	}
 	do, undo := IdleWrite()
 	for _, statement := range []string{
-		"xa rollback " + string(xid), "xa start " + string(xid), do, undo, "xa end " + string(xid), "xa prepare " + string(xid),
+		"xa start " + string(xid), do, undo, "xa end " + string(xid), "xa prepare " + string(xid),
 	} {
 		if _, err := conn.ExecContext(ctx, statement); err != nil {
 			// The connection may be amid the transaction.

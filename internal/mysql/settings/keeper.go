@@ -2,6 +2,7 @@ package settings
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"sync"
 
 	"cellmend/api"
+	"cellmend/internal/disk"
 	"cellmend/internal/engine/kind"
 	"cellmend/internal/mysql/home"
 	"cellmend/internal/mysql/server"
@@ -52,7 +54,11 @@ type run struct {
 // Open reads a Keeper's file. If there is none, an agent declares the settings again.
 func Open(file home.Note, flags []string) (*Keeper, error) {
 	k := &Keeper{file: file, flags: flags}
-	return k, file.Load(&k.stored)
+	// An agent declares the settings again, so a damaged file counts as none.
+	if err := file.Load(&k.stored); !errors.Is(err, disk.ErrCorrupt) {
+		return k, err
+	}
+	return k, nil
 }
 
 func (k *Keeper) locked(work func()) {

@@ -21,6 +21,7 @@ const (
 
 // The first byte of a client's command.
 const (
+	ComQuit            = 0x01
 	ComInitDB          = 0x02
 	ComQuery           = 0x03
 	ComPing            = 0x0e
