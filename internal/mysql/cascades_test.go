@@ -46,3 +46,15 @@ func TestARowThatIsMissingBesideACascadeIsStillDamage(t *testing.T) {
 	p.primary.write("begin; " + deleteWithChild + "; update d.t set v = 0 where id = 4; commit")
 	p.reseed("Update_rows event on table d.t")
 }
+
+// InnoDB lets a second thread use a parent while the first is still opening its children, and that thread's changes then cascade nowhere.
+func TestAServerKnowsItsForeignKeysBeforeItAppliesAnything(t *testing.T) {
+	p := newPair(t)
+	p.primary.write(`create table d.p (id int primary key); create table d.c (id int primary key, foreign key (id) references d.p (id) on delete cascade);
+		set foreign_key_checks = 0; create table d.b (id int primary key, foreign key (id) references d.absent (id))`)
+	p.settle()
+	p.follower.meddle("flush local engine logs")
+	p.restartFollower(func() {})
+	p.follower.expect("show open tables from d like 'c'", "d c 0 0")
+	p.follower.expect("show open tables from d like 'p'", "d p 0 0")
+}

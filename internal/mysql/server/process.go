@@ -71,7 +71,10 @@ func (p Program) Start(ctx context.Context, opts StartOptions, patience time.Dur
 		// A server that was killed as it moved a table to another database calls the file missing, and only then moves it back.
 		// So a file counts as missing only if a second start says so too.
 		if err = process.awaitAnswer(ctx, patience, advanced); err == nil && (!first || !process.said.onlyMissesFiles()) {
-			return process, nil
+			if err = process.loadForeignKeys(ctx, patience, advanced); err == nil {
+				return process, nil
+			}
+			err = cmp.Or(process.Damage(), err)
 		}
 		process.Kill()
 		if process.Close(); err != nil {
