@@ -147,6 +147,40 @@ func TestAnOldFileIsFoundThoughNothingShowsWhoWroteIt(t *testing.T) {
 	}
 }
 
+func TestOneOldPageAmongManyNewerOnesIsFound(t *testing.T) {
+	t.Parallel()
+	for _, when := range []string{"at a promotion", "at a start", "at a copy"} {
+		t.Run(when, func(t *testing.T) {
+			p := newPair(t, func(o *Options) { o.Settings = append(o.Settings, "innodb_open_files=12") })
+			p.primary.write(`create table d.wide (id int primary key, v int, pad varchar(7000)); insert into d.wide
+				with recursive s (n) as (select 1 union all select n + 1 from s where n < 100) select n, 0, repeat('x', 7000) from s`)
+			p.settle()
+			old, file := p.outdate("d/wide.ibd")
+			p.primary.write("update d.wide set v = 1 order by id")
+			p.settle()
+			p.follower.checkpoint()
+			n, r := p.follower, p.follower.currentRun()
+			// Each page has two rows, and this is among the first. The redo log is touched so that the file is not the last one written.
+			shell(t, `dd if="$old" of="$file" bs=16K skip=7 seek=7 count=1 conv=notrunc; touch "$(dirname "$file")"/../*redo/*`, old, file)
+			switch when {
+			case "at a promotion":
+				p.failOver()
+				await(t, "it is found out, or leads", func() bool { return n.State().Why(engine.Damaged) != "" || n.State().Opened > 0 })
+				if n.State().Opened > 0 {
+					t.Fatal("it was promoted")
+				}
+			case "at a start":
+				p.restartFollower(func() {})
+			default:
+				if n.verifyFiles(t.Context(), r) == nil {
+					t.Fatal("it would give a copy")
+				}
+			}
+			n.awaitCondition(engine.Damaged, "its page 7 ")
+		})
+	}
+}
+
 func TestAFileThatIsPutBackIsDamage(t *testing.T) {
 	t.Parallel()
 	const overwrite, replace = `cp "$old" "$file"`, `rm -r "$file"; sleep 0.1; cp -a "$old" "$file"`

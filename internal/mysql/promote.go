@@ -8,6 +8,7 @@ import (
 
 	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/compare"
+	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/server"
 )
 
@@ -42,7 +43,7 @@ func (w *watcher) promote(ctx context.Context) error {
 }
 
 func (w *watcher) beginIntake(ctx context.Context) error {
-	if err := w.marks.Verify(); err != nil {
+	if err := w.marks.Sweep(pages.BriefSweep); err != nil {
 		return err
 	}
 	in := &intake{run: w.run, permit: make(chan uint64, 1), unsynced: newBell(), prepared: map[binlog.XID]bool{}}

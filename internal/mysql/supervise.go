@@ -107,7 +107,7 @@ func (e *Engine) startServer(ctx context.Context) (*server.Process, error) {
 // verifyFiles fails if any of the server's files has been put back. With no run, the caller must keep a server from starting.
 func (e *Engine) verifyFiles(ctx context.Context, r *run) error {
 	if r != nil {
-		return r.marks.Verify()
+		return r.marks.Sweep(pages.LongSweep)
 	}
 	_, err := pages.Open(ctx, e.home.Path(home.CurrentData), e.note(home.Marks))
 	return err

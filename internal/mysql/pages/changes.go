@@ -38,14 +38,24 @@ func (c changes) add(space uint32, next change) {
 	c[space] = slices.Delete(list, 0, max(0, len(list)-keptChanges))
 }
 
-// note takes a record from before the checkpoint.
-func (c changes) note(r redo.Record) {
+// note takes a record of the redo log from before the checkpoint.
+func (known *record) note(r redo.Record) {
 	if r.Effect != redo.Changed {
-		c.excuse(r)
+		known.excuse(r)
 	}
 	if r.Effect == redo.Changed || r.Effect == redo.Reindexed {
-		c.add(r.Space, change{r.Page, r.At + 1})
+		known.add(r.Space, change{r.Page, r.At + 1})
 	}
+}
+
+func (known *record) add(space uint32, next change) {
+	known.Changes.add(space, next)
+	known.Ledger.add(space, next)
+}
+
+func (known *record) excuse(r redo.Record) {
+	known.Changes.excuse(r)
+	known.Ledger.excuse(r)
 }
 
 // excuse drops the changes that the server need no longer write, because of a record.
@@ -71,6 +81,11 @@ func (c changes) check(name string, m mark, t *tablespace) error {
 	if !written && filepath.Ext(name) == ".ibd" && m.rewritten(t) {
 		return damage(name, "has been written, though the server has changed nothing in it")
 	}
+	return t.has(name, list)
+}
+
+// has fails if the file lacks one of some changes.
+func (t *tablespace) has(name string, list []change) error {
 	for _, known := range list {
 		page := int64(known.Page)
 		if name == systemFile && page >= t.pages {
@@ -115,8 +130,8 @@ func (k *Keeper) follow() error {
 	if log.Checkpoint <= k.checkpoint {
 		return nil
 	}
-	progress, err := log.Scan(cmp.Or(k.Followed, log.Checkpoint), log.Checkpoint, k.Changes.note)
-	if err != nil {
+	progress, err := log.Scan(cmp.Or(k.Followed, log.Checkpoint), log.Checkpoint, k.note)
+	if k.Ledger.trim(); err != nil {
 		return err
 	}
 	k.checkpoint, k.Followed, k.unstored = log.Checkpoint, progress.Next, true
@@ -128,6 +143,7 @@ func (k *Keeper) follow() error {
 
 // noteGap allows that the server may have written any tablespace. The caller holds mu.
 func (k *Keeper) noteGap() {
+	clear(k.Ledger) // What was missed may have excused a page that has not been read yet.
 	for _, m := range k.Marks {
 		k.Changes.excuse(redo.Record{Effect: redo.Changed, Space: m.Space})
 	}
@@ -139,10 +155,15 @@ func (k *Keeper) Gaps() <-chan struct{} { return k.gaps }
 
 // checkChanges finds a file that lacks a change which no recovery would repeat. The caller holds mu.
 func (k *Keeper) checkChanges(name string, t *tablespace) error {
+	return k.unlessExcused(name, t, func() error { return k.Changes.check(name, k.Marks[name], t) })
+}
+
+// unlessExcused returns the outcome of a check of a file's pages. The caller holds mu.
+func (k *Keeper) unlessExcused(name string, t *tablespace, check func() error) error {
 	if !t.begun(name) {
 		return nil
 	}
-	if err := k.Changes.check(name, k.Marks[name], t); !errors.Is(err, server.ErrDamaged) {
+	if err := check(); !errors.Is(err, server.ErrDamaged) {
 		return err
 	}
 	// The rest of the log may explain it.
@@ -151,12 +172,12 @@ func (k *Keeper) checkChanges(name string, t *tablespace) error {
 		return err
 	}
 	defer log.Close()
-	progress, err := log.Scan(k.Followed, math.MaxUint64, k.Changes.excuse)
+	progress, err := log.Scan(k.Followed, math.MaxUint64, k.excuse)
 	if err != nil {
 		return err
 	}
 	if progress.Gap {
 		k.noteGap()
 	}
-	return k.Changes.check(name, k.Marks[name], t)
+	return check()
 }

@@ -2,6 +2,7 @@
 //
 // The main check goes by content (changes.go). A [Keeper] follows the server's redo log up to its checkpoint, and so knows the last
 // changed pages of each tablespace. No recovery would repeat those changes, so a file that lacks one is damaged, whoever wrote it.
+// It knows many more pages than it can read at each check, and reads those as time allows (ledger.go).
 //
 // Any other page may go back too, and reading them all would take too long. So the Keeper also stores a mark for each file, and looks
 // for signs that something other than the server has written it:

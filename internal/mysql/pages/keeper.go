@@ -23,8 +23,9 @@ type record struct {
 	Dir identity `json:"dir"`
 	// Marks is by the file's path in the data directory.
 	Marks map[string]mark `json:"marks"`
-	// Changes has those of the redo log up to the position Followed.
+	// Changes and Ledger have those of the redo log up to the position Followed.
 	Changes  changes `json:"changes"`
+	Ledger   ledger  `json:"ledger,omitempty"`
 	Followed uint64  `json:"followed"`
 }
 
@@ -68,7 +69,7 @@ type Keeper struct {
 // Open returns server.ErrDamaged if a file of a data directory has been put back. It waits until no server runs on that.
 func Open(ctx context.Context, data string, file home.Note) (*Keeper, error) {
 	k := &Keeper{data: data, file: file, wake: make(chan struct{}, 1), gaps: make(chan struct{}, 1)}
-	k.Marks, k.unmarked, k.passed = map[string]mark{}, map[string]bool{}, map[string]sighting{}
+	k.Marks, k.Ledger, k.unmarked, k.passed = map[string]mark{}, ledger{}, map[string]bool{}, map[string]sighting{}
 	dir, err := server.LockData(ctx, data)
 	if err != nil {
 		return nil, err
@@ -97,6 +98,9 @@ func Open(ctx context.Context, data string, file home.Note) (*Keeper, error) {
 		if err := k.examine(name, func(t *tablespace) error { return journals.check(name, k.Marks[name], t) }); err != nil {
 			return nil, err
 		}
+	}
+	if err := k.sweep(LongSweep); err != nil {
+		return nil, err
 	}
 	return k, nil
 }
@@ -226,9 +230,9 @@ func (k *Keeper) Verify() error { return k.verify(true) }
 // VerifyNews is Verify for only the files that have come, gone or been closed by a writer.
 func (k *Keeper) VerifyNews() error { return k.verify(false) }
 
-// Round is Verify and Store. It reports whether the server has written anything since the last Store.
+// Round is a brief Sweep, and Store. It reports whether the server has written anything since the last Store.
 func (k *Keeper) Round() (busy bool, err error) {
-	if err := k.Verify(); err != nil {
+	if err := k.Sweep(BriefSweep); err != nil {
 		return true, err
 	}
 	k.locked(func() { busy = k.unstored })
@@ -283,6 +287,7 @@ func (k *Keeper) prune() {
 		present[m.Space] = true
 	}
 	maps.DeleteFunc(k.Changes, func(space uint32, _ []change) bool { return !present[space] })
+	maps.DeleteFunc(k.Ledger, func(space uint32, _ map[uint32]uint64) bool { return !present[space] })
 }
 
 // closedByStranger is for a file that a writer has closed. The server closes a file only to rename it, to delete it, to make
@@ -367,7 +372,7 @@ func (k *Keeper) Store() error {
 	var now *record
 	k.locked(func() {
 		if k.unstored {
-			now, k.unstored = &record{k.Dir, maps.Clone(k.Marks), changes{}, k.Followed}, false
+			now, k.unstored = &record{k.Dir, maps.Clone(k.Marks), changes{}, k.Ledger.clone(), k.Followed}, false
 			for space, list := range k.Changes {
 				now.Changes[space] = slices.Clone(list)
 			}

@@ -25,7 +25,7 @@ const (
 )
 
 // Scrub reads every page in the data directory, which the server does only when a query needs one.
-// It returns server.ErrDamaged at the first that fails its checksum. It passes over compressed pages.
+// It returns server.ErrDamaged at the first that fails its checksum, or is older than the ledger has it. It passes over compressed pages.
 // It also learns the last changed pages of a file for which the Keeper has not seen the redo log.
 func (k *Keeper) Scrub(ctx context.Context) error {
 	buffer := make([]byte, scrubBytes)
@@ -38,15 +38,21 @@ func (k *Keeper) Scrub(ctx context.Context) error {
 }
 
 // learn takes sound pages from a file. Only those from before the checkpoint are sure to be on its disk.
-func (k *Keeper) learn(t *tablespace, first int64, pages [][]byte) {
+// It returns the numbers of any that seem older than the ledger has them.
+func (k *Keeper) learn(t *tablespace, first int64, pages [][]byte) (older []uint32) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for i, content := range pages {
-		if at := t.changeIn(first+int64(i), content); at != 0 && at <= k.checkpoint {
-			k.Changes.add(t.id, change{uint32(first) + uint32(i), at})
+		page, at := uint32(first)+uint32(i), t.changeIn(first+int64(i), content)
+		if at < k.Ledger[t.id][page] {
+			older = append(older, page)
+		} else if at != 0 && at <= k.checkpoint {
+			k.add(t.id, change{page, at})
 			k.unstored = true
 		}
 	}
+	k.Ledger.trim()
+	return older
 }
 
 func (k *Keeper) scrubFile(ctx context.Context, name string, buffer []byte) error {
@@ -66,7 +72,9 @@ func (k *Keeper) scrubFile(ctx context.Context, name string, buffer []byte) erro
 		pages := slices.Collect(slices.Chunk(buffer[:n-n%int(t.pageBytes)], int(t.pageBytes)))
 		switch bad := slices.IndexFunc(pages, corrupt); {
 		case bad < 0:
-			k.learn(t, at/t.pageBytes, pages)
+			if err := k.sweepPages(name, k.learn(t, at/t.pageBytes, pages)); err != nil {
+				return err
+			}
 			at, tries = at+scrubBytes, 0
 		case !slices.Equal(pages[bad], suspect):
 			suspect, tries = slices.Clone(pages[bad]), 0
