@@ -89,7 +89,7 @@ func (c *outgoing) keptAfter(ctx context.Context, flushed uint64) uint64 {
 // snapshot returns a new directory with files from which a server can start.
 func (c *outgoing) snapshot(ctx context.Context) (_ string, err error) {
 	e := c.e
-	needed := server.Size(e.home.Path(home.CurrentData)) + leastFree
+	needed := server.Size(e.home.Path(home.CurrentData)) + home.LeastFree
 	if free, err := disk.FreeSpace(e.home.Path()); err == nil && free < needed {
 		return "", fmt.Errorf("a copy needs %s free on its source's disk, which has %s", humanize.IBytes(needed), humanize.IBytes(free))
 	}

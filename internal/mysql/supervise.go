@@ -7,7 +7,6 @@ import (
 	"os"
 	"sync"
 
-	"cellmend/api"
 	"cellmend/internal/child"
 	"cellmend/internal/mysql/home"
 	"cellmend/internal/mysql/pages"
@@ -100,7 +99,7 @@ func (e *Engine) runServer(ctx context.Context, log *txlog.Log) (reached uint64,
 func (e *Engine) startServer(ctx context.Context) (*server.Process, error) {
 	return e.opts.Program.Start(ctx, server.StartOptions{
 		Data: e.home.Path(home.CurrentData), Run: e.home.Path(home.Run),
-		Settings: e.settings.ForStart(), Log: e.opts.Log, DiskStalled: e.pulse.Overdue,
+		Settings: e.settings.ForStart(), Log: e.opts.Log, DiskStalled: e.pulse.Overdue, DiskFull: e.noteFullDisk,
 	}, e.t.Start(), func() { e.steps.Add(1) })
 }
 
@@ -117,8 +116,8 @@ func (e *Engine) verifyFiles(ctx context.Context, r *run) error {
 func (e *Engine) noteStop(reached, passable uint64, why error) {
 	e.opts.Log.Error("the server stopped", "error", e.noteDisk(why))
 	var last stop
-	var roomy bool
-	e.get(func() { last, roomy = e.stop, e.disk == api.Disk_DISK_OK })
+	e.get(func() { last = e.stop })
+	roomy := e.hasRoom()
 	next := stop{fault: errExited, why: why, failedAfter: last.failedAfter}
 	switch {
 	case errors.Is(why, errHung):

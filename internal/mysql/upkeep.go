@@ -11,14 +11,13 @@ import (
 	"cellmend/api"
 	"cellmend/internal/disk"
 	"cellmend/internal/mysql/home"
+	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/server"
 	"cellmend/internal/sched"
 )
 
 const (
 	pulseEvery = 500 * time.Millisecond
-	// leastFree is room for a segment of the log, a binlog and a relay log.
-	leastFree = 48 << 20
 	// auditRest lets a statement commit before its effect is looked for, and a run of them be looked at once.
 	auditRest = time.Second
 
@@ -37,7 +36,10 @@ func (e *Engine) keepPulse(ctx context.Context) error {
 			return fmt.Errorf("the data directory has been taken away: %w", err)
 		}
 		free, unknown := disk.FreeSpace(e.home.Path())
-		full := disk.IsFull(e.noteDisk(err)) || unknown == nil && free < leastFree
+		full := disk.IsFull(e.noteDisk(err)) || unknown == nil && free < home.LeastFree
+		if full {
+			e.noteFullDisk()
+		}
 		e.checkLog()
 		e.announce(func() {
 			switch {
@@ -50,6 +52,17 @@ func (e *Engine) keepPulse(ctx context.Context) error {
 		})
 	}
 	return nil
+}
+
+// hasRoom does not go by the last pulse alone, since the disk may have filled since.
+func (e *Engine) hasRoom() (roomy bool) {
+	free, err := disk.FreeSpace(e.home.Path())
+	e.get(func() { roomy = e.disk == api.Disk_DISK_OK && (err != nil || free >= home.LeastFree) })
+	return roomy
+}
+
+func (e *Engine) noteFullDisk() {
+	_ = pages.NoteFullDisk(e.home.Path(home.CurrentData)) // A replica may have no data yet, and the next pulse tries again.
 }
 
 // untilBeat lets the process's periodic work share its wake-ups.

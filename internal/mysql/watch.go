@@ -116,6 +116,9 @@ func (w *watcher) judge(failure error) error {
 	if damage := w.process.Damage(); damage != nil && !w.e.damageAccepted() {
 		return damage
 	}
+	if w.process.AwaitsRoom() && w.e.hasRoom() {
+		return fmt.Errorf("%w: it sleeps on a disk that has room again", errHung)
+	}
 	switch {
 	case failure == nil:
 		w.silences, w.failingSince = nil, time.Time{}

@@ -19,6 +19,8 @@ const (
 	// Data and Log are within each of those four.
 	Data = "data"
 	Log  = "log"
+	// Filled lies beside Data, and says by being there that the disk has lately been full.
+	Filled = "filled"
 
 	CurrentData = Current + "/" + Data
 	CurrentLog  = Current + "/" + Log
@@ -34,6 +36,9 @@ const (
 	// damageFile says by being there that the server's files are wrong. Its text is only for a person.
 	damageFile = Current + "/damaged"
 )
+
+// LeastFree is room for a segment of the log, a binlog and a relay log. A disk with less counts as full.
+const LeastFree = 48 << 20
 
 // Dir is the path of a home.
 type Dir string

@@ -118,6 +118,14 @@ func (k *Keeper) unverified() []string {
 
 // examine checks a file's content, and if it has a mark, checks it against that and then further. The caller holds mu.
 func (k *Keeper) examine(name string, further func(*tablespace) error) error {
+	err := k.examineOnce(name, further, false)
+	if errors.Is(err, server.ErrDamaged) && k.mayHaveBeenFull() {
+		return k.examineOnce(name, further, true)
+	}
+	return err
+}
+
+func (k *Keeper) examineOnce(name string, further func(*tablespace) error, full bool) error {
 	m, marked := k.Marks[name]
 	if delete(k.passed, name); m.File == (identity{}) {
 		k.unmarked[name] = true
@@ -125,6 +133,10 @@ func (k *Keeper) examine(name string, further func(*tablespace) error) error {
 	t, err := openTablespace(filepath.Join(k.data, name))
 	if err == nil {
 		defer t.Close()
+		if full && marked {
+			m = m.afterFailedWrite(t)
+			k.Marks[name], k.unstored = m, true
+		}
 		err = k.checkChanges(name, t)
 	}
 	if err == nil {
@@ -232,11 +244,15 @@ func (k *Keeper) VerifyNews() error { return k.verify(false) }
 
 // Round is a brief Sweep, and Store. It reports whether the server has written anything since the last Store.
 func (k *Keeper) Round() (busy bool, err error) {
+	began := time.Now()
 	if err := k.Sweep(BriefSweep); err != nil {
 		return true, err
 	}
 	k.locked(func() { busy = k.unstored })
-	return busy, k.Store()
+	if err := k.Store(); err != nil {
+		return busy, err
+	}
+	return busy, k.forgetFullDisk(began)
 }
 
 func (k *Keeper) verify(all bool) error {

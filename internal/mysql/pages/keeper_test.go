@@ -107,6 +107,18 @@ func TestAFileThatWasOverwrittenBeforeTheServersLastWorkIsFound(t *testing.T) {
 	}
 }
 
+func TestAWriteThatFailedOnAFullDiskIsNoDamage(t *testing.T) {
+	f := newFixture(t)
+	must(t, NoteFullDisk(f.data))
+	// That is what ext4 does about it.
+	must(t, errors.Join(f.table.Truncate(32<<10), f.table.Truncate(16<<10)))
+	must(t, errors.Join(f.reopen(), f.Verify()))
+	f.flush(0)
+	if err := f.reopen(); !errors.Is(err, server.ErrDamaged) {
+		t.Fatalf("an older page gave %v", err)
+	}
+}
+
 func TestAMovedDirectoryIsJudgedByItsPages(t *testing.T) {
 	f := newFixture(t)
 	f.checkpoint = 2

@@ -20,7 +20,10 @@ import (
 const ledgerPages = 1 << 14
 
 // A promotion waits only for a brief Sweep. A start and a copy wait for a long one.
-const BriefSweep, LongSweep = 50 * time.Millisecond, 2 * time.Second
+const (
+	BriefSweep = 50 * time.Millisecond
+	LongSweep  = 2 * time.Second
+)
 
 // ledger is like changes, but for the last changed pages of all tablespaces together, and far more of them. It finds a single page that
 // has gone back in a file that is otherwise whole. It has each page's position by the id of its tablespace and its number.

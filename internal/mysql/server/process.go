@@ -45,6 +45,8 @@ type StartOptions struct {
 	Log *slog.Logger
 	// DiskStalled is as in child.Server.
 	DiskStalled func() bool
+	// DiskFull, which may be nil, is called when the server logs that a write has failed for want of room.
+	DiskFull func()
 }
 
 // Process is one run of a server. It implements child.Server.
@@ -108,7 +110,8 @@ func (p Program) launch(ctx context.Context, opts StartOptions) (*Process, error
 		// An applier passes over transactions that have its own server id, and this run may have to apply an earlier one's.
 		fmt.Sprint("server_id=", stream.GuardID+1+mathrand.Uint32N(DisablerID-stream.GuardID-1)),
 	}
-	process := &Process{Session: session, opts: opts, said: words{log: opts.Log, news: make(chan struct{}, 1)}, exited: make(chan struct{})}
+	process := &Process{Session: session, opts: opts, exited: make(chan struct{})}
+	process.said = words{log: opts.Log, news: make(chan struct{}, 1), diskFull: opts.DiskFull}
 	cmd := p.command(context.WithoutCancel(ctx), opts.Data, defaultSettings(), opts.Settings, guardedSettings(), own)
 	cmd.Stderr, cmd.ExtraFiles = &process.said, []*os.File{lock}
 	ended := func(why error) {
@@ -214,6 +217,9 @@ func (p *Process) LastWords() error { return cmp.Or(p.Damage(), p.ended) }
 
 // Damage is ErrDamaged if the server has logged that its files are wrong.
 func (p *Process) Damage() error { return p.said.damaged() }
+
+// AwaitsRoom reports whether the server has found no room for its binlog or its relay log. It tries again only once a minute.
+func (p *Process) AwaitsRoom() bool { return p.said.awaitsRoom.Load() }
 
 // BranchesFound returns at least as many prepared XA transactions as the server's recovery has found.
 func (p *Process) BranchesFound(ctx context.Context) int {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"cellmend/internal/mysql/binlog"
 )
@@ -21,6 +22,9 @@ type words struct {
 	// log and news may be nil. News is signalled by each line that may mean a change of role or settings.
 	log  *slog.Logger
 	news chan struct{}
+	// diskFull may be nil too. AwaitsRoom says that a thread which commits or applies has gone to sleep on a full disk.
+	diskFull   func()
+	awaitsRoom atomic.Bool
 	// partial is the beginning of a line.
 	partial []byte
 
@@ -59,6 +63,7 @@ func (w *words) hear(line string) {
 	if text == "" || slices.Contains(strings.Fields(expectedCodes), code) {
 		return
 	}
+	w.hearOfRoom(text)
 	w.mu.Lock()
 	if w.ready = w.ready || code == readyCode; code == branchesCode {
 		_, _ = fmt.Sscanf(text, "Found %d", &w.branches) // Other words count as none.
@@ -86,6 +91,16 @@ func (w *words) hear(line string) {
 	}
 	if w.log != nil && level != "[Note]" {
 		w.log.Info("the server says", "severity", strings.Trim(level, "[]"), "code", code, "text", text)
+	}
+}
+
+func (w *words) hearOfRoom(text string) {
+	says := func(words string) bool { return strings.Contains(text, words) }
+	if w.diskFull != nil && slices.ContainsFunc([]string{"No space left", "quota exceeded", "error number 28", "error number 122", " is full"}, says) {
+		w.diskFull()
+	}
+	if strings.HasPrefix(text, "Disk is full writing") && (says("/binlog.") || says("/relay.")) {
+		w.awaitsRoom.Store(true)
 	}
 }
 

@@ -20,3 +20,15 @@ func TestARefusalNamesTheSettingAndNotItsValue(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerThatSleepsOnAFullDiskIsHeard(t *testing.T) {
+	const head = "2027-01-09T12:00:00.000000Z 12 [ERROR] [MY-000035] [Server] Disk is full writing "
+	const tail = " (OS errno 28 - No space left on device). Waiting for someone to free space... Retry in 60 secs. Message reprinted in 600 secs."
+	for file, holdsUpTheLog := range map[string]bool{"'/r/run/relay.000002'": true, "'/r/run/binlog.000001'": true, "'/r/run/MYfd=9'": false} {
+		var full bool
+		said := words{diskFull: func() { full = true }}
+		if said.hear(head + file + tail); !full || said.awaitsRoom.Load() != holdsUpTheLog {
+			t.Errorf("about %s it has learned: full %v, awaits room %v", file, full, said.awaitsRoom.Load())
+		}
+	}
+}
