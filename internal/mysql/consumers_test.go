@@ -66,6 +66,16 @@ func TestAConsumerGetsOnlyWhatHasAQuorumAndThatItLacks(t *testing.T) {
 	unanswered(t, write)
 }
 
+func TestAConsumerGetsNothingOfTheGuardsOwn(t *testing.T) {
+	p := newPair(t, claiming)
+	p.primary.write(allowReading)
+	p.awaitClaims()
+	// A checksum after the name could have a line break, which would end the comment that it is printed in.
+	if said := p.primary.readBinlog(); !strings.Contains(said, "Rotate to guard.000001  pos: 4") || strings.Contains(said, server.IdleTable().Name) {
+		t.Fatalf("it printed:\n%s", said)
+	}
+}
+
 func TestAConsumerIsToldOfWhatHasBeenTrimmed(t *testing.T) {
 	p := newPair(t, func(o *Options) { o.SegmentBytes, o.KeepLog = 4<<10, 0 })
 	p.primary.write(allowReading)

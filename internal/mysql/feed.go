@@ -57,6 +57,9 @@ func (b backend) SendLog(ctx context.Context, id uint32, command []byte, to *wir
 	if reader.SemiSync {
 		feed.MarkEvents()
 	}
+	if reader.Unsummed {
+		feed.BeginUnsummed()
+	}
 	defer func() { err = errors.Join(err, feed.Close()) }()
 	var after, upTo uint64
 	b.e.get(func() { after = b.e.commit })

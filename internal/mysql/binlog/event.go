@@ -111,6 +111,13 @@ func (e Event) seal() Event {
 	return e
 }
 
+// Unsummed returns a copy with no checksum, which is only to be sent.
+func (e Event) Unsummed() Event {
+	e = slices.Clone(e[:len(e)-checksumBytes])
+	binary.LittleEndian.PutUint32(e[lengthAt:], uint32(len(e)))
+	return e
+}
+
 // NextFile is the name that a Rotate gives.
 func (e Event) NextFile() string { return string(e.body()[min(8, len(e.body())):]) }
 

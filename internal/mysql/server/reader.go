@@ -8,13 +8,17 @@ type Reader struct {
 	SourceID uint32
 	// SemiSync says that it has announced itself as a semi-synchronous replica.
 	SemiSync bool
+	// Unsummed says that it expects no checksum on an event until a format event has announced them.
+	Unsummed bool
 }
 
 // Reader describes one of the server's sessions.
 func (s *Session) Reader(ctx context.Context, id uint32) (r Reader, err error) {
-	err = s.db.QueryRowContext(ctx, `select @@server_id, count(*) > 0
+	err = s.db.QueryRowContext(ctx, `select @@server_id, 
+			bit_or(variable_name in ('rpl_semi_sync_replica', 'rpl_semi_sync_slave') and variable_value <> '0'),
+			bit_or(variable_name in ('source_binlog_checksum', 'master_binlog_checksum') and variable_value in ('NONE', 'none'))
 		from performance_schema.user_variables_by_thread join performance_schema.threads using (thread_id)
-		where processlist_id = ? and variable_name in ('rpl_semi_sync_replica', 'rpl_semi_sync_slave') and variable_value <> '0'`,
-		id).Scan(&r.SourceID, &r.SemiSync)
+		where processlist_id = ?`,
+		id).Scan(&r.SourceID, &r.SemiSync, &r.Unsummed)
 	return r, err
 }

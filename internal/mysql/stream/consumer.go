@@ -39,6 +39,9 @@ func NewFeed(conn *wire.Conn, format binlog.Event) *Feed {
 // MarkEvents gives each the header that a semi-synchronous replica expects. None asks for an acknowledgement.
 func (f *Feed) MarkEvents() { f.mark = []byte{semiSyncMark, 0} }
 
+// BeginUnsummed leaves the checksum off the one event that comes before the first format event.
+func (f *Feed) BeginUnsummed() { f.unsummed = true }
+
 // Beat tells the reader of an idle log that its source is there.
 func (f *Feed) Beat() error {
 	if f.files == 0 {

@@ -142,6 +142,8 @@ type Feed struct {
 	format binlog.Event
 	// mark comes before each event.
 	mark []byte
+	// unsummed says that the reader does not expect checksums yet.
+	unsummed bool
 	// files counts those that it has pretended to begin, and sequence is that of the last transaction.
 	files    int
 	sequence uint64
@@ -191,7 +193,11 @@ func (f *Feed) file() string { return fmt.Sprintf("guard.%06d", f.files) }
 
 func (f *Feed) beginFile() error {
 	f.files, f.alone, f.offset = f.files+1, 0, uint32(f.format.End(0))
-	return errors.Join(f.put(binlog.NewRotate(f.format.Server(), f.file())), f.put(f.format))
+	rotate := binlog.NewRotate(f.format.Server(), f.file())
+	if f.unsummed {
+		rotate, f.unsummed = rotate.Unsummed(), false
+	}
+	return errors.Join(f.put(rotate), f.put(f.format))
 }
 
 func (f *Feed) put(event binlog.Event) error { return f.conn.Write([]byte{wire.OK}, f.mark, event) }
