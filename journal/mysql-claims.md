@@ -19,6 +19,7 @@ Two servers can be compared only at the same entry of the log, and the choice wa
 
 - That `information_schema` is the same on sound replicas. After a `CREATE TABLE ... SELECT` of a column with `DEFAULT (0xff)`, only one of the two shows the default.
   The digest now takes `SHOW CREATE TABLE`, less what a second parse spells differently, and only types and collations from `information_schema`.
+- That `SHOW CREATE TABLE` then differs only in collations. A column that comes from an outer join has `DEFAULT NULL` only on followers. A scratch test of twelve odd queries, in two modes, found nothing else.
 - That a table keeps its name until it is compared. A `RENAME` that ran while rows were owed now passes the debt on.
 
 ## What stays open

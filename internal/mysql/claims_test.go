@@ -166,6 +166,8 @@ func TestEveryRowIsClaimedOnceAndSoundFollowersAgree(t *testing.T) {
 // A follower parses the definition that the server has written for a CREATE TABLE ... SELECT, and not the client's.
 func TestNoSpellingOfADefinitionIsADifference(t *testing.T) {
 	p := newPair(t, claiming)
+	// The primary leaves the column from the outer join with no default at all.
+	must(t, p.primary.send("create table joined (primary key (id)) select a.id, b.id other from t a left join t b on false"))
 	sessions := []string{"do 1", "set names latin1, time_zone = '+05:00', sql_mode = 'ANSI_QUOTES,PIPES_AS_CONCAT', explicit_defaults_for_timestamp = 0"}
 	for _, columns := range []string{
 		`a int(5) zerofill default 7, b tinyint(1) default true, c float default 1.5, d double(9, 2) default -0.0, e bit(3) default 5, f year default 99,

@@ -35,7 +35,7 @@ func (t table) definition(ctx context.Context) (digest, version string, err erro
 		return "", "", err
 	}
 	// A server spells a definition anew whenever it parses one, and a follower may do that once more than its primary.
-	spelling := regexp.MustCompile(`(?m)^\).*|,$| (CHARACTER SET|COLLATE|TABLESPACE =) [^ ,\n]+|\b_[a-z0-9]+ ?'|[()']`)
+	spelling := regexp.MustCompile(`(?m)^\).*|,$| DEFAULT NULL| COMMENT '.*| (CHARACTER SET|COLLATE|TABLESPACE =) [^ ,\n]+|\b_[a-z0-9]+ ?'|[()']`)
 	lines := strings.Split(spelling.ReplaceAllString(shown[0][1], ""), "\n")
 	slices.Sort(lines)
 	columns, err := t.ask(ctx, "select column_name, column_type, collation_name from information_schema.columns"+its+" order by ordinal_position")
