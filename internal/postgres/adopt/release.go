@@ -121,7 +121,7 @@ func (r *Release) giveUp(ctx context.Context, plan *Plan) (Released, error) {
 }
 
 func (r *Release) releaseCurrent(ctx context.Context, stopped Stopped) (Released, error) {
-	damage, err := stopped.Damage(ctx)
+	damage, promoted, err := r.look(ctx, stopped)
 	if err == nil {
 		err = r.check(ctx, stopped, damage)
 	}
@@ -133,7 +133,7 @@ func (r *Release) releaseCurrent(ctx context.Context, stopped Stopped) (Released
 	plan, _ := ReadPlan(r.home, Current)
 	oldPrimary := stopped.Term == 0 && plan != nil && !plan.Standby
 	released := Released{Primary: log.Led || oldPrimary, Promoted: r.Promotion != nil, Term: stopped.Term, Role: true, DataDamage: damage}
-	if !log.Led {
+	if !log.Led && !promoted {
 		if err := r.feedWholeLog(ctx, log); err != nil {
 			return Released{}, fmt.Errorf("its log can't be put in pg_wal, so make this standby with pg_basebackup instead: %w", err)
 		}
@@ -159,8 +159,8 @@ func (r *Release) releaseCurrent(ctx context.Context, stopped Stopped) (Released
 	if archive.HasAside(r.home) {
 		released.Unarchived = r.home.Path(archive.AsideDir)
 	}
-	if released.Promoted && !released.Primary {
-		if err := r.home.PromoteAlone(ctx, currentData); err != nil {
+	if released.Promoted && !released.Primary && !promoted {
+		if err := r.promoteAlone(ctx, log, damage); err != nil {
 			return Released{}, fmt.Errorf("its data can't be promoted: %w", err)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"path/filepath"
@@ -46,7 +47,8 @@ func (d *Dir) KeepSettings(data string, outsideFilesHere bool) (int, error) {
 }
 
 // PromoteAlone replays all the WAL in a stopped standby's pg_wal, and opens a new timeline after it. No client can connect meanwhile.
-func (l *Launcher) PromoteAlone(ctx context.Context, data string) error {
+// That WAL ends on the timeline last. fetch is a restore_command, which is asked only which later timelines are taken.
+func (l *Launcher) PromoteAlone(ctx context.Context, data string, last uint32, fetch string) error {
 	standby, recovery := filepath.Join(data, "standby.signal"), filepath.Join(data, "recovery.signal")
 	err := errors.Join(l.RemoveBars(data), l.RemoveAll(filepath.Join(data, "postmaster.pid")), l.Put(recovery, nil))
 	if err == nil {
@@ -54,11 +56,22 @@ func (l *Launcher) PromoteAlone(ctx context.Context, data string) error {
 	}
 	if err == nil {
 		// A recovery from an archive ends where the WAL does, and looks in pg_wal for each file that the command does not give it.
-		err = l.runAlone(ctx, data, "", "restore_command=false", "hot_standby=off")
+		histories := "case %f in *.history) test ! -e pg_wal/%f && (" + fetch + "\n) || exit 1;; *) exit 1;; esac"
+		err = l.runAlone(ctx, data, "", "restore_command="+histories, fmt.Sprint("recovery_target_timeline=", last), "hot_standby=off")
 	}
 	// The server removes the signal once it has its new timeline.
 	if unfinished, _ := l.Exists(recovery); err != nil && unfinished {
 		return errors.Join(err, l.Put(standby, nil), l.RemoveAll(recovery))
 	}
 	return err
+}
+
+// LeftTimeline reports whether data has a checkpoint on a later timeline, and will not start in recovery.
+func (l *Launcher) LeftTimeline(ctx context.Context, data string, timeline uint32) (bool, error) {
+	signals, err := fs.Glob(l.FS(), filepath.Join(data, "*.signal"))
+	if err != nil || len(signals) > 0 {
+		return false, err
+	}
+	start, err := l.ReadStart(ctx, data)
+	return start.Timeline > timeline, err
 }
