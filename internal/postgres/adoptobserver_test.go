@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestAnObserverAdoptsOnlyAStandby(t *testing.T) {
+func TestAnObserverAdoptsNothing(t *testing.T) {
 	t.Parallel()
 	primary, standby := plainPair(t)
 	first, second := primary.adoption(t.TempDir()), standby.adoption(t.TempDir())
@@ -15,7 +15,7 @@ func TestAnObserverAdoptsOnlyAStandby(t *testing.T) {
 	if said := refusal(t, first); !strings.Contains(said, "BLOCKS: it is an observer") {
 		t.Errorf("of the primary it said %q", said)
 	}
-	if said := refusal(t, second); strings.Contains(said, "observer") {
+	if said := refusal(t, second); !strings.Contains(said, "BLOCKS: it is an observer") {
 		t.Errorf("of the standby it said %q", said)
 	}
 }

@@ -36,7 +36,7 @@ type Adoption struct {
 	Started bool
 	// HadTerm says that the replica has been in a term of its shard, which then never starts from other data.
 	HadTerm bool
-	// CannotFound is why the shard would not start from this replica's data, which may then only be a standby's.
+	// CannotFound is why the shard would start without waiting for this replica's data, or nil.
 	CannotFound error
 	Consent     survey.Consent
 	// Progress takes what an operator should read.
@@ -94,7 +94,7 @@ func (a *Adoption) prepareAnew(ctx context.Context, earlier *Plan) (err error) {
 	defer conn.Close(ctx)
 	findings := s.Judge(a.Consent)
 	findings.Blocks = append(findings.Blocks, a.obstacles(ctx, s, nil)...)
-	if a.CannotFound != nil && !s.Standby {
+	if a.CannotFound != nil {
 		findings.Blocks = append(findings.Blocks, a.CannotFound.Error())
 	}
 	if earlier != nil && earlier.System == s.System && earlier.Standby == s.Standby {

@@ -23,12 +23,18 @@ func hasMoment(text string) bool {
 		switch token := text[at[0]:at[1]]; {
 		case token[0] == '/' && strings.Contains(token[1:], "/*"), token[0] == '\'' && strings.Contains(token, `\'`):
 			// It may end further on, so any of the rest may be within a string.
-			if momentWord.MatchString(seams.ReplaceAllString(text[at[0]:], "")) {
+			if namesMoment(text[at[0]:]) {
 				return true
 			}
-		case (token[0] == '\'' || token[0] == '$') && momentWord.MatchString(seams.ReplaceAllString(token, "")):
+		case (token[0] == '\'' || token[0] == '$') && namesMoment(token):
 			return true
 		}
 	}
 	return spelledInCodes.MatchString(text)
+}
+
+// namesMoment also reads a string as an array or a range does, without its backslashes.
+func namesMoment(text string) bool {
+	text = seams.ReplaceAllString(text, "")
+	return momentWord.MatchString(text) || momentWord.MatchString(strings.ReplaceAll(text, `\`, ""))
 }

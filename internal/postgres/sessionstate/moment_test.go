@@ -8,6 +8,7 @@ func TestEverySpellingOfAMomentIsFoundInLiteralsOnly(t *testing.T) {
 		"select 'now()'::timestamptz":                         true,
 		"select '[now,)'::tstzrange":                          true,
 		"select timestamptz '10:00+02 Tomorrow'":              true,
+		`select '{n\ow}'::timestamptz[]`:                      true,
 		"select 'today UTC'::timestamptz":                     true,
 		"select $t$yesterday allballs$t$::timestamp":          true,
 		"select 'no' -- more\n'w'::timestamptz":               true,
