@@ -37,7 +37,7 @@ func findJournals(data string, checkpoint uint64) journals {
 
 // check finds a file that something else has written since the server ended.
 func (j journals) check(name string, m mark, t *tablespace) error {
-	if !m.rewritten(t) || !j.precede(t.info) || j.mayHavePageFor(t.id) || j.endedCleanlyWith(t) {
+	if !m.rewritten(t) || !j.precede(t.info) || j.mayHavePageFor(t) || j.endedCleanlyWith(t) {
 		return nil
 	}
 	return damage(name, "has been written since the server stopped")
@@ -72,14 +72,19 @@ func changeTime(file fs.FileInfo) time.Time {
 }
 
 // mayHavePageFor is also true of journals that can't be read, about which the server has more to say.
-func (j journals) mayHavePageFor(space uint32) bool {
-	const smallestPage = 4096
+func (j journals) mayHavePageFor(t *tablespace) bool {
+	const smallestPage, longestFlush = 4096, 5 * time.Second
+	// A checkpoint is synced without its file's time. So a disk that was cut off may have one that is past the last flush, though no time shows it.
+	after := j.checkpoint
+	if changeTime(t.info).Sub(j.newest.ModTime()) < longestFlush {
+		after = 0
+	}
 	var err error
 	for _, name := range j.doublewrite {
 		content, failed := os.ReadFile(filepath.Join(j.data, name))
 		err = errors.Join(err, failed)
 		for page := range slices.Chunk(content[:len(content)/smallestPage*smallestPage], smallestPage) {
-			if binary.BigEndian.Uint32(page[spaceAt:]) == space && binary.BigEndian.Uint64(page[changeAt:]) > j.checkpoint {
+			if binary.BigEndian.Uint32(page[spaceAt:]) == t.id && binary.BigEndian.Uint64(page[changeAt:]) > after {
 				return true
 			}
 		}

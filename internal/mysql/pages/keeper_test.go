@@ -171,6 +171,15 @@ func TestAServerMayDieAsItFlushes(t *testing.T) {
 	must(t, errors.Join(f.table.Close(), f.Verify(), f.reopen()))
 }
 
+func TestADiskMayKeepACheckpointAndLoseItsTime(t *testing.T) {
+	f := newFixture(t)
+	must(t, os.WriteFile(filepath.Join(f.data, "#innodb_redo/#ib_redo1"), redoFile(4), 0o600))
+	must(t, os.WriteFile(filepath.Join(f.data, "#ib_16384_0.dblwr"), page(3), 0o600))
+	f.run("sleep 0.02")
+	f.flush(3)
+	must(t, errors.Join(f.table.Close(), f.reopen()))
+}
+
 func TestTheLastWriteOfACleanShutdownIsNoDamage(t *testing.T) {
 	f := newFixture(t)
 	f.run("truncate -s 16K " + systemFile)
