@@ -46,9 +46,9 @@ func TestAStatementThatNoServerCanApplyDoesNotEndTheShard(t *testing.T) {
 func TestSuchAStatementIsKeptOnceItIsAcknowledged(t *testing.T) {
 	p := newPair(t)
 	p.laxen()
-	// By itself the server would write its redo log only much later.
+	// By itself the server syncs a change of its dictionary, but would write one of accounts only much later.
 	p.primary.meddle("set global innodb_flush_log_at_trx_commit = 0, global innodb_flush_log_at_timeout = 2700")
-	must(t, p.primary.send(lax, "create view w as select 1"))
+	must(t, p.primary.send(lax, "create user u"))
 	p.unlink()
 	p.primary.halt()
 	p.primary.start()
@@ -56,7 +56,7 @@ func TestSuchAStatementIsKeptOnceItIsAcknowledged(t *testing.T) {
 		t.Fatalf("the server's own files lack a statement that was acknowledged: %+v", p.primary.State())
 	}
 	p.lead()
-	p.primary.expect("show tables from d", "lax t w")
+	p.primary.expect("show tables from d", "lax t")
 }
 
 func TestAnAuthorWhoseStatementAnotherHasAppliedIsDamaged(t *testing.T) {
