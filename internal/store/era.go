@@ -53,6 +53,11 @@ func (g *global) BeginEra() (uint64, error) {
 	if err == nil && m == nil {
 		err = errors.New("another agent has just reopened it")
 	}
+	// A replica may promise a term of this era before any agent's next probe. If the store then went back, nobody would know whose era that was.
+	if local := g.directory.sides[cellSide]; err == nil && local.ready() {
+		begun := memory{id: m.id, epoch: m.epoch, home: l.home, left: local.memory.leftFor(l.home)}
+		_ = l.fleet.tell(g.directory.self.GetCell(), begun) // the cell's agents write it again within a probe
+	}
 	return era, inStore("", err)
 }
 

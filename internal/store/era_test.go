@@ -70,6 +70,19 @@ func TestARecordOfALaterEraReopensNoOtherStore(t *testing.T) {
 	}
 }
 
+func TestACellKnowsOfAnEraAsSoonAsItIsBegun(t *testing.T) {
+	r := newRig(t)
+	a := r.atOldHome("a1", "b1")[0]
+	a.do(func() {
+		_, err := a.Global().BeginEra()
+		r.wantError("beginning an era", err, nil)
+	})
+	a.process.Stop()
+	r.global.Empty()
+	a = r.startAt("a1", r.global, "old:1")
+	r.within(moving, "the store is reopened in that era", func() bool { return a.up() && shard.Era(a.Global().Epoch()) == 1 })
+}
+
 func TestTheFleetsOwnStoreIsReopenedIfItGoesBackPastAnEra(t *testing.T) {
 	r := newRig(t)
 	a, before := r.startAt("a1", r.global, "old:1"), r.global.Snapshot()
