@@ -1,13 +1,11 @@
 #!/usr/bin/env python3
 """Judges records that record.py wrote. Prints each rule with the promises that it stands for, and exits 1 if any is broken."""
 
-import bisect, collections, glob, json, sys
+import bisect, collections, glob, itertools, json, sys
 from collections import defaultdict
 
 INF, RULES = float("inf"), []
 MEND, FENCE, SYNC, FOLLOW, PROMOTE, RESEED, START, KILL, RETIRE = range(1, 10)
-# These kinds of request build on all the earlier ones, so they are not judged in a shard whose history has forked.
-UNBROKEN = "ordered", "once", "published", "decoded", "slot-there", "slot-missing"
 
 
 def rule(promises, engine="simdb postgres mysql", timed=False):
@@ -96,10 +94,16 @@ class Record:
         self.forks = by([dict(fork, kept=self.kept_until(fork)) for fork in events["fork"]], "s")
 
     def kept_until(self, fork):
-        """A restore keeps what was acknowledged before its point, and a promotion whatever its site was seen to have."""
+        """A restore keeps what was acknowledged before its point, and a promotion whatever it said that it would, or its site was seen to have."""
         if fork["cause"] == "restore":
             return fork["since"]
-        return max((e.get("beat", 0) for e in self.looks[fork["s"]] if at_site(e) and e["t1"] < fork["t0"]), default=0)
+        seen = [e.get("beat", 0) for e in self.looks[fork["s"]] if at_site(e) and e["t1"] < fork["t0"]]
+        said = [c.get("keeps", {}).get(fork["s"], 0) for c in self.commands("region") if fork["t0"] <= c["t0"] <= fork["t1"]]
+        return max(seen + said, default=0)
+
+    def stretches(self, events, *keys):
+        """Groups requests that build on each other by shard, keys, and how many of the shard's forks came before them."""
+        return by([dict(e, forks=sum(fork["kept"] < e["t1"] for fork in self.forks.get(e["s"], ()))) for e in events], "s", *keys, "forks")
 
     def given_up(self, e):
         """Whether a request may belong to a history that an operator gave up."""
@@ -110,8 +114,6 @@ class Record:
         """The requests to judge. In a history that was given up, a write counts as unknown, and nothing else counts."""
         judged = []
         for e in (e for kind in kinds for e in self.e[kind] if e["s"] in self.final):
-            if e["s"] in self.forks and (e["kind"] in UNBROKEN or e.get("key") == "go"):
-                continue
             if not self.given_up(e):
                 judged.append(e)
             elif e["kind"] in ("put", "incr", "write", "rollback"):
@@ -356,9 +358,11 @@ def pipelines_keep_their_order(r):
     def apply(e, v):
         return {"SET": e["v"], "INCR": (v or 0) + 1, "DEL": None, "GET": v}[e["op"]]
 
-    for (s, key), ops in by(r.ops("ordered"), "s", "key").items():
-        states = {(None, ())}
-        for e in sorted(ops, key=lambda e: e["v"]):
+    for (s, key, forks), ops in r.stretches(r.ops("ordered"), "key").items():
+        states, ops = {(None, ())}, sorted(ops, key=lambda e: e["v"])
+        # After a fork, a key's value is known again once it has been set.
+        ops = list(itertools.dropwhile(lambda e: forks and (e["op"], e["r"]) != ("SET", "ok"), ops))
+        for e in ops:
             if e["r"] == "unknown" and e["op"] != "GET":
                 states = {(v, open_ + (json.dumps(e),)) for v, open_ in states}
             if e["r"] != "ok":
@@ -380,7 +384,8 @@ def pipelines_keep_their_order(r):
                 break
         else:
             left = r.final[s].get("own-" + key)
-            yield not any(open_ or left == (None if v is None else str(v)) for v, open_ in states) and f"{s} {key} ends as {left}"
+            if ops and forks == len(r.forks.get(s, ())):
+                yield not any(open_ or left == (None if v is None else str(v)) for v, open_ in states) and f"{s} {key} ends as {left}"
 
 
 @rule("SIM-9 SIM-10 SIM-11", "simdb")
@@ -388,8 +393,8 @@ def go_client_keeps_its_order(r):
     calls = sorted((e for kind in ("put", "incr", "write", "count") for e in r.e[kind] if e["via"] == "go"), key=lambda e: e["n"])
     for n, e in enumerate(calls):
         yield (e["r"] == "neither" or e["n"] != n) and r.say(e, f"call {n} ended twice, never, or with an error of no kind")
-    for s, own in by([e for e in calls if e["key"] == "go" and e["s"] not in r.forks], "s").items():
-        total = unknown = 0
+    for (s, forks), own in r.stretches([e for e in calls if e["key"] == "go" and not r.given_up(e)]).items():
+        total, unknown = 0, INF if forks else 0
         for e in own:
             if e["r"] == "ok":
                 yield not total < e["out"] <= total + unknown + 1 and r.say(
@@ -407,8 +412,11 @@ def go_client_rides_through_failovers(r):
 
 @rule("SIM-13", "simdb")
 def once_applies_once(r):
-    for e in ok(r.ops("once")):
-        yield e["out"] != e["seq"] and r.say(e, f"write {e['seq']} gave {e['out']}")
+    """The sum lacks only the writes that forks have given up."""
+    for (s, key, forks), writes in r.stretches(ok(r.ops("once")), "key").items():
+        lost = max(writes[0]["seq"] - writes[0]["out"], 0) if forks else 0
+        for e in writes:
+            yield e["out"] != e["seq"] - lost and r.say(e, f"write {e['seq']} gave {e['out']}")
 
 
 @rule("SIM-6", "simdb")
@@ -494,18 +502,25 @@ def decoding_gives_nothing_that_is_lost(r):
 
 @rule("PG-9", "postgres")
 def slots_follow_the_primary(r):
-    for e in r.ops("slot-there", "slot-missing"):
-        yield e["kind"] == "slot-missing" and r.say(e, e["key"] + " is gone")
+    """A restore drops them, so the first look after a fork may find one gone."""
+    for (s, key, forks), looks in r.stretches(r.ops("slot-there", "slot-missing"), "key").items():
+        for e in sorted(looks, key=lambda e: e["t1"])[forks > 0 :]:
+            yield e["kind"] == "slot-missing" and r.say(e, key + " is gone")
 
 
 @rule("PG-9 PG-26 MY-1", "postgres mysql")
 def consumers_miss_no_change(r):
-    """Only a poll may lose changes: those that were there to be taken by one whose answer never came."""
-    for (s, how), answers in by(r.ops("decoded"), "s", "how").items():
-        got, writes = {key for e in answers for key in e["out"]}, [e for e in ok(r.ops("put")) if e["s"] == s]
+    """Only a poll may lose changes: those that were there to be taken by one whose answer never came.
+    A fork may stop a consumer. One that goes on after a restore has a new slot, which begins where it was made."""
+    puts, everything = r.stretches(ok(r.ops("put"))), by(r.e["decoded"], "s", "how")
+    for s, how, forks in r.stretches(r.ops("decoded"), "how"):
+        answers, writes = everything[s, how], puts[s, forks]
+        got = {key for e in answers for key in e["out"]}
         last = max((e["t0"] for e in writes if e["key"] in got), default=r.began)
-        yield max(e["t1"] for e in writes) - last > 20 and f"{s}: the consumer ({how}) stopped at {r.at(last)}"
-        for e in (e for e in writes if e["t1"] < last):
+        anew = any(fork["cause"] == "restore" for fork in r.forks.get(s, ())[:forks])
+        first = min((e["t1"] for e in writes if e["key"] in got), default=INF) if anew else 0
+        yield not forks and max(e["t1"] for e in writes) - last > 20 and f"{s}: the consumer ({how}) stopped at {r.at(last)}"
+        for e in (e for e in writes if first < e["t0"] and e["t1"] < last):
             yield e["key"] not in got and not taken_by_a_lost_poll(e, answers) and r.say(e, f"the consumer ({how}) missed {e['key']}")
 
 
@@ -528,9 +543,12 @@ def the_archive_restores_every_write(r):
 
 @rule("PG-8", "postgres")
 def subscriptions_lose_no_row(r):
-    """The data is read back only once the subscription has caught up, or has stood still for 20 s."""
-    for e in r.ops("published"):
-        yield e["key"] not in r.final[e["s"]] and r.say(e, f"{e['key']} never arrived")
+    """The data is read back only once the subscription has caught up, or has stood still for 20 s.
+    A fork may give up the last rows that were published before it, since they arrived later."""
+    for (s, forks), rows in r.stretches(r.ops("published")).items():
+        last = max((e["t1"] for e in rows if e["key"] in r.final[s]), default=0) if forks < len(r.forks.get(s, ())) else INF
+        for e in rows:
+            yield e["t1"] < last and e["key"] not in r.final[s] and r.say(e, f"{e['key']} never arrived")
 
 
 @rule("GW-1", "postgres")

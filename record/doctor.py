@@ -8,8 +8,6 @@ import check
 from check import FENCE, FOLLOW, PROMOTE
 
 LIES = []
-# Consumers and subscriptions are not judged in a shard whose history has forked.
-OF_CONSUMERS = "lost_row_decoded", "change_missed", "slot_lost", "consent_forgotten", "subscribed_row_lost"
 
 
 def lie(rule, *kinds):
@@ -316,8 +314,6 @@ for path in sys.argv[1:]:
     meta, events = check.load(path)
     honest = check.judge(meta, events)
     for falsify, rule, kinds in LIES:
-        if events["fork"] and falsify.__name__ in OF_CONSUMERS:
-            continue
         doctored = copy.copy(events)
         doctored.update({kind: copy.deepcopy(events[kind]) for kind in kinds})
         try:

@@ -13,6 +13,17 @@ def run(*words):
     return subprocess.run(words, check=True, capture_output=True, text=True).stdout
 
 
+def promised(said, asked):
+    """For each shard that `region promote` listed, the time before which it said that every acknowledged write is kept."""
+    keeps, units = {}, dict(h=3600, m=60, s=1, ms=0.001)
+    for s, rest in re.findall(r"^(\S+) .* promotable (.*)", said, re.M):
+        if "loses nothing" in rest:
+            keeps[s] = now()
+        elif age := re.search(r"(\S+) ago", rest):  # which is rounded, by a twentieth at most
+            keeps[s] = asked - 1.05 * sum(float(n) * units[unit] for n, unit in re.findall(r"([\d.]+)(ms|[hms])", age[1]))
+    return keeps
+
+
 class Site:
     """What both engines share. `w` is the record, once prepare() has run."""
 
@@ -45,7 +56,7 @@ class Site:
         """Gives a command, and records it."""
         t0 = now()
         code, out, err = self.call(*words)
-        self.w.log("command", args=words, t0=t0, t1=now(), code=code, said=(out + err)[-400:])
+        self.w.log("command", args=words, t0=t0, t1=now(), code=code, said=(out + err)[-400:], keeps=promised(err, t0))
         return code
 
     def undo(self, *words):

@@ -223,6 +223,8 @@ func (j *judge) event(from *source, e history.Event) {
 		j.label(e.Meter.Label).add(e.Meter)
 	case e.Steal != nil:
 		j.schedule.thefts.add(e.At, e.Steal)
+	case e.Shown != nil:
+		j.schedule.excused.show(e)
 	case e.Sample != nil:
 		j.samples.add(e.Sample)
 	case e.Problem != nil && len(e.Problem.Hole) > 0:

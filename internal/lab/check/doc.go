@@ -53,8 +53,8 @@
 //   - Concurrent reads and writes of a register must be linearizable, as judged by Porcupine. A search that times out is
 //     inconclusive. A write that is replaced before any read can't be shown to be lost.
 //
-// The checker notes a waiver, and still reports what was lost. For a shard whose site was promoted, it excuses the writes that
-// were acknowledged in the 3 s before the region was lost, and no others. It can do that only for a drill on one machine.
+// The checker notes a waiver, and still reports what was lost. For a shard whose site was promoted, it excuses only the writes that
+// the command said it might lose, and none from more than 3 s before the region was lost. It can do that only for a drill on one machine.
 //
 // # A needless term change
 //

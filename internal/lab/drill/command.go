@@ -65,7 +65,12 @@ func (k *strike) command(args []string, u unit) error {
 	if err != nil {
 		return err
 	}
-	if output, err := k.lab.Command(ctx, args...).CombinedOutput(); err != nil {
+	asked := time.Now()
+	output, err := k.lab.Command(ctx, args...).CombinedOutput()
+	for _, shown := range promotionsShown(string(output), asked) {
+		k.history.Add(history.Event{Shown: shown})
+	}
+	if err != nil {
 		return fmt.Errorf("cellmend %s: %w: %s", strings.Join(args, " "), err, bytes.TrimSpace(output))
 	}
 	return nil

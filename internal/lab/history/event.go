@@ -28,9 +28,18 @@ type Event struct {
 	Meter    *Meter    `json:"meter,omitempty"`
 	Sample   *Sample   `json:"sample,omitempty"`
 	Steal    *Steal    `json:"steal,omitempty"`
+	Shown    *Shown    `json:"shown,omitempty"`
 	Problem  *Problem  `json:"problem,omitempty"`
 	Tally    *Tally    `json:"tally,omitempty"`
 	End      *End      `json:"end,omitempty"`
+}
+
+// Shown is what `region promote` printed of a shard. The event's time is when that command ended.
+type Shown struct {
+	Shard string `json:"shard"`
+	Asked int64  `json:"asked"`
+	// Kept is the time before which it said that the site had every acknowledged write, or 0 if it did not know.
+	Kept int64 `json:"kept"`
 }
 
 // Begin opens every history. Those of one run differ only in Machine.
