@@ -2190,9 +2190,11 @@ func (x *GatewayLine) GetProblem() string {
 type ShardRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A shard, or one of its replicas.
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Every cell's store is asked for the shard's replicas too, which takes seconds if one is silent.
+	WithRegistered bool `protobuf:"varint,2,opt,name=with_registered,json=withRegistered,proto3" json:"with_registered,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardRequest) Reset() {
@@ -2232,6 +2234,13 @@ func (x *ShardRequest) GetName() string {
 	return ""
 }
 
+func (x *ShardRequest) GetWithRegistered() bool {
+	if x != nil {
+		return x.WithRegistered
+	}
+	return false
+}
+
 // ShardReport is one shard in full.
 type ShardReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2256,7 +2265,9 @@ type ShardReport struct {
 	// As in ShardLine.
 	Exposed bool `protobuf:"varint,13,opt,name=exposed,proto3" json:"exposed,omitempty"`
 	// Why it is down, if its primary or a follower says why.
-	Outage        string `protobuf:"bytes,14,opt,name=outage,proto3" json:"outage,omitempty"`
+	Outage string `protobuf:"bytes,14,opt,name=outage,proto3" json:"outage,omitempty"`
+	// With with_registered: the cells whose stores did not answer, and which may have replicas that the report lacks.
+	UnlistedCells []string `protobuf:"bytes,15,rep,name=unlisted_cells,json=unlistedCells,proto3" json:"unlisted_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2387,6 +2398,13 @@ func (x *ShardReport) GetOutage() string {
 		return x.Outage
 	}
 	return ""
+}
+
+func (x *ShardReport) GetUnlistedCells() []string {
+	if x != nil {
+		return x.UnlistedCells
+	}
+	return nil
 }
 
 // LossRequest is answered with a Loss.
@@ -3918,9 +3936,10 @@ const file_console_proto_rawDesc = "" +
 	"\x06engine\x18\x04 \x01(\tR\x06engine\x12(\n" +
 	"\x05reach\x18\x05 \x01(\x0e2\x12.cellmend.v1.ReachR\x05reach\x12\"\n" +
 	"\rsince_unix_ms\x18\x06 \x01(\x03R\vsinceUnixMs\x12\x18\n" +
-	"\aproblem\x18\a \x01(\tR\aproblem\"\"\n" +
+	"\aproblem\x18\a \x01(\tR\aproblem\"K\n" +
 	"\fShardRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x9b\x04\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
+	"\x0fwith_registered\x18\x02 \x01(\bR\x0ewithRegistered\"\xc2\x04\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\tR\areplica\x12\x14\n" +
@@ -3940,7 +3959,8 @@ const file_console_proto_rawDesc = "" +
 	"conditions\x18\f \x03(\v2\x13.cellmend.v1.GlanceR\n" +
 	"conditions\x12\x18\n" +
 	"\aexposed\x18\r \x01(\bR\aexposed\x12\x16\n" +
-	"\x06outage\x18\x0e \x01(\tR\x06outage\"#\n" +
+	"\x06outage\x18\x0e \x01(\tR\x06outage\x12%\n" +
+	"\x0eunlisted_cells\x18\x0f \x03(\tR\runlistedCells\"#\n" +
 	"\vLossRequest\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\"0\n" +
 	"\bCasualty\x12\x12\n" +

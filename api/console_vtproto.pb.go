@@ -679,6 +679,7 @@ func (m *ShardRequest) CloneVT() *ShardRequest {
 	}
 	r := new(ShardRequest)
 	r.Name = m.Name
+	r.WithRegistered = m.WithRegistered
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -734,6 +735,11 @@ func (m *ShardReport) CloneVT() *ShardReport {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Conditions = tmpContainer
+	}
+	if rhs := m.UnlistedCells; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnlistedCells = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2315,6 +2321,9 @@ func (this *ShardRequest) EqualVT(that *ShardRequest) bool {
 	if this.Name != that.Name {
 		return false
 	}
+	if this.WithRegistered != that.WithRegistered {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2426,6 +2435,15 @@ func (this *ShardReport) EqualVT(that *ShardReport) bool {
 	}
 	if this.Outage != that.Outage {
 		return false
+	}
+	if len(this.UnlistedCells) != len(that.UnlistedCells) {
+		return false
+	}
+	for i, vx := range this.UnlistedCells {
+		vy := that.UnlistedCells[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4978,6 +4996,16 @@ func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithRegistered {
+		i--
+		if m.WithRegistered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Name) > 0 {
 		i -= len(m.Name)
 		copy(dAtA[i:], m.Name)
@@ -5017,6 +5045,15 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnlistedCells) > 0 {
+		for iNdEx := len(m.UnlistedCells) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnlistedCells[iNdEx])
+			copy(dAtA[i:], m.UnlistedCells[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnlistedCells[iNdEx])))
+			i--
+			dAtA[i] = 0x7a
+		}
 	}
 	if len(m.Outage) > 0 {
 		i -= len(m.Outage)
@@ -7193,6 +7230,9 @@ func (m *ShardRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WithRegistered {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7265,6 +7305,12 @@ func (m *ShardReport) SizeVT() (n int) {
 	l = len(m.Outage)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.UnlistedCells) > 0 {
+		for _, s := range m.UnlistedCells {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12759,6 +12805,26 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Name = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithRegistered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithRegistered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13233,6 +13299,38 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Outage = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlistedCells", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnlistedCells = append(m.UnlistedCells, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

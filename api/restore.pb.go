@@ -171,7 +171,9 @@ type RestoreRequest struct {
 	// The operator says that the members which do not answer are gone for good. Replicas that have prepared the data take their places.
 	Lost bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
 	// With lost: the term and the silent members that the operator was shown. No other is given up.
-	Shown         *Waiver `protobuf:"bytes,6,opt,name=shown,proto3" json:"shown,omitempty"`
+	Shown *Waiver `protobuf:"bytes,6,opt,name=shown,proto3" json:"shown,omitempty"`
+	// The data that the command found the members to have. No other is put in place, whatever another command has prepared since.
+	Data          *Prepared `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +250,13 @@ func (x *RestoreRequest) GetShown() *Waiver {
 	return nil
 }
 
+func (x *RestoreRequest) GetData() *Prepared {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 var File_restore_proto protoreflect.FileDescriptor
 
 const file_restore_proto_rawDesc = "" +
@@ -262,14 +271,15 @@ const file_restore_proto_rawDesc = "" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12-\n" +
 	"\areplica\x18\x03 \x01(\v2\x13.cellmend.v1.MemberR\areplica\x129\n" +
-	"\arequest\x18\x04 \x01(\v2\x1f.cellmend.v1.RestoreStepRequestR\arequest\"\xe3\x01\n" +
+	"\arequest\x18\x04 \x01(\v2\x1f.cellmend.v1.RestoreStepRequestR\arequest\"\x8e\x02\n" +
 	"\x0eRestoreRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12/\n" +
 	"\x05point\x18\x03 \x01(\v2\x19.cellmend.v1.RestorePointR\x05point\x12!\n" +
 	"\flast_restore\x18\x04 \x01(\x04R\vlastRestore\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12)\n" +
-	"\x05shown\x18\x06 \x01(\v2\x13.cellmend.v1.WaiverR\x05shownB\x0eZ\fcellmend/apib\x06proto3"
+	"\x05shown\x18\x06 \x01(\v2\x13.cellmend.v1.WaiverR\x05shown\x12)\n" +
+	"\x04data\x18\a \x01(\v2\x15.cellmend.v1.PreparedR\x04dataB\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_restore_proto_rawDescOnce sync.Once
@@ -294,22 +304,24 @@ var file_restore_proto_goTypes = []any{
 	(*RestoreStepRequest)(nil),      // 6: cellmend.v1.RestoreStepRequest
 	(*RestorePoint)(nil),            // 7: cellmend.v1.RestorePoint
 	(*Waiver)(nil),                  // 8: cellmend.v1.Waiver
+	(*Prepared)(nil),                // 9: cellmend.v1.Prepared
 }
 var file_restore_proto_depIdxs = []int32{
-	3, // 0: cellmend.v1.RelayBackupRequest.asker:type_name -> cellmend.v1.Asker
-	4, // 1: cellmend.v1.RelayBackupRequest.replica:type_name -> cellmend.v1.Member
-	5, // 2: cellmend.v1.RelayBackupRequest.request:type_name -> cellmend.v1.BackupRequest
-	3, // 3: cellmend.v1.RelayRestoreStepRequest.asker:type_name -> cellmend.v1.Asker
-	4, // 4: cellmend.v1.RelayRestoreStepRequest.replica:type_name -> cellmend.v1.Member
-	6, // 5: cellmend.v1.RelayRestoreStepRequest.request:type_name -> cellmend.v1.RestoreStepRequest
-	3, // 6: cellmend.v1.RestoreRequest.asker:type_name -> cellmend.v1.Asker
-	7, // 7: cellmend.v1.RestoreRequest.point:type_name -> cellmend.v1.RestorePoint
-	8, // 8: cellmend.v1.RestoreRequest.shown:type_name -> cellmend.v1.Waiver
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	3,  // 0: cellmend.v1.RelayBackupRequest.asker:type_name -> cellmend.v1.Asker
+	4,  // 1: cellmend.v1.RelayBackupRequest.replica:type_name -> cellmend.v1.Member
+	5,  // 2: cellmend.v1.RelayBackupRequest.request:type_name -> cellmend.v1.BackupRequest
+	3,  // 3: cellmend.v1.RelayRestoreStepRequest.asker:type_name -> cellmend.v1.Asker
+	4,  // 4: cellmend.v1.RelayRestoreStepRequest.replica:type_name -> cellmend.v1.Member
+	6,  // 5: cellmend.v1.RelayRestoreStepRequest.request:type_name -> cellmend.v1.RestoreStepRequest
+	3,  // 6: cellmend.v1.RestoreRequest.asker:type_name -> cellmend.v1.Asker
+	7,  // 7: cellmend.v1.RestoreRequest.point:type_name -> cellmend.v1.RestorePoint
+	8,  // 8: cellmend.v1.RestoreRequest.shown:type_name -> cellmend.v1.Waiver
+	9,  // 9: cellmend.v1.RestoreRequest.data:type_name -> cellmend.v1.Prepared
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_restore_proto_init() }

@@ -70,6 +70,7 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 	r.LastRestore = m.LastRestore
 	r.Lost = m.Lost
 	r.Shown = m.Shown.CloneVT()
+	r.Data = m.Data.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -159,6 +160,9 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 		return false
 	}
 	if !this.Shown.EqualVT(that.Shown) {
+		return false
+	}
+	if !this.Data.EqualVT(that.Data) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -341,6 +345,16 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Data != nil {
+		size, err := m.Data.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.Shown != nil {
 		size, err := m.Shown.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -474,6 +488,10 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	}
 	if m.Shown != nil {
 		l = m.Shown.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Data != nil {
+		l = m.Data.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1067,6 +1085,42 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 				m.Shown = &Waiver{}
 			}
 			if err := m.Shown.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Data", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Data == nil {
+				m.Data = &Prepared{}
+			}
+			if err := m.Data.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

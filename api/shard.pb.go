@@ -642,8 +642,8 @@ type Record struct {
 	Site *Site `protobuf:"bytes,50,opt,name=site,proto3" json:"site,omitempty"`
 	// The latest promotions, oldest first. Each record inherits them.
 	Forks []*Fork `protobuf:"bytes,51,rep,name=forks,proto3" json:"forks,omitempty"`
-	// The latest term that a promotion or a waiver began with no proof that it had every acknowledged write. Each record inherits it.
-	LossyTerm uint64 `protobuf:"varint,70,opt,name=lossy_term,json=lossyTerm,proto3" json:"lossy_term,omitempty"`
+	// The shard's restores, promotions and waivers, oldest first. Read them through package shard.
+	Breaks []*Break `protobuf:"bytes,73,rep,name=breaks,proto3" json:"breaks,omitempty"`
 	// The replica with an adopted primary's data, if no replica is known to have led yet. No other leads before it has.
 	Founder       string `protobuf:"bytes,72,opt,name=founder,proto3" json:"founder,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -799,11 +799,11 @@ func (x *Record) GetForks() []*Fork {
 	return nil
 }
 
-func (x *Record) GetLossyTerm() uint64 {
+func (x *Record) GetBreaks() []*Break {
 	if x != nil {
-		return x.LossyTerm
+		return x.Breaks
 	}
-	return 0
+	return nil
 }
 
 func (x *Record) GetFounder() string {
@@ -930,6 +930,86 @@ func (x *Fork) GetFrom() *Position {
 	return nil
 }
 
+// Break is a term that began with an operator's leave to give up acknowledged writes. The oldest entry may stand for several.
+type Break struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// A promotion or a waiver went on from a log that ended at an index from low to high. Both are 0 for a restore.
+	Low  uint64 `protobuf:"varint,2,opt,name=low,proto3" json:"low,omitempty"`
+	High uint64 `protobuf:"varint,3,opt,name=high,proto3" json:"high,omitempty"`
+	// It is known to have given up nothing. Only the latest entry may say so.
+	Lossless bool `protobuf:"varint,4,opt,name=lossless,proto3" json:"lossless,omitempty"`
+	// When a promotion or a waiver was committed, by its agent's clock, or 0 if that is not known.
+	UnixMs        int64 `protobuf:"varint,5,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Break) Reset() {
+	*x = Break{}
+	mi := &file_shard_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Break) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Break) ProtoMessage() {}
+
+func (x *Break) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Break.ProtoReflect.Descriptor instead.
+func (*Break) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Break) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Break) GetLow() uint64 {
+	if x != nil {
+		return x.Low
+	}
+	return 0
+}
+
+func (x *Break) GetHigh() uint64 {
+	if x != nil {
+		return x.High
+	}
+	return 0
+}
+
+func (x *Break) GetLossless() bool {
+	if x != nil {
+		return x.Lossless
+	}
+	return false
+}
+
+func (x *Break) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 // Heir is a replica that has taken the place of one that `never-promote` names, and so may not lead either.
 type Heir struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -941,7 +1021,7 @@ type Heir struct {
 
 func (x *Heir) Reset() {
 	*x = Heir{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1033,7 @@ func (x *Heir) String() string {
 func (*Heir) ProtoMessage() {}
 
 func (x *Heir) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1046,7 @@ func (x *Heir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heir.ProtoReflect.Descriptor instead.
 func (*Heir) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Heir) GetReplica() string {
@@ -996,7 +1076,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1088,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1101,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Token) GetTerm() uint64 {
@@ -1056,7 +1136,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1148,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1161,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -1115,7 +1195,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1207,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1220,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Change) GetTarget() *Identity {
@@ -1192,7 +1272,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1284,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1297,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Promise) GetIdentity() *Identity {
@@ -1259,7 +1339,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1351,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1364,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Refusal) GetCode() Code {
@@ -1310,7 +1390,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1402,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1415,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 var File_shard_proto protoreflect.FileDescriptor
@@ -1374,7 +1454,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12\x16\n" +
 	"\x06engine\x18\x04 \x01(\tR\x06engine\x12\x12\n" +
 	"\x04slot\x18\x05 \x01(\rR\x04slot\x12\x14\n" +
-	"\x05slots\x18\x06 \x01(\rR\x05slots\"\xff\x04\n" +
+	"\x05slots\x18\x06 \x01(\rR\x05slots\"\x92\x05\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -1395,10 +1475,9 @@ const file_shard_proto_rawDesc = "" +
 	"\rhosts_checked\x18( \x01(\bR\fhostsChecked\x12\x16\n" +
 	"\x06former\x18) \x03(\tR\x06former\x12%\n" +
 	"\x04site\x182 \x01(\v2\x11.cellmend.v1.SiteR\x04site\x12'\n" +
-	"\x05forks\x183 \x03(\v2\x11.cellmend.v1.ForkR\x05forks\x12\x1d\n" +
-	"\n" +
-	"lossy_term\x18F \x01(\x04R\tlossyTerm\x12\x18\n" +
-	"\afounder\x18H \x01(\tR\afounder\"\x92\x01\n" +
+	"\x05forks\x183 \x03(\v2\x11.cellmend.v1.ForkR\x05forks\x12*\n" +
+	"\x06breaks\x18I \x03(\v2\x12.cellmend.v1.BreakR\x06breaks\x12\x18\n" +
+	"\afounder\x18H \x01(\tR\afounderJ\x04\bF\x10G\"\x92\x01\n" +
 	"\x04Site\x12+\n" +
 	"\x06region\x18\x01 \x01(\v2\x13.cellmend.v1.RegionR\x06region\x12'\n" +
 	"\x04home\x18\x02 \x03(\v2\x13.cellmend.v1.MemberR\x04home\x124\n" +
@@ -1406,7 +1485,13 @@ const file_shard_proto_rawDesc = "" +
 	"homePolicy\"E\n" +
 	"\x04Fork\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
-	"\x04from\x18\x02 \x01(\v2\x15.cellmend.v1.PositionR\x04from\"0\n" +
+	"\x04from\x18\x02 \x01(\v2\x15.cellmend.v1.PositionR\x04from\"v\n" +
+	"\x05Break\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
+	"\x03low\x18\x02 \x01(\x04R\x03low\x12\x12\n" +
+	"\x04high\x18\x03 \x01(\x04R\x04high\x12\x1a\n" +
+	"\blossless\x18\x04 \x01(\bR\blossless\x12\x17\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"0\n" +
 	"\x04Heir\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x0e\n" +
 	"\x02of\x18\x02 \x01(\tR\x02of\"E\n" +
@@ -1469,7 +1554,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_shard_proto_goTypes = []any{
 	(Durability)(0),     // 0: cellmend.v1.Durability
 	(Reads)(0),          // 1: cellmend.v1.Reads
@@ -1483,14 +1568,15 @@ var file_shard_proto_goTypes = []any{
 	(*Record)(nil),      // 9: cellmend.v1.Record
 	(*Site)(nil),        // 10: cellmend.v1.Site
 	(*Fork)(nil),        // 11: cellmend.v1.Fork
-	(*Heir)(nil),        // 12: cellmend.v1.Heir
-	(*Token)(nil),       // 13: cellmend.v1.Token
-	(*Position)(nil),    // 14: cellmend.v1.Position
-	(*Change)(nil),      // 15: cellmend.v1.Change
-	(*Promise)(nil),     // 16: cellmend.v1.Promise
-	(*Refusal)(nil),     // 17: cellmend.v1.Refusal
-	(*Empty)(nil),       // 18: cellmend.v1.Empty
-	(*Declaration)(nil), // 19: cellmend.v1.Declaration
+	(*Break)(nil),       // 12: cellmend.v1.Break
+	(*Heir)(nil),        // 13: cellmend.v1.Heir
+	(*Token)(nil),       // 14: cellmend.v1.Token
+	(*Position)(nil),    // 15: cellmend.v1.Position
+	(*Change)(nil),      // 16: cellmend.v1.Change
+	(*Promise)(nil),     // 17: cellmend.v1.Promise
+	(*Refusal)(nil),     // 18: cellmend.v1.Refusal
+	(*Empty)(nil),       // 19: cellmend.v1.Empty
+	(*Declaration)(nil), // 20: cellmend.v1.Declaration
 }
 var file_shard_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Policy.durability:type_name -> cellmend.v1.Durability
@@ -1500,26 +1586,27 @@ var file_shard_proto_depIdxs = []int32{
 	5,  // 4: cellmend.v1.Record.policy:type_name -> cellmend.v1.Policy
 	7,  // 5: cellmend.v1.Record.synced:type_name -> cellmend.v1.Boot
 	8,  // 6: cellmend.v1.Record.origin:type_name -> cellmend.v1.Origin
-	12, // 7: cellmend.v1.Record.heirs:type_name -> cellmend.v1.Heir
+	13, // 7: cellmend.v1.Record.heirs:type_name -> cellmend.v1.Heir
 	10, // 8: cellmend.v1.Record.site:type_name -> cellmend.v1.Site
 	11, // 9: cellmend.v1.Record.forks:type_name -> cellmend.v1.Fork
-	6,  // 10: cellmend.v1.Site.region:type_name -> cellmend.v1.Region
-	4,  // 11: cellmend.v1.Site.home:type_name -> cellmend.v1.Member
-	5,  // 12: cellmend.v1.Site.home_policy:type_name -> cellmend.v1.Policy
-	14, // 13: cellmend.v1.Fork.from:type_name -> cellmend.v1.Position
-	3,  // 14: cellmend.v1.Change.target:type_name -> cellmend.v1.Identity
-	13, // 15: cellmend.v1.Change.token:type_name -> cellmend.v1.Token
-	9,  // 16: cellmend.v1.Change.record:type_name -> cellmend.v1.Record
-	19, // 17: cellmend.v1.Change.declaration:type_name -> cellmend.v1.Declaration
-	3,  // 18: cellmend.v1.Promise.identity:type_name -> cellmend.v1.Identity
-	13, // 19: cellmend.v1.Promise.token:type_name -> cellmend.v1.Token
-	9,  // 20: cellmend.v1.Promise.record:type_name -> cellmend.v1.Record
-	2,  // 21: cellmend.v1.Refusal.code:type_name -> cellmend.v1.Code
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	12, // 10: cellmend.v1.Record.breaks:type_name -> cellmend.v1.Break
+	6,  // 11: cellmend.v1.Site.region:type_name -> cellmend.v1.Region
+	4,  // 12: cellmend.v1.Site.home:type_name -> cellmend.v1.Member
+	5,  // 13: cellmend.v1.Site.home_policy:type_name -> cellmend.v1.Policy
+	15, // 14: cellmend.v1.Fork.from:type_name -> cellmend.v1.Position
+	3,  // 15: cellmend.v1.Change.target:type_name -> cellmend.v1.Identity
+	14, // 16: cellmend.v1.Change.token:type_name -> cellmend.v1.Token
+	9,  // 17: cellmend.v1.Change.record:type_name -> cellmend.v1.Record
+	20, // 18: cellmend.v1.Change.declaration:type_name -> cellmend.v1.Declaration
+	3,  // 19: cellmend.v1.Promise.identity:type_name -> cellmend.v1.Identity
+	14, // 20: cellmend.v1.Promise.token:type_name -> cellmend.v1.Token
+	9,  // 21: cellmend.v1.Promise.record:type_name -> cellmend.v1.Record
+	2,  // 22: cellmend.v1.Refusal.code:type_name -> cellmend.v1.Code
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -1534,7 +1621,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

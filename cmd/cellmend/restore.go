@@ -136,6 +136,9 @@ func describePrepared(w io.Writer, s *upkeep.ShardRestore) {
 	if len(s.RevokedLogins) > 0 {
 		fmt.Fprintf(w, "%s keeps the present passwords of these roles, and gives no login to those that now have none: %q\n", s.Shard, s.RevokedLogins)
 	}
+	if len(s.LostCells) > 0 {
+		fmt.Fprintf(w, "%s goes on without any observer in the cells whose stores do not answer: %s\n", s.Shard, strings.Join(s.LostCells, ", "))
+	}
 	if len(s.ReturningLogins) > 0 {
 		fmt.Fprintf(w, "%s will admit these roles again with their revoked passwords, since no other superuser could log in: %q\n", s.Shard, s.ReturningLogins)
 	}

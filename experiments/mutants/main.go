@@ -27,16 +27,17 @@ import (
 
 func main() {
 	seeds := flag.Int("seeds", 5000, "generated scenarios to run on each mutant")
+	from := flag.Uint64("from", 1, "the first seed")
 	workers := flag.Int("workers", runtime.GOMAXPROCS(0), "scenarios to run at once")
 	only := flag.String("only", "", "comma-separated names of the mutants to run; all by default")
 	keep := flag.String("keep", "", "a directory in which to keep each mutant's cellmend, to replay its seeds")
 	flag.Parse()
-	if err := run(*seeds, *workers, *only, *keep); err != nil {
+	if err := run(*from, *seeds, *workers, *only, *keep); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func run(seeds, workers int, only, dir string) (err error) {
+func run(from uint64, seeds, workers int, only, dir string) (err error) {
 	if dir == "" {
 		if dir, err = os.MkdirTemp("", "mutants"); err != nil {
 			return err
@@ -49,7 +50,7 @@ func run(seeds, workers int, only, dir string) (err error) {
 		if only != "" && !slices.Contains(strings.Split(only, ","), m.name) {
 			continue
 		}
-		summary, tests, err := m.try(filepath.Join(dir, m.name), seeds, workers)
+		summary, tests, err := m.try(filepath.Join(dir, m.name), from, seeds, workers)
 		if err != nil {
 			return fmt.Errorf("%s: %w", m.name, err)
 		}
@@ -116,7 +117,7 @@ func (m mutant) writeOverlay(dir string) (string, error) {
 }
 
 // try runs generated scenarios and scripted tests on the mutant.
-func (m mutant) try(dir string, seeds, workers int) (summary sim.Summary, tests []string, err error) {
+func (m mutant) try(dir string, from uint64, seeds, workers int) (summary sim.Summary, tests []string, err error) {
 	overlay, err := m.writeOverlay(dir)
 	if err != nil {
 		return summary, nil, err
@@ -125,7 +126,7 @@ func (m mutant) try(dir string, seeds, workers int) (summary sim.Summary, tests 
 	if out, err := exec.Command("go", "build", overlay, "-o", program, "./cmd/cellmend-lab").CombinedOutput(); err != nil {
 		return summary, nil, fmt.Errorf("%w: %s", err, out)
 	}
-	out, err := verdict(program, "simulate", "--json", fmt.Sprint("--seeds=", seeds), fmt.Sprint("--workers=", workers))
+	out, err := verdict(program, "simulate", "--json", fmt.Sprint("--from=", from), fmt.Sprint("--seeds=", seeds), fmt.Sprint("--workers=", workers))
 	if err == nil {
 		err = json.Unmarshal(out, &summary)
 	}

@@ -137,6 +137,19 @@ func mutants() []mutant {
 		{"stay-at-site", "the bar on a move back that no operator asked for", []edit{
 			{"internal/shard/site.go", "return r.GetSite() != nil && !In(", "return false && !In("},
 		}},
+		{"shown-log", "the keeping of the longest log that a waiver's operator was shown", []edit{
+			{"internal/repair/waiver.go", " Keep: shard.PositionOf(w.GetKeep()),", ""},
+		}},
+		{"shown-lossless", "the second look at a promotion that was shown as losing nothing", []edit{
+			{"internal/agent/site.go", "if request.GetLossless() && ", "if false && "},
+			{"internal/repair/waiver.go", "if w != nil && w.Lossless {", "if false {"},
+		}},
+		{"restore-consent", "the refusal of the archive's end while a replica has more", []edit{
+			{"internal/repair/restore.go", "case order.GetPoint().Latest():", "case false:"},
+		}},
+		{"restore-break", "the note of a restore that a later term change finishes", []edit{
+			{"internal/shard/breaks.go", "if last > LastBreak(old) &&", "if false &&"},
+		}},
 		{"seal", "the reopening by the restore command; agents may still notice", []edit{unsealed}},
 		{"reopening", "all reopening of a restored store", []edit{
 			unsealed,

@@ -6,6 +6,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/repair"
 	"cellmend/internal/shard"
+	"cellmend/internal/store"
 )
 
 // RestoreShard puts the data that a shard's members have prepared in the place of the shard's, whatever the holds and mode.
@@ -15,13 +16,16 @@ func (a *Agent) RestoreShard(request *api.RestoreRequest, by string) (*api.Repai
 		return nil, err
 	}
 	var registered []*api.Registration
-	if request.GetLost() {
-		registered, _ = a.Global.Registered(name) // a cell whose store is down has no replica to offer
+	var unlisted []string
+	if request.GetLost() || point.Latest() {
+		var err error
+		registered, err = a.Global.Registered(name)
+		unlisted = store.UnlistedCells(err)
 	}
 	seen := a.inspector.inspectAll(name, a.Timing.Answer(), repair.Members(registered)...)
 	seen.Registered = slices.Concat(seen.Registered, registered)
 	entry := &api.Repair{Fault: shard.RestoreCause, Scope: api.Scope_SCOPE_SHARD, Shard: name, By: by, Detail: "to " + point.Words()}
 	return entry, a.ledger.record(entry, func() error {
-		return a.Restore(entry, a.planner(seen), a.attempt(seen), request)
+		return a.Restore(entry, a.planner(seen), a.attempt(seen), request, unlisted...)
 	})
 }

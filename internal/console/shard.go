@@ -73,6 +73,9 @@ func (c *Console) wholeShard(request *api.ShardRequest) (*api.ShardReport, error
 			report.Conditions = append(report.Conditions, &api.Glance{Shard: name, Replica: r.id, Host: r.host, Condition: r.condition, Term: r.term, Build: r.build})
 		}
 	}
+	if request.GetWithRegistered() {
+		c.addRegistered(report)
+	}
 	return report, nil
 }
 

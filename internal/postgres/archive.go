@@ -3,9 +3,9 @@ package postgres
 import (
 	"context"
 
-	"cellmend/api"
 	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/wal"
+	"cellmend/internal/shard"
 )
 
 // archivedReplica is the engine as its archive sees it.
@@ -31,9 +31,7 @@ func (r archivedReplica) Await(ctx context.Context, done func(archive.Log) bool)
 func (r archivedReplica) HoldLog() (release func()) { return r.e.holdLog() }
 
 func (r archivedReplica) Forked(begin wal.LSN) bool {
-	var record *api.Record
-	_ = r.e.opts.Sched.Enter(func() { record = r.e.gate.Status().GetRecord() }) // it fails only once the replica stops
-	return r.e.look().position(begin).Term < record.GetLossyTerm()
+	return r.e.look().position(begin).Term < shard.LastBreak(r.e.newestRecord())
 }
 
 func (r archivedReplica) CheckSync(err error) error { return r.e.checkSync(err) }

@@ -63,6 +63,8 @@ type node struct {
 	cause atomic.Pointer[string]
 	// lossyTerm is that of its record.
 	lossyTerm atomic.Uint64
+	// record, if it is set, is its whole record instead.
+	record atomic.Pointer[api.Record]
 	// used is how much of a roomy disk is taken.
 	used atomic.Uint64
 	// checkpoints counts those that a session has asked of its servers, once each has begun.
@@ -99,7 +101,8 @@ type openGate struct{ node *node }
 func (openGate) Changed() {}
 
 func (g openGate) Status() *api.Status {
-	return &api.Status{Proven: true, HaltedMicros: g.node.halted.Load(), Record: &api.Record{LossyTerm: g.node.lossyTerm.Load(), Cause: *cmp.Or(g.node.cause.Load(), new(string))}}
+	record := &api.Record{Breaks: []*api.Break{{Term: g.node.lossyTerm.Load()}}, Cause: *cmp.Or(g.node.cause.Load(), new(string))}
+	return &api.Status{Proven: true, HaltedMicros: g.node.halted.Load(), Record: cmp.Or(g.node.record.Load(), record)}
 }
 
 func (g openGate) Horizon() engine.Horizon {

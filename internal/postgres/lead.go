@@ -21,7 +21,7 @@ func (e *Engine) Lead(term uint64) error {
 		if p.from.ledger == nil || p.from.Led != suspended || p.from.Data != sound {
 			return errors.New("it has no data that is ready")
 		}
-		p.lossy = p.from.position(p.from.end).Term < record.GetLossyTerm()
+		p.lossy = p.from.position(p.from.end).Term < shard.LastBreak(record)
 		ctx, cancel := sched.WhileAdvancing(e.life, e.t.Lead(), p.progress)
 		defer cancel()
 		open := p.promote

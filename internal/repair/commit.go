@@ -31,9 +31,7 @@ func (c *termChange) commit(next *api.Record, synced Answers) error {
 	if c.plan.Waiver.endsPlaces() {
 		shard.NoteFork(next, synced.longest())
 	}
-	if w := c.plan.Waiver; w != nil && !w.Lossless && (c.plan.promotes() || !c.seen.HoldEveryWrite(c.plan.Record, c.lock.Reopened())) {
-		next.LossyTerm = next.GetTerm()
-	}
+	shard.NoteBreaks(c.plan.Record, next, synced[next.GetPrimary()], c.lossless())
 	if !c.lock.Held() {
 		return ErrLeaseLost
 	}
@@ -42,4 +40,15 @@ func (c *termChange) commit(next *api.Record, synced Answers) error {
 	}
 	c.Directory.Learn(next)
 	return nil
+}
+
+// lossless reports whether the new term is known to begin with every acknowledged write.
+func (c *termChange) lossless() bool {
+	switch w := c.plan.Waiver; {
+	case c.plan.Cause == shard.RestoreCause:
+		return false
+	case w == nil || w.Lossless:
+		return true
+	}
+	return !c.plan.promotes() && c.seen.HoldEveryWrite(c.plan.Record, c.lock.Reopened())
 }

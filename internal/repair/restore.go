@@ -23,8 +23,9 @@ type restore struct {
 	// order is what each member is sent, but for its token. ready says which of them have prepared that data.
 	order *api.InstallRequest
 	ready map[string]bool
-	// registered lists the shard's replicas, members or not.
+	// registered lists the shard's replicas, members or not, but for any in the unlisted cells.
 	registered []*api.Member
+	unlisted   []string
 	// clocks says how far each member's database is ahead of this agent's clock.
 	clocks map[string]time.Duration
 }
@@ -51,17 +52,17 @@ func (p Planner) restore(order *api.RestoreRequest) *Plan {
 	return plan
 }
 
-// Restore puts the data that a shard's members have prepared in the place of the shard's.
-func (t *Tools) Restore(entry *api.Repair, p Planner, try Attempt, order *api.RestoreRequest) error {
+// Restore puts the data that a shard's members have prepared in the place of the shard's. The stores of the unlisted cells did not list its replicas.
+func (t *Tools) Restore(entry *api.Repair, p Planner, try Attempt, order *api.RestoreRequest, unlisted ...string) error {
 	r := &restore{termChange: &termChange{Tools: t, Attempt: try, plan: *p.restore(order), watch: t.stopwatch(entry), seen: p.Answers}}
-	entry.OldPrimary, r.registered = p.Record.GetPrimary(), Members(p.Registered)
+	entry.OldPrimary, r.registered, r.unlisted = p.Record.GetPrimary(), Members(p.Registered), unlisted
 	// A waived member keeps its place unless a replacement takes that. It is then retired if it returns, with its data.
 	for _, reg := range p.Registered {
 		if m := reg.GetMember(); r.plan.joins(m) && len(Without(r.plan.Involved(), m.GetId())) < len(r.plan.Involved()) {
 			r.placeless = append(r.placeless, reg.GetReplaces())
 		}
 	}
-	if err := r.checkPrepared(order.GetPoint(), order.GetLastRestore()); err != nil {
+	if err := r.checkPrepared(order); err != nil {
 		return refuseRestore(err)
 	}
 	answers := maps.Clone(p.Answers)
@@ -109,7 +110,7 @@ func (r *restore) checkConsent(order *api.RestoreRequest, answers Answers) error
 	case shown != nil && shown.GetTerm() != record.GetTerm() && tookPart:
 		return errors.New("a member that was taken for lost has since taken part in a new term")
 	case order.GetPoint().Latest():
-		return cmp.Or(shard.CheckNoneHasMore(answers, r.order.GetPrepared()), shard.CheckAllSeen(record, r.registered, answers, givenUp))
+		return cmp.Or(shard.CheckNoneHasMore(answers, r.order.GetPrepared()), shard.CheckAllSeen(record, r.registered, r.unlisted, answers, givenUp))
 	case slices.Contains(waived, record.GetPrimary()):
 		return shard.CheckPrimaryGone(record, answers)
 	}
@@ -117,7 +118,7 @@ func (r *restore) checkConsent(order *api.RestoreRequest, answers Answers) error
 }
 
 // checkPrepared is step 0. Of the members that are ready, the one with the highest log knows most of the old history, so its lineage is used.
-func (r *restore) checkPrepared(point *api.RestorePoint, lastRestore uint64) error {
+func (r *restore) checkPrepared(order *api.RestoreRequest) error {
 	if blocked := r.askEveryone(r.Timing.Answer()); blocked != nil {
 		return blocked
 	}
@@ -130,13 +131,14 @@ func (r *restore) checkPrepared(point *api.RestorePoint, lastRestore uint64) err
 	if i := slices.IndexFunc(members, func(m *api.Member) bool { return r.seen[m.GetId()].GetBackups() == nil }); i >= 0 {
 		return fmt.Errorf("the program of %s knows no restores", members[i].GetId())
 	}
-	if len(members) > 0 && r.seen[members[0].GetId()].GetBackups().GetRestored().GetTerm() != lastRestore {
+	if len(members) > 0 && r.seen[members[0].GetId()].GetBackups().GetRestored().GetTerm() != order.GetLastRestore() {
 		return errors.New("the shard has been restored meanwhile")
 	}
 	preparations := r.askPreparations(members)
 	for _, m := range members {
 		said := preparations[m.GetId()]
-		if said.GetPrepared().GetPoint().GetUnixMicros() != point.GetUnixMicros() {
+		otherData := order.GetData() != nil && !order.GetData().Same(said.GetPrepared())
+		if otherData || said.GetPrepared().GetPoint().GetUnixMicros() != order.GetPoint().GetUnixMicros() {
 			continue
 		}
 		r.order, r.ready = &api.InstallRequest{Prepared: said.GetPrepared(), Lineage: said.GetLineage()}, map[string]bool{}

@@ -27,6 +27,8 @@ type restoringFleet struct {
 	atFence func(*api.Status)
 	// epoch is the global store's, which lists the scene's members and an observer, d1.
 	epoch uint64
+	// unlisted names the cells whose stores are silent.
+	unlisted []string
 	// fails has the requests that are refused, each as "replica method".
 	fails []string
 	// installed names the replicas that have taken the data.
@@ -108,6 +110,9 @@ func TestARestoreReplacesNoLogUntilEveryWriteQuorumIsFenced(t *testing.T) {
 		"the primary has none":  {func(f *restoringFleet) { delete(f.prepared, "a1") }, "[a1 b1 c1] [b1 c1] leads", "<nil>"},
 		"too few are ready":     {func(f *restoringFleet) { f.prepared = map[string]uint64{"a1": 3} }, "[] []", "Nothing was changed"},
 		"one is of 0.3":         {func(f *restoringFleet) { f.scene.Answers["c1"].Backups = nil }, "[] []", "knows no restores"},
+		"another command has prepared less since": {
+			func(f *restoringFleet) { toLatest(f); f.order.Data = &api.Prepared{Index: 4} }, "[] []", "Nothing was changed",
+		},
 		"too few take the fence": {
 			func(f *restoringFleet) { f.fails = []string{"a1 FenceRequest", "b1 FenceRequest"} }, "[c1] []", "completed the fence",
 		},
@@ -170,6 +175,11 @@ func TestARestoreReplacesNoLogUntilEveryWriteQuorumIsFenced(t *testing.T) {
 			f.scene.Registered, _ = f.Registered("")
 			f.order.Lost, f.order.Shown = true, &api.Waiver{Term: 1, Replicas: []string{"d1"}}
 		}, "[a1 b1 c1] [a1 b1 c1] leads", "<nil>"},
+		"a silent cell may have an observer": {func(f *restoringFleet) { toLatest(f); f.unlisted = []string{"d"} }, "[] []", "cell d does not answer"},
+		"a silent cell is given up": {func(f *restoringFleet) {
+			toLatest(f)
+			f.unlisted, f.order.Lost, f.order.Shown = []string{"d"}, true, &api.Waiver{Term: 1, Replicas: []string{"d"}}
+		}, "[a1 b1 c1] [a1 b1 c1] leads", "<nil>"},
 		"a silent member is given up for the archive": {func(f *restoringFleet) {
 			toLatest(f)
 			delete(f.scene.Answers, "c1")
@@ -217,7 +227,9 @@ func runRestore(t *testing.T, arrange func(*restoringFleet)) (f *restoringFleet,
 	turns := sched.NewReal()
 	defer turns.Stop()
 	tools := &repair.Tools{Sched: turns, Net: f, Directory: noSpecs{}, Global: f, Timing: f.scene.Timing}
-	if stopped := turns.Enter(func() { err = tools.Restore(new(api.Repair), *f.scene.Planner, repair.Attempt{}, f.order) }); stopped != nil {
+	if stopped := turns.Enter(func() {
+		err = tools.Restore(new(api.Repair), *f.scene.Planner, repair.Attempt{}, f.order, f.unlisted...)
+	}); stopped != nil {
 		t.Fatal(stopped)
 	}
 	return f, err

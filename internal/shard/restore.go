@@ -26,14 +26,20 @@ func CheckPrimaryGone(record *api.Record, answers map[string]*api.Status) error 
 }
 
 // CheckAllSeen fails if a member or another known replica may have writes, or be taking them, that the answers do not show.
-// The operator has given up the waived ones.
-func CheckAllSeen(record *api.Record, known []*api.Member, answers map[string]*api.Status, waived []string) error {
+// So may any in the cells whose replicas are unlisted. The operator has given up the waived replicas and cells.
+func CheckAllSeen(record *api.Record, known []*api.Member, unlisted []string, answers map[string]*api.Status, waived []string) error {
 	if err := CheckPrimaryGone(record, answers); err != nil {
 		return err
 	}
 	for _, m := range slices.Concat(record.GetCohort(), known) {
 		if id := m.GetId(); answers[id] == nil && !slices.Contains(waived, id) {
 			return fmt.Errorf("%s does not answer, and may have more than the archive does. If it is gone for good, add --lost", id)
+		}
+	}
+	for _, cell := range unlisted {
+		if !slices.Contains(waived, cell) {
+			return fmt.Errorf("the store of cell %s does not answer, and an observer there may have more than the archive does. "+
+				"If it has none, or is gone for good, add --lost", cell)
 		}
 	}
 	return nil

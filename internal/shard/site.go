@@ -16,9 +16,15 @@ const (
 const maxForks = 8
 
 // NoteFork notes, in a record that is about to be committed, that its history goes on from a position and has nothing later.
+// The oldest two are merged if need be, into one that abandons every log which either did.
 func NoteFork(next *api.Record, from Position) {
-	earlier := next.GetForks()[max(len(next.GetForks())+1-maxForks, 0):]
-	next.Forks = append(slices.Clip(earlier), &api.Fork{Term: next.GetTerm(), From: from.Proto()})
+	forks := append(slices.Clone(next.GetForks()), &api.Fork{Term: next.GetTerm(), From: from.Proto()})
+	for ; len(forks) > maxForks; forks = forks[1:] {
+		if PositionOf(forks[0].GetFrom()).Before(PositionOf(forks[1].GetFrom())) {
+			forks[1] = &api.Fork{Term: forks[1].GetTerm(), From: forks[0].GetFrom()}
+		}
+	}
+	next.Forks = forks
 }
 
 // Abandoned returns the fork at which the shard left a log that ends at a position, or nil if there is none.

@@ -34,6 +34,14 @@ func (u *Unlisted) Error() string { return u.Unwrap().Error() }
 // Unwrap returns the stores' own errors.
 func (u *Unlisted) Unwrap() error { return cmp.Or(u.cause, ErrUnavailable) }
 
+// UnlistedCells returns the cells that an error from Registered names.
+func UnlistedCells(err error) []string {
+	if some, ok := errors.AsType[*Unlisted](err); ok {
+		return some.Cells
+	}
+	return nil
+}
+
 // Directory is what one agent knows of the fleet, merged from its cell's store,
 // the global store and replicas. It lists each store once and then watches,
 // keeps the cell's mirror up to date, and reopens a global store that went

@@ -22,6 +22,11 @@ func (c *Client) Shard(ctx context.Context, name string) (*api.ShardReport, erro
 	return report[api.ShardReport](ctx, c, &api.ShardRequest{Name: name})
 }
 
+// ShardWithRegistered is Shard, but misses no replica that a cell's store lists.
+func (c *Client) ShardWithRegistered(ctx context.Context, name string) (*api.ShardReport, error) {
+	return report[api.ShardReport](ctx, c, &api.ShardRequest{Name: name, WithRegistered: true})
+}
+
 // IfLost says what would stop without a cell or a host.
 func (c *Client) IfLost(ctx context.Context, scope string) (*api.Loss, error) {
 	return report[api.Loss](ctx, c, &api.LossRequest{Scope: scope})

@@ -49,6 +49,8 @@ type ShardRestore struct {
 	LoginsCompared  bool     `json:"loginsCompared"`
 	// Lost names the replicas that are taken to be gone for good.
 	Lost []string `json:"lost,omitempty"`
+	// LostCells names the cells whose stores do not answer, so that any observer there is given up too.
+	LostCells []string `json:"lostCells,omitempty"`
 
 	// lastRestore is the term of the restore that began the history which is to be replaced, or 0.
 	lastRestore uint64
@@ -84,27 +86,43 @@ func (r *Restoring) prepareShard(ctx context.Context, name string) (*ShardRestor
 	var report *api.ShardReport
 	err := r.awaitShard(ctx, name, func(now *api.ShardReport) error {
 		report, s.lastRestore = now, restoredOf(now).GetTerm()
-		// No agent can finish a restore that needs a waiver.
-		unfinished := r.Lost && s.lastRestore > now.GetInspection().GetRecord().GetTerm()
+		// No agent can finish a restore that needs a waiver, or whose members had lost their data.
+		stuck := r.Lost || awaitsLostData(now.GetInspection())
+		unfinished := stuck && s.lastRestore > now.GetInspection().GetRecord().GetTerm()
 		s.Already = r.isOwn(restoredOf(now)) && !r.Again && !unfinished
 		if s.Already && serving(now) == nil {
 			return waitFor("%s to serve the data of an earlier run: see `cellmend explain %[1]s`, or add --again", name)
 		}
 		return nil
 	})
-	switch s.Restored = s.Already && err == nil; {
-	case err != nil || s.Already:
+	if s.Restored = s.Already && err == nil; err != nil || s.Already {
 		return s, err
-	case r.Point.Latest() && serving(report) != nil:
-		return s, shard.ErrTakesWrites
+	}
+	if err := r.awaitEveryReplica(ctx, name, func(whole *api.ShardReport) error { report = whole; return nil }); err != nil {
+		return s, err
 	}
 	if r.Lost {
-		s.noteLost(report.GetInspection())
+		s.noteLost(report)
+	}
+	r.archive(ctx, name)
+	return s, r.prepareChecked(ctx, s, report)
+}
+
+// prepareChecked is prepare, with the checks that a restore to the end of the archive needs.
+func (r *Restoring) prepareChecked(ctx context.Context, s *ShardRestore, report *api.ShardReport) error {
+	if r.Point.Latest() && serving(report) != nil {
+		return shard.ErrTakesWrites
 	}
 	if err := r.prepare(ctx, s, report); err != nil || !r.Point.Latest() {
-		return s, err
+		return err
 	}
-	return s, r.checkLatest(ctx, s)
+	return r.checkLatest(ctx, s)
+}
+
+// awaitsLostData reports whether a failover waits only for replicas that answer, and can't vouch for their logs.
+func awaitsLostData(seen *api.Inspection) bool {
+	answers := answersOf(seen)
+	return len(seen.GetAwaited()) > 0 && !slices.ContainsFunc(seen.GetAwaited(), func(id string) bool { return answers[id] == nil })
 }
 
 func answersOf(seen *api.Inspection) map[string]*api.Status {
@@ -123,25 +141,39 @@ func replicasOf(seen *api.Inspection) (replicas []*api.Member) {
 }
 
 // noteLost fixes the replicas that the operator is asked to give up, so that one which falls silent later keeps its place.
-func (s *ShardRestore) noteLost(seen *api.Inspection) {
+func (s *ShardRestore) noteLost(report *api.ShardReport) {
+	seen := report.GetInspection()
 	answers := answersOf(seen)
 	for _, m := range replicasOf(seen) {
 		if answers[m.GetId()] == nil {
 			s.Lost = append(s.Lost, m.GetId())
 		}
 	}
-	s.shown = &api.Waiver{Term: seen.GetRecord().GetTerm(), Replicas: s.Lost}
+	s.LostCells = report.GetUnlistedCells()
+	s.shown = &api.Waiver{Term: seen.GetRecord().GetTerm(), Replicas: slices.Concat(s.Lost, s.LostCells)}
+}
+
+// awaitEveryReplica is awaitShard, with a report that leaves no observer out.
+func (r *Restoring) awaitEveryReplica(ctx context.Context, name string, test func(*api.ShardReport) error) error {
+	return r.await(ctx, func() error {
+		report, err := r.Client.ShardWithRegistered(ctx, name)
+		if err != nil {
+			return waitFor("a report on %s (%v)", name, err)
+		}
+		return test(report)
+	})
 }
 
 // checkLatest spares the operator a question whose answer the agent would refuse. It gives a member that is restarting some time.
 func (r *Restoring) checkLatest(ctx context.Context, s *ShardRestore) error {
 	began := time.Now()
-	return r.awaitShard(ctx, s.Shard, func(report *api.ShardReport) error {
-		answers := answersOf(report.GetInspection())
+	return r.awaitEveryReplica(ctx, s.Shard, func(report *api.ShardReport) error {
+		seen := report.GetInspection()
+		answers := answersOf(seen)
 		if err := shard.CheckNoneHasMore(answers, s.data); err != nil {
 			return err
 		}
-		err := shard.CheckAllSeen(report.GetInspection().GetRecord(), replicasOf(report.GetInspection()), answers, s.Lost)
+		err := shard.CheckAllSeen(seen.GetRecord(), replicasOf(seen), report.GetUnlistedCells(), answers, s.shown.GetReplicas())
 		if err != nil && time.Since(began) < failoverTime {
 			return waitFor("every replica of %s: %v", s.Shard, err)
 		}
@@ -150,7 +182,11 @@ func (r *Restoring) checkLatest(ctx context.Context, s *ShardRestore) error {
 }
 
 // archive has the primary put all that it has committed in the archive, and outlasts a failover. If it fails, the archive may still have enough.
+// A restore to the end of the archive is for a shard with no primary to ask.
 func (r *Restoring) archive(ctx context.Context, name string) {
+	if r.Point.Latest() {
+		return
+	}
 	began := time.Now()
 	err := r.awaitShard(ctx, name, func(report *api.ShardReport) error {
 		err := errors.New("it has no primary. If it gets one, run this again")
@@ -194,9 +230,6 @@ func (r *Restoring) prepare(ctx context.Context, s *ShardRestore, report *api.Sh
 	}
 	if len(record.GetCohort()) <= shard.K(record) {
 		return errors.New("too few of its replicas answer: wait for the lost ones to be replaced, or run `cellmend replace` for each")
-	}
-	if !r.Point.Latest() {
-		r.archive(ctx, s.Shard)
 	}
 	request := &api.RestoreStepRequest{Step: api.RestoreStep_RESTORE_STEP_PREPARE, Id: rand.Uint64(), Point: r.Point}
 	return r.await(ctx, func() error {
@@ -293,26 +326,36 @@ func (r *Restoring) Commit(ctx context.Context, prepared []*ShardRestore) error 
 func (r *Restoring) commit(ctx context.Context, s *ShardRestore) error {
 	var failure error
 	for range restoreTries {
-		// Consent may have taken long. This archives the writes made meanwhile, so that a later restore can bring them back.
-		var report *api.ShardReport
-		err := r.awaitShard(ctx, s.Shard, func(now *api.ShardReport) error { report = now; return nil })
-		if err == nil && r.Point.Latest() {
-			err = r.checkLatest(ctx, s)
-		} else if err == nil {
-			err = r.prepare(ctx, s, report)
-		}
-		if err != nil {
+		if err := r.prepareAgain(ctx, s); err != nil {
 			return err
 		}
 		r.say("%s is being fenced and restored", s.Shard)
 		_, failure = r.Client.Restore(ctx, &api.RestoreRequest{
-			Shard: s.Shard, Point: r.Point, LastRestore: s.lastRestore, Lost: r.Lost, Shown: s.shown,
+			Shard: s.Shard, Point: r.Point, LastRestore: s.lastRestore, Lost: r.Lost, Shown: s.shown, Data: s.data,
 		})
 		if err := r.awaitOutcome(ctx, s); err != nil || s.Restored {
 			return err
 		}
 	}
 	return fmt.Errorf("it is not restored: %w", cmp.Or(failure, errors.New("the replicas that took the restored data failed")))
+}
+
+// prepareAgain allows for the time that consent took. It archives the writes made meanwhile, so that a later restore can bring them back,
+// and takes in whatever has been added to the end of the archive. It fails if that leaves less than the operator was shown.
+func (r *Restoring) prepareAgain(ctx context.Context, s *ShardRestore) error {
+	var report *api.ShardReport
+	if err := r.awaitShard(ctx, s.Shard, func(now *api.ShardReport) error { report = now; return nil }); err != nil {
+		return err
+	}
+	shown := s.data
+	if err := r.prepareChecked(ctx, s, report); err != nil {
+		return err
+	}
+	if s.data.GetLastCommitUnixMicros() < shown.GetLastCommitUnixMicros() {
+		return errors.New("its archive now gives less than was shown")
+	}
+	r.archive(ctx, s.Shard) // last, since a member that was away may have taken long to prepare
+	return nil
 }
 
 func (r *Restoring) awaitOutcome(ctx context.Context, s *ShardRestore) error {

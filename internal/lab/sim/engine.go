@@ -23,6 +23,8 @@ type watchedEngine struct {
 	damage string
 	// promotion is how long it takes to open a term.
 	promotion time.Duration
+	// prepared is the restore whose data this run has ready, or nil.
+	prepared *restoration
 }
 
 func (e *watchedEngine) State() engine.State {
@@ -42,6 +44,9 @@ func (e *watchedEngine) State() engine.State {
 func (e *watchedEngine) Features() engine.Features {
 	features := e.DB.Features()
 	features.FileKeeper = e
+	if e.replica.shard.shape.Breaks {
+		features.BackupKeeper = backupKeeper{e}
+	}
 	return features
 }
 

@@ -44,6 +44,9 @@ type judge struct {
 	// onDisk has the highest index that a replica has synced of a term.
 	onDisk  map[replicaTerm]uint64
 	waivers []waiver
+	// showings are what operators saw before their waivers, and restorations has the restore that made each term's log.
+	showings     []showing
+	restorations map[uint64]*restoration
 	// lastCommit is when a primary last acknowledged something new.
 	// servingSince is when the latest term to acknowledge anything first did.
 	lastCommit, servingSince time.Duration
@@ -67,7 +70,8 @@ type replicaTerm struct {
 func newJudge(sh *simShard) *judge {
 	return &judge{
 		verdict: sh.verdict, shard: sh, fencing: map[string]bool{}, firstFollowed: map[string]time.Time{},
-		reservedAt: map[uint64]time.Duration{}, bootedAt: map[uint64]time.Duration{}, startingAt: map[uint64]time.Duration{},
+		restorations: map[uint64]*restoration{},
+		reservedAt:   map[uint64]time.Duration{}, bootedAt: map[uint64]time.Duration{}, startingAt: map[uint64]time.Duration{},
 		holders: map[uint64]string{}, accepted: map[string]*api.Token{}, atHost: map[string]*api.Token{}, onDisk: map[replicaTerm]uint64{},
 	}
 }
@@ -186,7 +190,7 @@ func (j *judge) wroteRecord(record *api.Record, held uint64) {
 	}
 	switch record.GetCause() {
 	case shard.PromotedCause:
-		j.promoted(record)
+		j.promoted(before, record)
 	case shard.WaivedCause:
 		j.waived(before, record)
 	}
@@ -348,7 +352,7 @@ func (j *judge) followed(line *api.Trace) {
 	j.firstFollowed[id] = cmp.Or(j.firstFollowed[id], j.world.Now())
 	for _, c := range j.commits {
 		// A lost region follows its own primaries until it hears of the promotion.
-		unheard := len(c.record.GetForks()) > len(j.recordOf(term).GetForks())
+		unheard := len(c.record.GetForks()) > len(j.recordOf(term).GetForks()) && shard.Member(c.record, id) == nil
 		if !unheard && c.record.GetTerm() > term && c.at.UnixNano() < line.GetAskedUnixNs() {
 			j.fail(P3, "%s was pointed at %s of term %s, after term %s was committed", id, line.GetPrimary(), shard.FormatTerm(term), shard.FormatTerm(c.record.GetTerm()))
 		}
@@ -416,6 +420,7 @@ func (j *judge) opened(o opening) {
 		j.fail(P5, "term %s was opened twice", shard.FormatTerm(o.term))
 	}
 	j.openings = append(j.openings, o)
+	j.openedRestored(j.restoreBefore(o.term))
 	for _, p := range j.committed {
 		j.mustHold(o, p)
 	}
@@ -426,7 +431,7 @@ func (j *judge) mustHold(o opening, p shard.Position) {
 		return
 	}
 	j.reached(WritesLost)
-	if j.recordOf(o.term).GetLossyTerm() <= p.Term && j.owed(p, o.term) != p {
+	if shard.LastBreak(j.recordOf(o.term)) <= p.Term && j.owed(p, o.term) != p {
 		j.fail(P5, "entry %v was given up, and the record of term %s does not say that any may have been", p, shard.FormatTerm(o.term))
 	}
 	if p = j.owed(p, o.term); p.Index > 0 && !o.holds(p) {

@@ -108,7 +108,9 @@ func Run(s Scenario, verbose bool) Result {
 		for _, sh := range f.shards[1:] {
 			sh.load.start(requestEvery)
 		}
-		f.startOracles()
+		if !s.Shape.Breaks {
+			f.startOracles()
+		}
 		for _, e := range s.Events {
 			if e.At < s.Storm {
 				first.schedule(e)

@@ -122,8 +122,8 @@ func (sh *simShard) loseRegionOnce(s Scenario) {
 
 func (d *disaster) atHome(c *cell) bool { return slices.Contains(d.home.GetCells(), c.name) }
 
-func (d *disaster) agentsIn(region *api.Region) []*agentNode {
-	return slices.DeleteFunc(slices.Clone(d.agents), func(a *agentNode) bool { return !slices.Contains(region.GetCells(), a.cell.name) })
+func (f *fleet) agentsIn(region *api.Region) []*agentNode {
+	return slices.DeleteFunc(slices.Clone(f.agents), func(a *agentNode) bool { return !slices.Contains(region.GetCells(), a.cell.name) })
 }
 
 func (d *disaster) restartAgents(region *api.Region) {
@@ -219,17 +219,21 @@ func (d *disaster) insist(region *api.Region, what string, done func() bool, run
 func (d *disaster) promote() bool {
 	promoted := func() bool { return d.judge.newest().GetSite() != nil && d.primary().status().GetServing() }
 	return d.insist(d.site, "been promoted", promoted, func(a *agent.Agent) (*api.Repair, error) {
-		return promoteSite(a, d.site, d.home)
+		return d.promoteSite(a, d.site, d.home, 0)
 	})
 }
 
 // promoteSite does what `cellmend region promote` does for the first shard.
-func promoteSite(a *agent.Agent, site, lost *api.Region) (*api.Repair, error) {
+func (sh *simShard) promoteSite(a *agent.Agent, site, lost *api.Region, thought time.Duration) (*api.Repair, error) {
 	survey, err := a.Sites().Survey(&api.SiteRequest{Site: site, Lost: lost})
 	if err != nil || len(survey.GetShards()) == 0 || survey.GetShards()[0].GetState() != api.SiteState_SITE_STATE_PROMOTABLE {
 		return nil, fmt.Errorf("the survey found %v", survey)
 	}
 	shown := survey.GetShards()[0]
+	sh.judge.show(a, showing{cause: shard.PromotedCause, waiver: shown.GetWaiver(), lossless: shown.GetLossless()})
+	if thought > 0 {
+		a.Sched.Sleep(thought)
+	}
 	request := &api.PromoteRequest{Shard: firstShard, Site: site, Lost: lost, Waiver: shown.GetWaiver(), Lossless: shown.GetLossless()}
 	if request.Era, err = a.Global.BeginEra(); err != nil {
 		return nil, err
@@ -238,9 +242,9 @@ func promoteSite(a *agent.Agent, site, lost *api.Region) (*api.Repair, error) {
 }
 
 // promoted notes what a promotion does not excuse: whatever is on the disk of a member of the new cohort.
-func (j *judge) promoted(record *api.Record) {
+func (j *judge) promoted(old, record *api.Record) {
 	j.reached(SitePromoted)
-	j.excuseAllBut(record, func(id string) bool { return shard.Member(record, id) != nil })
+	j.excuseAllBut(old, record, func(id string) bool { return shard.Member(record, id) != nil })
 }
 
 // goOnApart has a region that is only cut off make its history as hard to beat as it can.

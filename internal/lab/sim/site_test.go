@@ -86,7 +86,7 @@ func TestAQuorumOverTwoRegionsIsPromotedWithNoLoss(t *testing.T) {
 				s.putRegionsApart()
 				s.hitFor(PowerOffRegion, lost.GetName()+"1", 0, 10*time.Second)
 				operator := s.replica(site.GetName() + "1").machine.cell.agents[0]
-				operator.command(func(a *agent.Agent) (*api.Repair, error) { return promoteSite(a, site, lost) })
+				operator.command(func(a *agent.Agent) (*api.Repair, error) { return s.promoteSite(a, site, lost, 0) })
 				s.until(5*time.Second, "the promotion", s.servesAfter(s.term()))
 				s.run(repairWithin)
 				operator.command(func(a *agent.Agent) (*api.Repair, error) { return a.Sites().MoveBack(firstShard, operatorName) })
@@ -111,7 +111,7 @@ func TestAnAbandonedLogIsNotTakenThoughItIsTheLongest(t *testing.T) {
 			_, announces := p.Request.(*api.MendRequest)
 			return nil, announces && s.judge.newest().GetCause() == shard.PromotedCause
 		})
-		d.agentsIn(d.site)[0].command(func(a *agent.Agent) (*api.Repair, error) { return promoteSite(a, d.site, d.home) })
+		d.agentsIn(d.site)[0].command(func(a *agent.Agent) (*api.Repair, error) { return s.promoteSite(a, d.site, d.home, 0) })
 		s.until(5*time.Second, "the promotion", func() bool { return s.judge.newest().GetSite() != nil })
 		heal()
 		s.hit(GlobalEmpty, "d1", 0)

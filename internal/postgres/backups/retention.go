@@ -35,7 +35,8 @@ func oldestKept(plan *backupplan.Shard, backups []pgbackrest.Backup, replica Sna
 func countedFulls(plan *backupplan.Shard, backups []pgbackrest.Backup, replica Snapshot) (fulls []pgbackrest.Backup) {
 	var last pgbackrest.Backup
 	for _, b := range backups {
-		ofEndedHistory := b.Timeline < restore.Last(replica.Restores).Timeline
+		// An earlier timeline of an ended history may have gone on in a region that was given up, so only its last one counts.
+		ofEndedHistory := slices.ContainsFunc(replica.Restores, func(m restore.Made) bool { return m.Left == b.Timeline })
 		if !b.Full || !b.Sound() || !ofEndedHistory && !replica.Took(b) {
 			continue
 		}

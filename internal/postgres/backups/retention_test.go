@@ -38,6 +38,8 @@ func TestRestoresAndBadBackupsDoNotUseTheRetentionUp(t *testing.T) {
 		"a restore's backup was due":      {backupplan.Plan{KeepFull: 1}, twice, list{full("c", 14, 4)}, 17, "c"},
 		"one was not approved":            {backupplan.Plan{KeepFull: 1}, nil, list{full("unchecked", 8, 2)}, 8, "b"},
 		"one is of writes that were lost": {backupplan.Plan{KeepFull: 1}, nil, list{full("lost", 8, 2)}, 8, "b"},
+		"a restore follows that one":      {backupplan.Plan{KeepFull: 1}, []restore.Made{{At: day(9).UnixMicro(), Left: 3, Timeline: 4}}, list{full("lost", 8, 2)}, 9, "b"},
+		"a restore ended its history":     {backupplan.Plan{KeepFull: 1}, []restore.Made{{At: day(9).UnixMicro(), Left: 2, Timeline: 4}}, list{full("lost", 8, 2)}, 9, "lost"},
 	} {
 		replica := Snapshot{Restores: c.restores, Took: func(b pgbackrest.Backup) bool { return b.Label != "lost" }}
 		backups := append(list{full("a", 0, 2), full("b", 7, 2)}, c.later...)

@@ -50,13 +50,16 @@ func (a *archivedWAL) fetch(ctx context.Context) error {
 	return a.repo.Fetch(ctx, a.name(start), filepath.Join(fetchedDir, a.files.Name(start)))
 }
 
+// last names the segment that it tried to fetch last.
+func (a *archivedWAL) last() string { return a.name(a.next - wal.LSN(a.files.Size)) }
+
 // errGap means that the archive goes on beyond a segment that it lacks.
 var errGap = errors.New("the archive has a gap")
 
 // checkEnd is for a reader that has found a segment absent. It returns errGap if the archive has a later one of the same line,
 // or has had one for a backup on a later timeline, below a bound.
 func (a *archivedWAL) checkEnd(ctx context.Context, of pgbackrest.Contents, bound uint32) error {
-	absent := a.name(a.next - wal.LSN(a.files.Size))
+	absent := a.last()
 	names, err := a.repo.Segments(ctx, of, absent)
 	if err != nil {
 		return err

@@ -37,6 +37,8 @@ type Result struct {
 	Branches []Branch `json:"branches"`
 	End      wal.LSN  `json:"end"`
 	Ancestry string   `json:"ancestry"`
+	// ArchiveEnd is known for data that was prepared up to there.
+	ArchiveEnd archiveEnd `json:"archive_end,omitzero"`
 	// Logins are those that the data admits, or nil if that is not known.
 	Logins server.Logins `json:"roles,omitempty"`
 
@@ -64,6 +66,8 @@ type Replica interface {
 	Cluster() Cluster
 	// Line returns the timelines of its log, oldest first.
 	Line() []Branch
+	// Breaks returns those of the newest record that it knows.
+	Breaks() []*api.Break
 	// Settings returns the operator's, each as name=value.
 	Settings() []string
 	// Archive returns once the archive has a transaction that is later than the call. It fails unless the replica leads.
@@ -198,8 +202,13 @@ func (p *Preparer) prepare(life context.Context, request *api.RestoreStepRequest
 		return err
 	}
 	last.Stop()
-	p.locked(func() { p.result = nil })
+	var earlier *Result
+	p.locked(func() { earlier, p.result = p.result, nil })
 	p.preparing = begin(life, request, "reading the repository", func(ctx context.Context, j *job) error {
+		if point.Latest() && earlier != nil && p.stillLatest(ctx, plan, j, earlier) {
+			p.locked(func() { p.result = earlier })
+			return nil
+		}
 		err := p.recover(ctx, plan, j)
 		if err != nil {
 			p.opts.Log.Warn("a restore could not be prepared", "to", point.Words(), "error", err)
@@ -211,20 +220,39 @@ func (p *Preparer) prepare(life context.Context, request *api.RestoreStepRequest
 	return nil
 }
 
+// newRecovery opens the Preparer's own home, which the caller closes.
+func (p *Preparer) newRecovery(plan *backupplan.Shard, j *job) (*recovery, error) {
+	home, err := server.OpenHome(p.opts.Home.Path(p.opts.Dir), p.opts.Programs)
+	if err != nil {
+		return nil, err
+	}
+	home.ConfineLike(p.opts.Home.Launcher)
+	repo := pgbackrest.Repository{Home: home, Plan: plan, Data: resultData, Progress: &j.Progress}
+	return &recovery{opts: p.opts, home: home, repo: repo, point: j.point, breaks: p.opts.Replica.Breaks()}, nil
+}
+
+// stillLatest reports whether data that was prepared up to the end of the archive is known to reach that still.
+func (p *Preparer) stillLatest(ctx context.Context, plan *backupplan.Shard, j *job, earlier *Result) bool {
+	r, err := p.newRecovery(plan, j)
+	if err != nil {
+		return false
+	}
+	defer r.home.Close()
+	return r.endsAsBefore(ctx, earlier)
+}
+
 func (p *Preparer) recover(ctx context.Context, plan *backupplan.Shard, j *job) error {
 	if err := p.discard(); err != nil {
 		return err
 	}
-	home, err := server.OpenHome(p.opts.Home.Path(p.opts.Dir), p.opts.Programs)
+	r, err := p.newRecovery(plan, j)
 	if err != nil {
 		return err
 	}
-	defer home.Close()
-	home.ConfineLike(p.opts.Home.Launcher)
-	repo := pgbackrest.Repository{Home: home, Plan: plan, Data: resultData, Progress: &j.Progress}
-	result, err := (&recovery{opts: p.opts, home: home, repo: repo, point: j.point}).run(ctx)
+	defer r.home.Close()
+	result, err := r.run(ctx)
 	if err == nil {
-		err = home.Put(resultFile, sealed.Encode(result))
+		err = r.home.Put(resultFile, sealed.Encode(result))
 	}
 	if err == nil {
 		p.locked(func() { p.result = result })

@@ -36,6 +36,8 @@ type recovery struct {
 	home  *server.Home
 	repo  pgbackrest.Repository
 	point *api.RestorePoint
+	// breaks are those of the shard's record.
+	breaks []*api.Break
 
 	// life is the part of the shard's life in which the point may be.
 	life history
@@ -49,6 +51,8 @@ type recovery struct {
 	backups []pgbackrest.Backup
 	// size is known once a backup has been copied.
 	size wal.SegmentSize
+	// absent is the segment at which the search ended, if it ran out of them.
+	absent string
 }
 
 // instant is the point as a time. The end of the archive is one that no transaction is after.
@@ -244,6 +248,9 @@ func (r *recovery) makeLog(ctx context.Context, to *wal.Moment) (*Result, error)
 		}
 	}
 	result := &Result{Point: r.point.GetUnixMicros(), Cluster: r.cluster, SegmentSize: r.size, End: to.End}
+	if r.point.Latest() {
+		result.ArchiveEnd = archiveEnd{r.absent, r.timelines}
+	}
 	if result.Branches = r.descent.between(start.Redo, to.End); !to.Transaction.IsZero() {
 		result.LastCommit = to.Transaction.UnixMicro()
 	}

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"cellmend/internal/postgres/pgbackrest"
 	"cellmend/internal/postgres/wal"
+	"cellmend/internal/shard"
 )
 
 // findMoment reads the archive from a backup on, to find where the replay must stop. Given only the time, a server would go on until the next
@@ -29,13 +31,14 @@ func (r *recovery) findMoment(ctx context.Context, backup pgbackrest.Backup) (*w
 	switch {
 	case err != nil && !errors.Is(err, pgbackrest.ErrAbsent):
 	case !moment.Passed:
+		r.absent = archived.last()
 		err = r.checkReached(ctx, archived, moment, err)
 	case moment.End < backup.Stop:
 		err = fmt.Errorf("the backup %s has a transaction from after %s, so a clock has been set back", backup.Label, r.point.Words())
 	default:
 		err = r.checkUnbroken(ctx, moment)
 	}
-	return moment, cmp.Or(err, r.checkOwnLine(moment), r.checkNoDrop(moment))
+	return moment, cmp.Or(err, r.checkOwnLine(moment), r.checkLastBreak(moment), r.checkNoDrop(moment))
 }
 
 // checkOwnLine refuses a search that has gone on into writes which the shard has given up, only since the archive lacks the shard's own.
@@ -44,7 +47,28 @@ func (r *recovery) checkOwnLine(moment *wal.Moment) error {
 	if ended := r.cluster.Lineage.historyAt(r.point, r.life).bound != math.MaxUint32; ended || moment.End <= parting && moment.Later < parting {
 		return nil
 	}
-	return fmt.Errorf("after %s the archive has only writes that the shard has given up, and none of its own: mend the archive, or give an earlier time", parting)
+	return errGivenUp(parting)
+}
+
+// checkLastBreak is the same for a replica that has no line of its own. A point after the last promotion or waiver must be on the side which that took.
+func (r *recovery) checkLastBreak(moment *wal.Moment) error {
+	if len(r.breaks) == 0 || r.life.bound != math.MaxUint32 {
+		return nil
+	}
+	last := r.breaks[len(r.breaks)-1:]
+	if at := last[0].GetUnixMs(); !r.point.Latest() && (at == 0 || r.instant().UnixMilli() < at) {
+		return nil
+	}
+	parting := wal.LSN(last[0].GetHigh())
+	taken := slices.ContainsFunc(r.descent[1:], func(b Branch) bool { return shard.BrokeBetween(last, uint64(b.Begin), uint64(b.Begin)) })
+	if taken || moment.End <= parting || parting == 0 || last[0].GetTerm() < Last(r.cluster.Lineage.Restores).Term {
+		return nil
+	}
+	return errGivenUp(parting)
+}
+
+func errGivenUp(after wal.LSN) error {
+	return fmt.Errorf("after %s the archive has only writes that the shard has given up, and none of its own: mend the archive, or give an earlier time", after)
 }
 
 // checkNoDrop refuses a time at which a database was still there, and yet its DROP DATABASE had done what no rollback undoes.
@@ -106,7 +130,7 @@ func (b *beforeBreak) Error() string {
 }
 
 // checkUnbroken is for a search that has come to a later record. It returns beforeBreak if that is the first after a break.
-// The archive shows a break too, if it has what was given up. No lineage need have been kept of that one, and no clock have been right.
+// The record lists them, and so does the lineage, which outlasts the record in a backup. The archive shows one too, if it has what was given up.
 func (r *recovery) checkUnbroken(ctx context.Context, moment *wal.Moment) error {
 	if moment.Promoted.IsZero() || moment.Transaction.Equal(moment.Instant) {
 		return nil
@@ -119,6 +143,7 @@ func (r *recovery) checkUnbroken(ctx context.Context, moment *wal.Moment) error 
 	if err != nil {
 		return err
 	}
+	broke = broke || shard.BrokeBetween(r.breaks, uint64(moment.End), uint64(moment.Later))
 	if broke || len(names) > 0 && names[0] < (wal.Files{Size: r.size, Timeline: opened.Timeline}).Name(0) {
 		return &beforeBreak{life, moment}
 	}
