@@ -121,7 +121,7 @@ func (c *Console) impose(hold *api.Hold) (*api.HoldOutcome, error) {
 		hold.Version = max(hold.GetVersion(), store.NextHoldVersion(c.newest(hold).GetVersion()))
 		missed, _ := c.Stores.PutHold(hold) // if it fails, every store is listed as missed
 		outcome := c.spread(hold, missed)
-		if c.newest(hold).EqualVT(hold) {
+		if now := c.newest(hold); now.EqualVT(hold) || hold.Counted() && now.EqualVT(store.EndOf(hold)) {
 			outcome.WasInForce = wasInForce
 			return outcome, nil
 		}

@@ -84,3 +84,11 @@ func TestAHoldsEndLeavesALaterHoldAlone(t *testing.T) {
 	f.world.Run(10 * time.Second)
 	f.wantHeldBy(everyAgent)
 }
+
+func TestAHoldThatRunsOutBeforeItHasSpreadIsNotGivenAgain(t *testing.T) {
+	f := newFleet(t, 1)
+	f.agents["c-agent2"].busyFor = 5 * time.Second
+	_, err := f.hold("a-agent1", &api.HoldRequest{Scope: "s0001-c1", Reason: "testing", ForMs: 1000})
+	f.check(err)
+	f.wantHeldBy("")
+}

@@ -13,6 +13,8 @@ That release takes the next version, which operators' orders now skip, so it can
 A count alone would begin again whenever all the agents restart, as in an upgrade under a hold. So an agent that did not see the hold given also ends it once every agent that answers finds it over (console/holdtime.go).
 That needs two machines, and no agent that has counted from the start.
 
+The first version took a hold that ran out while it was being spread for one that another operator had changed, and failed. `TestRunbook` found that, and `TestAHoldThatRunsOutBeforeItHasSpreadIsNotGivenAgain` shows it.
+
 **Not taken.** Refusing the hold when clocks disagree misses a clock that jumps later. Writing the remaining time to the stores now and then misses the time for which every agent was down.
 
 **What is left.** A hold that an agent of `92c9a090` took, and that agent itself, still go by the wall clock. So does a fleet whose agents have all restarted, and whose clocks are all wrong.
