@@ -73,7 +73,7 @@ func (s *Session) Alerts(ctx context.Context) (alerts []string, err error) {
 	if len(accounts) > 0 {
 		alerts = append(alerts, "these accounts have privileges that can go round the guard, so revoke those: "+Some(accounts))
 	}
-	programs, err := s.column(ctx, unsafePrograms+" order by 1")
+	programs, err := s.unsafePrograms(ctx)
 	if err != nil {
 		return nil, err
 	}

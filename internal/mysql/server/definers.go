@@ -2,7 +2,10 @@ package server
 
 import (
 	"context"
+	"slices"
 	"strings"
+
+	"cellmend/internal/mysql/syntax"
 )
 
 // A stored program or a view runs with its definer's privileges, even if that account is locked.
@@ -18,9 +21,29 @@ const storedCode = `(select concat(routine_schema, '.', routine_name) name, defi
 const definedBy = "convert(definer using binary) = convert(concat(user, '@', host) using binary)"
 
 // unsafePrograms lists those that plainly go round the guard, and whose definers have the privileges for it.
-const unsafePrograms = withUnsafe + `select name from ` + storedCode + ` join unsafe on ` + definedBy + `
-	where regexp_like(body, 'sql_log_bin[[:space:]]*:?=', 'i')
-		or regexp_like(body, '(^|[^[:alnum:]_])set[[:space:]]+(@@)?(global|persist|persist_only)[.[:space:]]+[^[:space:]=]+[[:space:]]*:?=', 'i')`
+func (s *Session) unsafePrograms(ctx context.Context) (names []string, err error) {
+	_, programs, err := Table(ctx, s.db, withUnsafe+"select name, body from "+storedCode+" join unsafe on "+definedBy+" order by 1")
+	for _, program := range programs {
+		if goesRoundGuard(program[1]) {
+			names = append(names, program[0])
+		}
+	}
+	return names, err
+}
+
+// goesRoundGuard reports whether a body sets sql_log_bin or anything global.
+func goesRoundGuard(body string) bool {
+	dialect := syntax.Dialect{NoBackslashEscapes: true}
+	pieces := slices.Collect(dialect.Statements(body))
+	// Its strings have lost their escapes, so a quote within one may seem to open another.
+	if all := slices.Concat(pieces...); all.At(len(all)-1).Kind == syntax.Unclosed {
+		pieces = slices.Collect(dialect.Statements(strings.NewReplacer("'", " ", `"`, " ").Replace(body)))
+	}
+	return slices.ContainsFunc(dialect.Targets(pieces), func(target syntax.Phrase) bool {
+		scoped := target.Skip("@@")
+		return target.SessionVariable() == "sql_log_bin" || scoped.At(0).Is("global", "persist", "persist_only") && len(scoped) > 1
+	})
+}
 
 // weakenDefiners takes the unsafe privileges from locked accounts that define stored code, and from their roles.
 // They keep SYSTEM_USER, which stops the administrator from unlocking them, or defining more in their name.

@@ -25,7 +25,6 @@ func (s *Session) Obstacles(ctx context.Context) (obstacles []string, err error)
 		{"these files are outside the data directory, so move them into it: ",
 			"select file_name from information_schema.files where engine = 'InnoDB' and file_name not like './%' and file_name like '%/%'"},
 		{"the event scheduler would be off, so schedule these events outside the database, and disable them: ", enabledEvents},
-		{"these stored programs set sql_log_bin or a global variable, which no follower would see, so change them: ", unsafePrograms},
 	} {
 		names, err := s.column(ctx, check[1]+" order by 1")
 		if err != nil {
@@ -34,6 +33,13 @@ func (s *Session) Obstacles(ctx context.Context) (obstacles []string, err error)
 		if len(names) > 0 {
 			obstacles = append(obstacles, check[0]+Some(names))
 		}
+	}
+	programs, err := s.unsafePrograms(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(programs) > 0 {
+		obstacles = append(obstacles, "these stored programs set sql_log_bin or a global variable, which no follower would see, so change them: "+Some(programs))
 	}
 	// A prepared transaction brings its GTID back at each start, and no log has that.
 	prepared, err := s.Prepared(ctx)

@@ -91,7 +91,8 @@ func (d Dialect) Tokens(text string) iter.Seq[Token] {
 	}
 }
 
-func endsWord(r rune) bool {
+// EndsWord reports whether a character can be no part of a bare name.
+func EndsWord(r rune) bool {
 	letter := r | 0x20
 	return r < 0x80 && r != '_' && r != '$' && (r < '0' || r > '9') && (letter < 'a' || letter > 'z')
 }
@@ -115,10 +116,10 @@ func (d Dialect) first(text string) (_ Token, length int) {
 		name, length := d.quoted(text[1:])
 		return Token{Variable, d.Value(name)}, 1 + length
 	case text[0] == '@':
-		length = 1 + lengthUntil(text[1:], func(r rune) bool { return r != '.' && endsWord(r) })
+		length = 1 + lengthUntil(text[1:], func(r rune) bool { return r != '.' && EndsWord(r) })
 		return Token{Variable, text[1:length]}, length
 	}
-	if length = lengthUntil(text, endsWord); length > 0 {
+	if length = lengthUntil(text, EndsWord); length > 0 {
 		return Token{Word, text[:length]}, length
 	}
 	return Token{Symbol, text[:1]}, 1
