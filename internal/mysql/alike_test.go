@@ -159,11 +159,17 @@ func TestPreparedTransactionsOfSeveralFormatsOutlastRestarts(t *testing.T) {
 func TestAPlannedMoveGivesNoNumberTwice(t *testing.T) {
 	p := newPair(t)
 	p.primary.write("create table d.c (id int auto_increment primary key); insert into d.c values (); begin; insert into d.c values (); rollback")
+	p.settle()
+	report, end := p.follower.session()
+	defer end()
+	runIn(t, report, "begin", "table d.c")
 	await(t, "it is quiet", func() bool {
 		var open *api.Transactions
 		p.primary.do(func() (err error) { open, err = p.primary.Quiesce(&api.QuiesceRequest{Term: 2}); return err })
 		return open.GetQuiet()
 	})
+	// A reader's open transaction must not hold the follower up.
+	p.settle()
 	p.failOver()
 	p.primary.write("insert into d.c values ()")
 	p.primary.expect("table d.c", "1 3")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/replay"
 	"cellmend/internal/mysql/stream"
 	"cellmend/internal/mysql/txlog"
@@ -28,7 +29,7 @@ func (r *run) feed(ctx context.Context, to *stream.Feed) {
 		}
 		return upTo > after
 	}
-	feeder := replay.Feeder{Server: r.process, Log: r.log, Feed: to, Moved: r.carry, Check: r.checkClaim}
+	feeder := replay.Feeder{Server: r.process, Log: r.log, Feed: to, Moved: r.carry, Check: r.checkClaim, Foretell: r.foretell}
 	for e.await(ctx, due) == nil {
 		err := feeder.Send(ctx, replay.Stretch{After: after, UpTo: upTo})
 		if err != nil && !errors.Is(err, replay.ErrHungUp) && !errors.Is(err, context.Canceled) {
@@ -38,6 +39,11 @@ func (r *run) feed(ctx context.Context, to *stream.Feed) {
 			return
 		}
 	}
+}
+
+func (r *run) foretell(gtid binlog.GTID, statement binlog.Statement) {
+	r.screen.NoteStatement(gtid, statement)
+	r.counters.Note(statement.Text)
 }
 
 // beatEvery is well within any reader's patience.

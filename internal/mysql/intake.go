@@ -147,7 +147,7 @@ func (in *intake) gather(dump *stream.Dump) (batch []arrival, err error) {
 		case t.GTID != due:
 			return nil, fmt.Errorf("%w: %s came where %s was due", stream.ErrUnfit, t.GTID, due)
 		default:
-			if t.Events, t.text, err = in.check(t.Events); err != nil {
+			if t.Events, t.text, err = in.check(t.GTID, t.Events); err != nil {
 				return nil, fmt.Errorf("%w: %w", stream.ErrUnfit, err)
 			}
 			due.Number++
@@ -158,7 +158,7 @@ func (in *intake) gather(dump *stream.Dump) (batch []arrival, err error) {
 }
 
 // check returns a transaction as followers are to get it, or says why they must not.
-func (in *intake) check(transaction []byte) (_ []byte, text bool, _ error) {
+func (in *intake) check(gtid binlog.GTID, transaction []byte) (_ []byte, text bool, _ error) {
 	contents, err := binlog.Open(transaction)
 	if err != nil {
 		return nil, false, err
@@ -166,28 +166,31 @@ func (in *intake) check(transaction []byte) (_ []byte, text bool, _ error) {
 	thread, zone := contents.Session()
 	switch statement, found := contents.Statement(); {
 	case found && statement.XID() == "":
-		return transaction, true, in.checkStatement(statement)
+		text = true
+		in.auditDue.ring()
+		in.screen.NoteStatement(gtid, statement)
+		err = in.briefly(func(ctx context.Context) error { return in.screen.Check(ctx, statement) })
 	case found && contents.Prepares():
 		in.e.get(func() { in.prepared[statement.XID()] = true })
 	case found:
 		in.e.get(func() { delete(in.prepared, statement.XID()) })
 	}
-	if own := in.screen.ZoneOf(thread); own != "" && zone == "" {
-		var usual string
-		if in.e.get(func() { usual = in.zone }); own != usual {
-			return binlog.WithZone(transaction, contents, own), false, nil
-		}
+	if err != nil || !binlog.ChangesRows(transaction) {
+		return transaction, text, err
 	}
-	return transaction, false, nil
+	needed, err := in.screen.CheckRows(thread, contents, in.briefly)
+	if needed != "" && zone == "" {
+		transaction = binlog.WithZone(transaction, contents, needed)
+	}
+	return transaction, text, err
 }
 
-// checkStatement keeps every later commit waiting, so it gives up as soon as two probes would.
-func (in *intake) checkStatement(statement binlog.Statement) error {
-	in.auditDue.ring()
+// briefly runs work that may ask the server. That keeps every later commit waiting, so it gives up as soon as two probes would.
+func (in *intake) briefly(work func(context.Context) error) error {
 	return in.process.Unfrozen(func() error {
 		ctx, cancel := child.WithTimeout(in.ctx, in.process, 2*child.ProbeTimeout)
 		defer cancel()
-		return in.screen.Check(ctx, statement)
+		return work(ctx)
 	})
 }
 

@@ -3,6 +3,7 @@ package mysql
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -29,6 +30,9 @@ func (w *watcher) promote(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
+	}
+	if err := w.writer.RaiseCounters(ctx, &w.counters, time.Now().Add(countersPatience)); err != nil {
+		e.opts.Log.Warn("this primary may give out some AUTO_INCREMENT values again that were never committed", "error", err)
 	}
 	e.announce(func() {
 		// A replica that was away may have applied what this one has passed over.

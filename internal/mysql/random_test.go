@@ -36,7 +36,24 @@ const (
 		create table e (id int auto_increment primary key, v int unique, s varchar(9) collate utf8mb4_bin, at timestamp null);
 		insert into a values (1, null, 1), (2, 1, 2), (3, {1|2}, 3), (4, {null|3}, 4);
 		insert into b select id, {id|1 + id % 2}, v from a; insert into c select id, {id|1 + id % 3}, v from a;
-		insert into e (v, s, at) values (1, 'é', '2020-01-01 23:00'), (null, null, null), (0, '7', now())`
+		insert into e (v, s, at) values (1, 'é', '2020-01-01 23:00'), (null, null, null), (0, '7', now());
+		create table g (id int auto_increment primary key, v int, s text, at timestamp null, k varchar(40) as ` + randomComputed + ` stored);
+		create view w as select v, at from g; create table h (id int auto_increment primary key);
+		create trigger r after insert on h for each row {` + randomShift + `|` + randomComputing + `};
+		create function f() returns int begin {` + randomShift + `|do 1}; return 1; end;
+		create procedure p(x bool) begin if x then ` + randomShift + `; else do 1; end if; {` + randomComputing + `|do 1}; end`
+
+	// These are the routes by which a session's own setting could reach a computed value.
+	randomComputed   = `({v / 7|week(at)|hour(at)|monthname(at)|cast(at + interval 0.9 second as datetime)})`
+	randomAssignment = `{time_zone = {'+09:00'|'+00:00'}|time_zone = '-08:00'|div_precision_increment = {4|12}|lc_time_names = {de_DE|en_US}` +
+		`|sql_mode = {time_truncate_fractional|default}}`
+	randomShift     = `set ` + randomAssignment
+	randomComputing = `insert into {g|w} (v, at) values {(1, null), |}(2, '2021-01-03 22:00')`
+	randomStep      = `{` + randomShift + `|` + randomComputing + `|` + randomComputing + `|insert into h values ()|do f()|call p({0|1})` +
+		`|insert /*+ set_var(` + randomAssignment + `) */ into g (v, at) values (1, null), ({2|f()}, '2021-01-03 22:00')` +
+		`|update e set {s = id|at = now()}, v = v + 10}`
+	randomRoute = `{` + randomStep + `|` + randomStep + `|` + randomStep + `; ` + randomStep + `|begin; ` + randomStep + `|commit|set autocommit = {0|1}` +
+		`|prepare {x|y} from "` + randomStep + `"|execute {x|y}}`
 
 	randomSetting = `set {div_precision_increment = {4|9}|default_week_format = {0|3}|time_zone = {'-08:00'|system|default}|sql_mode = {''|default}` +
 		`|insert_id = 50|auto_increment_increment = {1|3}|timestamp = {99999|default}|foreign_key_checks = {0|1|1}|names {latin1|utf8mb4}` +
@@ -57,7 +74,7 @@ const (
 
 func TestRandomStatementsLeaveReplicasAlike(t *testing.T) {
 	t.Parallel()
-	const rounds, statements = 20, 15
+	const rounds, statements = 30, 15
 	for seed := range uint64(*randomSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			p, random := newPair(t, fourAppliers, claiming).burningNumbers(), rand.New(rand.NewPCG(seed, 0))
@@ -68,6 +85,9 @@ func TestRandomStatementsLeaveReplicasAlike(t *testing.T) {
 				conn, end := p.primary.session()
 				for i := range statements {
 					statement := expand(random, "{"+randomSetting+"|"+randomWrite+"|"+randomDefinition+"|begin; "+randomWrite+"; "+randomWrite+"; commit}")
+					if round%3 == 2 {
+						statement = expand(random, randomRoute)
+					}
 					if i == 0 {
 						statement = expand(random, randomTables)
 					}

@@ -25,7 +25,7 @@ func (n *node) contents() string {
 		all = append(all, slices.Sorted(strings.FieldsSeq(n.ask(query)))...)
 	}
 	for table := range strings.FieldsSeq(n.ask("show tables from d")) {
-		all = append(all, n.ask("show create table d."+table), n.ask("checksum table d."+table))
+		all = append(all, n.ask("show create table d.`"+table+"`"), n.ask("checksum table d.`"+table+"`"))
 	}
 	if !n.burnsNumbers {
 		return strings.Join(all, "|")

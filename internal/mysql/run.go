@@ -49,6 +49,8 @@ type run struct {
 	writer  *server.Writer
 	checker *compare.Checker
 	crowd   *child.Crowd
+	// counters are those that it is to go on from, if it is promoted.
+	counters server.Counters
 	// ctx ends with the run, for the cause that is given to end. The helpers are waited for.
 	ctx     context.Context
 	end     context.CancelCauseFunc

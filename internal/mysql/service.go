@@ -110,9 +110,9 @@ func (e *Engine) Quiesce(request *api.QuiesceRequest) (open *api.Transactions, e
 
 // handOnCounters keeps the next primary from giving out numbers that clients have heard from this one. Clients wait meanwhile.
 func (r *run) handOnCounters() {
-	ctx, cancel := child.WithTimeout(r.ctx, r.process, countersPatience)
+	ctx, cancel := child.WithTimeout(r.ctx, r.process, 2*countersPatience)
 	defer cancel()
-	if err := r.writer.LogCounters(ctx); err != nil {
+	if err := r.writer.LogCounters(ctx, time.Now().Add(countersPatience)); err != nil {
 		r.e.opts.Log.Warn("the next primary may give out some AUTO_INCREMENT values again that were never committed", "error", err)
 	}
 }

@@ -41,7 +41,7 @@ type reading struct {
 	// heldUp says that it has entries to apply and is not moving, and applierBusy that it is in the midst of one.
 	heldUp, applierBusy bool
 	maxConnections      int
-	version, zone       string
+	version             string
 	// roomUntil is the index beyond which its backlog would be too long, or 0.
 	roomUntil uint64
 }
@@ -222,7 +222,7 @@ func (w *watcher) probe(ctx context.Context) error {
 	if room := w.gauge.Note(now.asked, history.PastMarkers(max(was, reached)), commit); !now.heldUp && !promoted {
 		now.roomUntil = room
 	}
-	if now.maxConnections, now.zone, now.version = seen.MaxConnections, seen.Zone, last.version; now.version == "" {
+	if now.maxConnections, now.version = seen.MaxConnections, last.version; now.version == "" {
 		now.version, _ = w.process.Show(ctx, "version") // The next probe asks again.
 	}
 	e.settings.NoteDrift(w.undeclared)

@@ -2,7 +2,10 @@
 
 An outside check, by a model, found it. A client heard the value 2 and rolled back. After a switchover, the next client got 2. A follower's counter moves only with committed rows.
 
-Once a planned move has let the transactions end, the primary now logs `ALTER TABLE ... AUTO_INCREMENT = n` for each table whose counter is ahead of its rows. `TestAPlannedMoveGivesNoNumberTwice` shows it.
-Clients wait meanwhile, so it stops after 0.5 s with a warning. That can happen with very many tables, or when a prepared XA transaction has locked one.
+Once a planned move has let the transactions end, the primary logs the counters that are ahead of their rows, in a comment of a statement that does nothing. Its successor raises its own, unlogged, before it takes clients.
+Clients wait meanwhile, so each of the two stops after 0.5 s with a warning. That can happen with very many tables, or when a prepared XA transaction has locked one. A successor that restarts in between forgets them.
+
+The first fix logged `ALTER TABLE ... AUTO_INCREMENT = n`. A tester, a model, showed that a reader's open transaction on any follower then stopped its applier, and all other readers of the table.
+`TestAPlannedMoveGivesNoNumberTwice` shows both. The cost was not measured.
 
 A failover can still give such a value again. To prevent that, the log would need the counter before a client hears the value. But the statement that logs a counter needs a lock which that client's own transaction withholds.

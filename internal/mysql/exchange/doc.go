@@ -2,7 +2,5 @@
 //
 // It reads the first word of a statement and the first bytes of each packet. The answer to a SELECT is a read.
 // The answer to a BEGIN, or to a write within a transaction that changed rows, promises nothing yet. Any other may acknowledge a commit.
-// If it loses the thread, as when a client sends a command before the last is answered, every later answer counts as a commit's.
-//
-// It also passes statements through the Screen of package screen.
+// Each command must wait until the last is answered. If it loses the thread, every later answer counts as a commit's.
 package exchange

@@ -31,6 +31,11 @@ const (
 	rows
 	prepared
 	definitions
+	// statistics is one message of plain text.
+	statistics
+	// During an upload it reads a file from the client, and during a login the two take turns until it has decided.
+	upload
+	login
 	lost
 )
 
@@ -55,7 +60,7 @@ type Tracker struct {
 // NewTracker returns one for a session that has just logged in with some capabilities.
 func NewTracker(chosen wire.Capabilities) *Tracker {
 	t := &Tracker{chosen: chosen, classes: map[uint32]class{}}
-	if chosen&wire.OptionalMetadata != 0 || chosen&wire.Protocol41 == 0 {
+	if chosen&wire.Protocol41 == 0 {
 		t.lose()
 	}
 	return t
@@ -71,6 +76,12 @@ func (t *Tracker) Request(p []byte) (read bool) {
 }
 
 func (t *Tracker) command(head []byte, _ bool) {
+	if t.stage == upload || t.stage == login {
+		if t.stage == upload && len(head) == 0 {
+			t.stage = result
+		}
+		return
+	}
 	if len(head) > 0 {
 		if head[0] == wire.ComSetOption {
 			t.chosen |= wire.MultiStatements
@@ -98,15 +109,19 @@ func (t *Tracker) command(head []byte, _ bool) {
 		t.need = readgate.Read
 	case wire.ComExecute:
 		t.expect(result, t.classes[statement])
-	case wire.ComFetch:
+	case wire.ComFetch, wire.ComFieldList:
 		t.expect(rows, reads)
 	case wire.ComPing, wire.ComInitDB, wire.ComResetStatement, wire.ComResetConnection, wire.ComSetOption:
 		t.expect(result, reads)
 	case wire.ComCloseStatement:
 		delete(t.classes, statement)
 	case wire.ComLongData:
+	case wire.ComChangeUser:
+		t.expect(login, other)
+	case wire.ComStatistics:
+		t.expect(statistics, reads)
 	default:
-		t.lose()
+		t.expect(result, other)
 	}
 }
 
@@ -136,8 +151,14 @@ func (t *Tracker) Idle() bool {
 	return t.stage == nothing && t.requests.between() && t.answers.between()
 }
 
-// Succeeded reports whether the server is sure to have answered every command, and the last with no error.
-func (t *Tracker) Succeeded() bool { return t.Idle() && !t.failed }
+// Busy reports whether the server is sure to owe some of an answer.
+func (t *Tracker) Busy() bool { return t.stage != lost && !t.Idle() }
+
+// AwaitsFile reports whether the server has asked the client for one, and has not had its end.
+func (t *Tracker) AwaitsFile() bool { return t.stage == upload }
+
+// MayBeInTransaction reports whether one may be open. An error does not say.
+func (t *Tracker) MayBeInTransaction() bool { return t.inTransaction || t.failed || !t.Idle() }
 
 // AwaitsRowWork reports whether the server has yet to begin its answer to a read or a write of rows.
 func (t *Tracker) AwaitsRowWork() bool {
@@ -182,7 +203,12 @@ func (t *Tracker) message(head []byte, long bool) {
 	case head[0] == wire.Err:
 		// It has no status, and the statement may have opened a transaction.
 		t.stage, t.failed = nothing, true
-	case t.stage == result:
+	case t.stage == upload:
+		t.lose()
+	case t.stage == statistics:
+		t.stage = nothing
+	case t.stage == login && head[0] != wire.OK:
+	case t.stage == result, t.stage == login:
 		t.beginResult(head)
 	case t.stage == prepared:
 		t.notePrepared(head)
@@ -220,7 +246,7 @@ func (t *Tracker) beginResult(head []byte) {
 		}
 		t.endResult(status)
 	case wire.LocalFile:
-		t.lose()
+		t.stage = upload
 	default:
 		if t.stage = rows; t.chosen&wire.DeprecateEOF == 0 {
 			t.stage = columns
@@ -246,7 +272,8 @@ func (t *Tracker) status(head []byte) byte {
 }
 
 func (t *Tracker) notePrepared(head []byte) {
-	var fields [8]byte
+	const namesFollowAt = 11
+	fields := [...]byte{namesFollowAt: 1}
 	copy(fields[:], head[1:])
 	if len(t.classes) < maxPrepared {
 		t.classes[binary.LittleEndian.Uint32(fields[:])] = t.class
@@ -256,8 +283,14 @@ func (t *Tracker) notePrepared(head []byte) {
 		if count == 0 {
 			continue
 		}
-		if t.stage, t.left = definitions, t.left+int(count); t.chosen&wire.DeprecateEOF == 0 {
+		if t.chosen&wire.OptionalMetadata == 0 || fields[namesFollowAt] != 0 {
+			t.left += int(count)
+		}
+		if t.chosen&wire.DeprecateEOF == 0 {
 			t.left++
 		}
+	}
+	if t.left > 0 {
+		t.stage = definitions
 	}
 }

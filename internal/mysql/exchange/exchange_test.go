@@ -77,7 +77,13 @@ func TestWhatAnswersNeed(t *testing.T) {
 			query("select b", read, "\x01", column, between, strings.Repeat("\xfe", wire.MaxPacket+5), end(0)), selectOne(read),
 		},
 		"a command before the last answer": {{request: "\x03commit"}, selectOne(commit), selectOne(commit)},
-		"a change of user":                 {{"\x11u", []string{ok(0, 0)}, commit}, selectOne(commit)},
+		"a change of user":                 {{"\x11u", []string{"\xfeplugin"}, commit}, {"", []string{"\x01\x03", ok(0, 0)}, commit}, selectOne(read)},
+		"a file": {
+			query("load data", commit, "\xfbrows"), {request: "\x03 is no command here"}, {"", []string{ok(1, 0)}, commit}, selectOne(read),
+		},
+		"rare commands": {
+			{"\x09", []string{"Uptime: 1"}, read}, {"\x04t", []string{column, end(0)}, read}, {"\x0d", []string{failure}, commit}, selectOne(read),
+		},
 	} {
 		for chosen, piece := range map[wire.Capabilities]int{wire.Protocol41: 3, wire.Protocol41 | wire.DeprecateEOF: 4096} {
 			tracker := NewTracker(chosen)

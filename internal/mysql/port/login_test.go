@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"cellmend/internal/mysql/mysqltest"
+	"cellmend/internal/mysql/screen"
 	"cellmend/internal/mysql/server"
 	"cellmend/internal/mysql/wire"
 	"cellmend/internal/password"
@@ -36,7 +37,10 @@ func (fromAfar) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0,
 type lone struct {
 	standIn
 	process *server.Process
+	screen  *screen.Screen
 }
+
+func (l lone) Screen() *screen.Screen { return l.screen }
 
 func (lone) Settled() bool { return true }
 
@@ -99,14 +103,18 @@ func become(t *testing.T, addr string, mark byte, users ...string) error {
 func TestARemoteClientCannotUseALocalAccount(t *testing.T) {
 	ctx, process := t.Context(), startLinked(t)
 	mysqltest.Must(t, process.Exec(ctx, "set global read_only = 0", "create user near@localhost, far, other, other@'10.%'",
-		"create user oldnear@localhost, oldfar password expire", "create user sparing with max_queries_per_hour 1"))
+		"create user oldnear@localhost, oldfar password expire", "create user sparing with max_queries_per_hour 1",
+		"create user secretnear@localhost identified by 'secret'"))
 	t.Run("directly", func(t *testing.T) { tryLocalAccounts(t, process, farListener{listen(t).(*net.TCPListener)}, 0) })
 	t.Run("by a gateway on this machine", func(t *testing.T) { tryLocalAccounts(t, process, listen(t), wire.RemoteMark) })
 }
 
 func tryLocalAccounts(t *testing.T, process *server.Process, listener net.Listener, mark byte) {
 	ctx := t.Context()
-	service := NewService(ctx, lone{standIn{room: 100}, process}, nil, slog.New(slog.DiscardHandler))
+	judge, err := screen.Open(ctx, process.Session)
+	mysqltest.Must(t, err)
+	t.Cleanup(judge.Close)
+	service := NewService(ctx, lone{standIn{room: 100}, process, judge}, nil, slog.New(slog.DiscardHandler))
 	config := pkitest.New(t, "fleet").Issue("host", transport.RoleHost, "a").PublicTLS()
 	port := New(config, func(context.Context) (*Service, error) { return service, nil })
 	var serving sync.WaitGroup
@@ -116,6 +124,16 @@ func tryLocalAccounts(t *testing.T, process *server.Process, listener net.Listen
 			t.Error(err)
 		}
 	})
+	for user, refusal := range map[string]uint16{"secretnear": 1045, server.AdminUser: 0} {
+		if mark != 0 {
+			break // The driver sends no mark.
+		}
+		client := mysqltest.Connect(t, user, "secret", listener.Addr().String(), "tls=skip-verify")
+		if got, err := client.Ask(ctx, "select 1"); server.Refusal(err) != refusal || (got == "1") != (refusal == 0) {
+			t.Errorf("%s got %q and %v", user, got, err)
+		}
+		mysqltest.Must(t, client.Close())
+	}
 	for refusal, ways := range map[uint16][][]string{
 		0:    {{"far"}, {"oldfar"}, {"sparing"}, {"sparing"}, {"far", "other", "far"}},
 		1045: {{"near"}, {"oldnear"}, {"far", "near"}, {"far", "other", "near"}, {"far", "'near'"}},

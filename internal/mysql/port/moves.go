@@ -93,14 +93,20 @@ func (s *heldSession) giveWaiting() error {
 }
 
 func (s *heldSession) Stepped() error {
-	answered, inTransaction := s.tracker.Standing()
-	switch heard := answered && len(s.unsent) == 0 && len(s.held) == 0 && !s.pump.AnswersQueued(); {
-	case heard && s.overdue:
+	if s.overdue && s.heard() {
 		return errOverdue
-	case heard && !inTransaction:
+	}
+	err := s.session.Stepped()
+	if _, inTransaction := s.tracker.Standing(); s.heard() && !inTransaction {
 		s.began = time.Time{}
 	}
-	return s.session.Stepped()
+	return err
+}
+
+// heard reports whether its client has the answer to every command that has begun.
+func (s *heldSession) heard() bool {
+	answered, _ := s.tracker.Standing()
+	return answered && (len(s.unsent) == 0 || s.queued) && len(s.held) == 0 && !s.pump.AnswersQueued()
 }
 
 func (s *heldSession) Describe() string { return fmt.Sprint("a session from ", s.from) }

@@ -1,10 +1,11 @@
 package port
 
 import (
+	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 
+	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/screen"
 	"cellmend/internal/mysql/wire"
 )
@@ -14,24 +15,29 @@ const (
 	errUnsafeStatement = 1592
 	// idBytes is the length of a prepared statement's id, which follows the first byte of a message about it.
 	idBytes = 4
-	// maxPreparedBytes bounds the texts that a session keeps, to judge each again when it is run.
-	maxPreparedBytes = 1 << 20
+	// longHead is how much the screen reads of a command that fills a packet of 16 MiB.
+	longHead = 64 << 10
 )
 
 // screening keeps each command with SQL from the server until it has come whole, and package screen has passed it.
-// One that fills a packet of 16 MiB is left to the check of the binlog.
+// No command passes before the last is answered, so what the server says of the session is what the command will meet.
 type screening struct {
 	screen *screen.Session
 	// unsent is what has come from the client and has not been passed on. Judging says that the screen has its first command.
 	unsent  []byte
 	judging bool
-	// passing is how much is left of a packet that needs no look. Wraps says that a next packet with the number 0 begins no command.
+	// queued says that its first command waits for the answer to the last.
+	queued bool
+	// passing is how much is left of a packet that needs no look.
 	passing int
-	wraps   bool
-	// prepared has the texts that concern the screen, by their ids. Preparing is one whose id is the server's next answer.
-	prepared      map[uint32]string
-	preparedBytes int
-	preparing     string
+	// number is that packet's, and long says that its message goes on in the next.
+	number byte
+	long   bool
+	// refusal is the answer to the command that is being dropped, if one is.
+	refusal error
+	// prepared has the texts of its statements by their ids, as its server does. Preparing is one whose id is the server's next answer.
+	prepared  map[uint32]string
+	preparing string
 	// branching says that the present command has an XA PREPARE, and logging that its answer waits until the log has that transaction.
 	branching, logging bool
 }
@@ -41,12 +47,13 @@ func (s *session) Request(p []byte) error {
 	if gathered {
 		p = append(s.unsent, p...)
 	}
-	for !s.judging && len(p) > 0 && (s.passing > 0 || s.look(p)) {
+	for !s.judging && !s.queued && len(p) > 0 && (s.passing > 0 || s.look(p)) {
 		n := min(s.passing, len(p))
-		if err := s.pass(p[:n]); err != nil {
+		s.passing -= n
+		if err := s.passOrDrop(p[:n]); err != nil {
 			return err
 		}
-		s.passing, p = s.passing-n, p[n:]
+		p = p[n:]
 	}
 	switch {
 	case len(p) == 0:
@@ -59,6 +66,19 @@ func (s *session) Request(p []byte) error {
 	return nil
 }
 
+// passOrDrop takes some of one packet. It answers a refused command once that has come to its end.
+func (s *session) passOrDrop(p []byte) error {
+	why := s.refusal
+	if why == nil {
+		return s.pass(p)
+	}
+	if s.passing > 0 || s.long {
+		return nil
+	}
+	s.refusal = nil
+	return s.refuse(why, wire.Failure(errUnsafeStatement, "HY000", "cellmend: "+why.Error()))
+}
+
 // look reports whether the packet with which some bytes begin may pass now.
 func (s *session) look(p []byte) bool {
 	if len(p) < wire.HeaderBytes {
@@ -69,21 +89,29 @@ func (s *session) look(p []byte) bool {
 	if len(command) < min(length, 1+idBytes) {
 		return false
 	}
-	changesUser := s.remote && number == 0 && !s.wraps && length > 0 && command[0] == wire.ComChangeUser
+	begins := number == 0 && !s.long && length > 0 && !s.tracker.AwaitsFile()
+	if s.queued = begins && (s.tracker.Busy() || len(s.held) > 0); s.queued {
+		s.pump.PauseRequests(true)
+		return false
+	}
+	changesUser := s.remote && begins && command[0] == wire.ComChangeUser
 	if changesUser && len(command) < min(length, maxLoginMessage) {
 		return false
 	}
 	var text string
-	if number == 0 && !s.wraps && length > 0 && length < wire.MaxPacket {
+	if begins {
 		var whole bool
 		if text, whole = s.textOf(command, length); !whole {
 			return false
 		}
 	}
-	s.passing, s.wraps = wire.HeaderBytes+length, number == math.MaxUint8 && length > 0
+	s.passing, s.number, s.long = wire.HeaderBytes+length, number, length == wire.MaxPacket
+	if begins && command[0] == wire.ComPrepare && s.tracker.Idle() {
+		s.preparing = text
+	}
 	if changesUser {
 		s.judgeNewUser(command)
-	} else if text != "" && s.screen.Concerns(text) {
+	} else if text != "" && s.screen.Begin(text, s.tracker.MayBeInTransaction()) {
 		s.judge(text, command[0] == wire.ComPrepare)
 	}
 	return !s.judging
@@ -93,19 +121,23 @@ func (s *session) look(p []byte) bool {
 func (s *session) textOf(command []byte, length int) (text string, enough bool) {
 	switch command[0] {
 	case wire.ComQuery, wire.ComPrepare:
+		if length == wire.MaxPacket && len(command) >= longHead {
+			return screen.Unknown + ";" + string(s.tracker.Text(command[:longHead])), true
+		}
 		if len(command) < length {
 			return "", false
 		}
 		return string(s.tracker.Text(command)), true
+	case wire.ComFieldList:
+		return "describe " + binlog.Table{Name: nameIn(command[1:])}.Quoted(), len(command) >= min(length, longHead)
 	case wire.ComExecute:
-		return s.prepared[idIn(command)], true
+		return cmp.Or(s.prepared[idIn(command)], screen.Unknown), true
 	case wire.ComCloseStatement:
-		s.preparedBytes -= len(s.prepared[idIn(command)])
 		delete(s.prepared, idIn(command))
 	case wire.ComQuit:
 		s.parted = s.tracker.Idle()
-	case wire.ComResetConnection:
-		s.prepared, s.preparedBytes = nil, 0
+	case wire.ComResetConnection, wire.ComChangeUser:
+		s.prepared = nil
 		s.screen.Reset()
 	}
 	return "", true
@@ -118,14 +150,10 @@ func idIn(message []byte) uint32 {
 }
 
 func (s *session) judge(text string, prepares bool) {
-	_, inTransaction := s.tracker.Standing()
-	s.holdFor(func() error { return s.screen.Judge(s.pump.Context(), text, inTransaction) }, func(refusal error) error {
-		if refusal != nil {
-			s.unsent, s.passing = s.unsent[s.passing:], 0
-			return s.refuse(refusal, wire.Failure(errUnsafeStatement, "HY000", "cellmend: "+refusal.Error()))
-		}
-		if s.branching = !prepares && s.screen.Branches(); prepares && s.tracker.Idle() {
-			s.preparing = text
+	s.holdFor(func() error { return s.screen.Judge(s.pump.Context(), text) }, func(refusal error) error {
+		s.branching = !prepares && s.screen.Branches()
+		if s.refusal = refusal; refusal != nil {
+			s.preparing = ""
 		}
 		return nil
 	})
@@ -156,7 +184,9 @@ func (s *session) refuse(why error, answer []byte) error {
 	if answered, _ := s.tracker.Standing(); !answered {
 		return why
 	}
-	return s.pump.ToClient(wire.Reply(answer))
+	reply := wire.Reply(answer)
+	reply[wire.HeaderBytes-1] += s.number
+	return s.pump.ToClient(reply)
 }
 
 // logBranch holds the answer to an XA PREPARE that the server has not logged, since a failover would forget that.
@@ -164,7 +194,7 @@ func (s *session) logBranch() {
 	if answered, _ := s.tracker.Standing(); !answered || s.judging {
 		return
 	}
-	xids := s.screen.Answered(s.tracker.Succeeded())
+	xids := s.screen.Answered()
 	if s.branching = false; len(xids) == 0 {
 		return
 	}
@@ -183,7 +213,7 @@ func (s *session) logBranch() {
 // awaitsBranches reports whether answers must wait, since one may be that of an XA PREPARE which the log lacks.
 // They don't if the command can't end before the client has heard them.
 func (s *session) awaitsBranches() bool {
-	return s.logging || s.branching && s.TakesAnswers()
+	return s.logging || s.branching && s.TakesAnswers() && !s.tracker.AwaitsFile()
 }
 
 func (s *screening) endScreening() {
@@ -201,7 +231,5 @@ func (s *screening) notePrepared(p []byte) {
 	if s.prepared == nil {
 		s.prepared = map[uint32]string{}
 	}
-	if s.preparedBytes+len(text) <= maxPreparedBytes {
-		s.prepared[idIn(p[wire.HeaderBytes:])], s.preparedBytes = text, s.preparedBytes+len(text)
-	}
+	s.prepared[idIn(p[wire.HeaderBytes:])] = text
 }

@@ -182,5 +182,10 @@ func (s *session) Stepped() error {
 	if s.tracker.Idle() {
 		s.endSpan()
 	}
+	if s.queued && s.left == nil && !s.tracker.Busy() {
+		s.queued = false
+		s.pump.PauseRequests(false)
+		return s.Request(nil)
+	}
 	return s.left
 }

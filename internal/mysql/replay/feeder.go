@@ -24,14 +24,13 @@ type Feeder struct {
 	Moved func(bytes int)
 	// Check, if set, is called for each claim, once the server has committed all before it.
 	Check func(ctx context.Context, index uint64, claim compare.Claim) error
+	// Foretell is given each statement that is logged as text, before the server is. It may be nil.
+	Foretell func(binlog.GTID, binlog.Statement)
 
 	// last is the latest transaction that it has given, or zero.
 	last binlog.GTID
 	// cascades are the server's once it has applied that, or nil if they are not known.
 	cascades map[binlog.Change][]binlog.Change
-	// zone is the server's own. OtherZones says that some transaction has had another.
-	zone       string
-	otherZones bool
 }
 
 // Send gives the next stretch. The server must have committed all that comes before the first.
@@ -54,7 +53,10 @@ func (f *Feeder) Send(ctx context.Context, stretch Stretch) error {
 		if err != nil {
 			return err
 		}
-		transaction = markDisabling(f.inItsZone(transaction, contents), contents)
+		if statement, found := contents.Statement(); found && f.Foretell != nil {
+			f.Foretell(gtid, statement)
+		}
+		transaction = markDisabling(transaction, contents)
 		give := func() error { f.last = gtid; return hungUp(f.Feed.Send(transaction, f.Moved)) }
 		if len(excused) == 0 {
 			return give()
@@ -83,28 +85,14 @@ func (f *Feeder) check(ctx context.Context, index uint64, contents binlog.Conten
 }
 
 // renew gives the applier the settings that a new session of the primary's has.
-func (f *Feeder) renew(ctx context.Context) (err error) {
-	outdated := f.Server.ApplierOutdated()
-	if outdated || f.zone == "" {
-		f.zone, err = f.Server.Show(ctx, "time_zone")
-	}
-	if err != nil || !outdated {
-		return err
+func (f *Feeder) renew(ctx context.Context) error {
+	if !f.Server.ApplierOutdated() {
+		return nil
 	}
 	if err := f.drain(ctx); err != nil {
 		return err
 	}
 	return f.Server.RenewApplier(ctx)
-}
-
-// inItsZone gives the server's own time zone to rows that have none, once an applier may have kept another from an earlier transaction.
-func (f *Feeder) inItsZone(transaction []byte, contents binlog.Contents) []byte {
-	if _, zone := contents.Session(); zone != "" {
-		f.otherZones = f.otherZones || zone != f.zone
-	} else if f.otherZones && binlog.ChangesRows(transaction) {
-		return binlog.WithZone(transaction, contents, f.zone)
-	}
-	return transaction
 }
 
 // drain waits until the server has committed all that it has been given.

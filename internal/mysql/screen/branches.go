@@ -52,9 +52,8 @@ func bytesOf(literal syntax.Phrase, dialect syntax.Dialect) string {
 func (s *Session) Branches() bool { return len(s.branches) > 0 }
 
 // Answered is called once a command has been answered. It returns the XIDs that the command may have prepared.
-func (s *Session) Answered(succeeded bool) (xids []binlog.XID) {
+func (s *Session) Answered() (xids []binlog.XID) {
 	s.endTurn()
-	s.zoneUnsure = s.zoneUnsure || s.zoneSet && !succeeded
-	xids, s.branches, s.zoneSet = s.branches, nil, false
+	xids, s.branches = s.branches, nil
 	return xids
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -50,7 +51,7 @@ func inServersLayout(creation string) bool {
 }
 
 func (s *Screen) clientAtCommit(ctx context.Context, id uint32) (server.Client, error) {
-	client, err := askUnlessLocked(ctx, s, func(ctx context.Context) (server.Client, error) { return s.forCheck.Client(ctx, id) })
+	client, err := askApart(ctx, s, s.lookout, func(ctx context.Context) (server.Client, error) { return s.forCheck.Client(ctx, id) })
 	var foreseen server.Client
 	if s.locked(func() { foreseen = s.foreseen[id] }); foreseen.Own != nil && errors.Is(err, errLocked) {
 		return foreseen, nil
@@ -74,28 +75,41 @@ func (s *Screen) shapeAtCommit(ctx context.Context, table binlog.Table) (server.
 	if known != nil {
 		return *known, nil
 	}
-	return askUnlessLocked(ctx, s, func(ctx context.Context) (server.Shape, error) { return s.forCheck.Shape(ctx, table) })
+	return askApart(ctx, s, s.lookout, func(ctx context.Context) (server.Shape, error) { return s.forCheck.Shape(ctx, table) })
 }
 
 var errLocked = errors.New("a statement on accounts commits behind it")
 
-// askUnlessLocked leaves a question that it gives up to end by itself, since a cancelled one would cost its connection.
-func askUnlessLocked[V any](ctx context.Context, s *Screen, question func(context.Context) (V, error)) (none V, _ error) {
+// askApart leaves a question that it gives up to end by itself, since a cancelled one would cost its connection.
+// With a lookout, it gives up as soon as a statement on accounts is in the way.
+func askApart[V any](ctx context.Context, s *Screen, lookout *server.Catalog, question func(context.Context) (V, error)) (none V, _ error) {
 	const lookEvery = 3 * time.Millisecond
 	var value V
 	answered := make(chan error, 1)
-	s.questions.Go(func() {
-		var err error
-		value, err = question(context.WithoutCancel(ctx))
-		answered <- err
+	s.locked(func() {
+		if s.closed {
+			answered <- net.ErrClosed
+			return
+		}
+		s.questions.Go(func() {
+			var err error
+			value, err = question(context.WithoutCancel(ctx))
+			answered <- err
+		})
 	})
 	for {
+		var look <-chan time.Time
+		if lookout != nil {
+			look = time.After(lookEvery)
+		}
 		select {
+		case <-ctx.Done():
+			return none, context.Cause(ctx)
 		case err := <-answered:
 			return value, err
-		case <-time.After(lookEvery):
+		case <-look:
 		}
-		if waits, err := s.lookout.KeptWaiting(ctx); waits || err != nil {
+		if waits, err := lookout.KeptWaiting(ctx); waits || err != nil {
 			return none, cmp.Or(context.Cause(ctx), err, errLocked)
 		}
 	}

@@ -8,7 +8,10 @@
 // CALL (walk.go), but can't foresee text that a procedure computes. So [Screen.Check] applies them to each statement in the binlog,
 // while its commit waits. The only way to undo one then is to kill the server.
 //
-// The port has two more rules. An applier computes a row's generated columns and checks again, so a session may not use a table whose
-// expressions read a variable that it has changed (readers.go). And a read-only server gives a GTID to some statements that it refuses,
-// such as an ANALYZE TABLE of a table that does not exist, so a follower's port refuses those kinds.
+// An applier also computes a row's generated columns, indexes and checks again, with settings of its own (settings.go). So the screen
+// keeps the server's definitions (atlas.go, definitions.go), and from those all that a statement may read or set (reach.go). It asks the
+// server for a session's values, and never takes them from a statement. A transaction that may have set one can't read it (standing.go).
+//
+// A read-only server gives a GTID to some statements that it refuses, such as an ANALYZE TABLE of a table that does not exist,
+// so a follower's port refuses those kinds.
 package screen

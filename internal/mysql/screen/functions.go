@@ -9,7 +9,7 @@ import (
 
 // In these lists, a name that ends in * stands for all that begin so.
 const (
-	// steadyFunctions read only their arguments, what the binlog has of the session, and the variables of readBy.
+	// steadyFunctions read only their arguments, what the binlog has of the session, and the variables of allSettings.
 	steadyFunctions = `abs acos asin atan atan2 ceil ceiling conv cos cot crc32 degrees exp floor ln log log10 log2 mod pi pow power radians
 		round sign sin sqrt tan truncate bit_count greatest least interval coalesce if ifnull isnull nullif cast convert
 		ascii bin bit_length char char_length character_length charset coercibility collation concat concat_ws elt export_set field

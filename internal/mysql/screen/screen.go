@@ -16,22 +16,24 @@ const maxKept = 1024
 
 // Screen is that of one run of a server. It is safe for concurrent use.
 type Screen struct {
-	// The port's questions may wait, so Check has a connection apart, and one from which it watches that.
+	// The port's questions about DDL may wait for a table's lock. So all others have a connection apart, and Check one from which it watches that.
 	forPort, forCheck, lookout *server.Catalog
 	// turn is full while a session has it.
 	turn chan struct{}
-	// questions are those of Check, which may outlast it.
+	// questions are those on forCheck, which may outlast their askers.
 	questions  sync.WaitGroup
 	procedures memo[[]procedure]
-	readers    memo[map[string]bool]
+	atlas      atlas
 
 	mu sync.Mutex
+	// closed says that no more questions may begin.
+	closed bool
 	// shapes has those that the port has asked for, until the binlog has a statement that names the table.
 	shapes map[binlog.Table]*askedShape
 	// foreseen has each session as the port expected it to be at the latest statement that this mattered for.
 	foreseen map[uint32]server.Client
-	// zones has those that sessions have set.
-	zones map[uint32]string
+	// standings has those of the sessions. Departed has those of clients that have left, whose last commands may still commit.
+	standings, departed map[uint32]*standing
 	// spelledOut has the tables that each session's latest command creates from their whole definitions.
 	spelledOut map[uint32][]string
 }
@@ -43,7 +45,7 @@ type askedShape struct{ known *server.Shape }
 func Open(ctx context.Context, session *server.Session) (s *Screen, err error) {
 	s = &Screen{shapes: map[binlog.Table]*askedShape{}, foreseen: map[uint32]server.Client{}}
 	s.turn, s.spelledOut = make(chan struct{}, 1), map[uint32][]string{}
-	s.zones = map[uint32]string{}
+	s.atlas.known = definitions{}
 	for _, catalog := range []**server.Catalog{&s.forPort, &s.forCheck, &s.lookout} {
 		if *catalog, err = session.OpenCatalog(ctx); err != nil {
 			s.Close()
@@ -55,6 +57,7 @@ func Open(ctx context.Context, session *server.Session) (s *Screen, err error) {
 
 // Close ends its connections. It waits for any question, so the server must have gone.
 func (s *Screen) Close() {
+	s.locked(func() { s.closed = true })
 	s.questions.Wait()
 	for _, catalog := range []*server.Catalog{s.forPort, s.forCheck, s.lookout} {
 		if catalog != nil {

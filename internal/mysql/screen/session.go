@@ -17,21 +17,27 @@ type Session struct {
 	id       uint32
 	follower bool
 	hasTurn  bool
-	// changed has those variables of readBy that it has ever set.
-	changed []string
+	// standing is changed only by the session's own methods, which may therefore read it with no lock.
+	standing *standing
+	// preparedSets has the settings that any text of a PREPARE of its may set.
+	preparedSets settings
 	// temporary has the names of its temporary tables, and prepared the texts that PREPARE has named and that concern the screen.
 	temporary map[string]bool
 	prepared  map[string]string
-	// zoneUnsure says that it has set a time zone which only the server knows. Branches are what its present command may prepare.
-	zoneUnsure bool
-	branches   []binlog.XID
-	// These say that the present command sets a zone, and that a transaction was open before it.
-	zoneSet, inTransaction bool
+	// branches are what its present command may prepare.
+	branches []binlog.XID
 }
 
 // NewSession returns one for a client that has just logged in.
 func (s *Screen) NewSession(id uint32, follower bool) *Session {
-	return &Session{screen: s, id: id, follower: follower, temporary: map[string]bool{}, prepared: map[string]string{}}
+	st := new(standing)
+	s.locked(func() {
+		if s.standings == nil {
+			s.standings, s.departed = map[uint32]*standing{}, map[uint32]*standing{}
+		}
+		s.standings[id] = st
+	})
+	return &Session{screen: s, id: id, follower: follower, standing: st, temporary: map[string]bool{}, prepared: map[string]string{}}
 }
 
 // Close is called once the client has left.
@@ -40,7 +46,9 @@ func (s *Session) Close() {
 	s.screen.locked(func() {
 		delete(s.screen.foreseen, s.id)
 		delete(s.screen.spelledOut, s.id)
-		delete(s.screen.zones, s.id)
+		if delete(s.screen.standings, s.id); s.standing.doubted|s.standing.vouched != 0 {
+			keep(s.screen.departed, s.id, s.standing)
+		}
 	})
 }
 
@@ -50,21 +58,35 @@ func (s *Session) Reset() {
 	*s = *s.screen.NewSession(s.id, s.follower)
 }
 
-// Concerns reports whether a command must be judged. It does not wait.
-func (s *Session) Concerns(text string) bool {
-	if len(s.changed) > 0 || s.zoneUnsure {
+// Begin is told of each command with SQL, once the server has answered all before it. It reports whether the command must be judged,
+// and does not wait.
+func (s *Session) Begin(text string, mayBeInTransaction bool) bool {
+	next := standing{client: s.standing.client}
+	if mayBeInTransaction {
+		next = *s.standing
+	}
+	if next.begun = mayBeInTransaction; next != *s.standing {
+		s.screen.locked(func() { *s.standing = next })
+	}
+	reach := s.screen.atlas.current.Load()
+	if reach == nil || mustBeWalked(text) || mentionsSetting(text) {
 		return true
 	}
+	return reach.any.reads|reach.any.sets != 0 && s.matters(reach.effectOf(wordsOf(text), false)) != effect{}
+}
+
+// mustBeWalked reports whether a text may have DDL, or another statement that the screen follows.
+func mustBeWalked(text string) bool {
 	var verb syntax.Token
 	several := strings.Contains(text, ";")
 	for token := range (syntax.Dialect{}).Tokens(text) {
 		switch first := verb == (syntax.Token{}); {
 		case token.Is(";"):
 			verb = syntax.Token{}
-		case token.Kind == syntax.Unclosed, verb.Is("set") && token.IsName() && (readBy()[token.Lower()] != "" || token.Lower() == zoneVariable):
+		case token.Kind == syntax.Unclosed, verb.Is("set") && token.IsName() && settingNamed(token.Lower()) != 0:
 			return true
 		case !first:
-		case token.Is("alter", "create", "drop", "truncate", "optimize", "repair", "prepare", "execute", "call", "xa", "analyze", unknown),
+		case token.Is("alter", "create", "drop", "truncate", "optimize", "repair", "prepare", "execute", "call", "xa", "analyze", Unknown),
 			token.Is("grant", "revoke", "rename"):
 			return true
 		case !several && !token.Is("set"):
@@ -77,8 +99,7 @@ func (s *Session) Concerns(text string) bool {
 }
 
 // Judge says why the server must not get a command. It may wait for the server.
-func (s *Session) Judge(ctx context.Context, text string, inTransaction bool) error {
-	s.inTransaction = inTransaction
+func (s *Session) Judge(ctx context.Context, text string) error {
 	// Most commands need no question to the server, so the default dialect is assumed until one has shown another.
 	temporary := maps.Clone(s.temporary)
 	w := newWalk(ctx, s, nil)
@@ -88,7 +109,7 @@ func (s *Session) Judge(ctx context.Context, text string, inTransaction bool) er
 		err = newWalk(ctx, s, w.asked).command(text)
 	}
 	if err != nil {
-		s.Answered(false)
+		s.Answered()
 	}
 	return err
 }

@@ -1,15 +1,14 @@
 package screen
 
 import (
-	"slices"
 	"strings"
 
 	"cellmend/internal/mysql/syntax"
 )
 
 const (
-	// unknown stands for text that only running the command would show.
-	unknown = "?"
+	// Unknown stands for text that only running the command would show.
+	Unknown = "\x7f"
 	// maxText is the longest statement that is followed through a variable or PREPARE.
 	maxText = 64 << 10
 )
@@ -30,17 +29,8 @@ func (w *walk) set(assignments syntax.Phrase, in scope) {
 		case local:
 			in.locals[name] = value
 		default:
-			w.setSystem(name, value)
+			w.assigned[name] = value
 		}
-	}
-}
-
-func (w *walk) setSystem(name, value string) {
-	if w.assigned[name] = value; name == zoneVariable && !w.follower {
-		w.setZone(value)
-	}
-	if readBy()[name] != "" && !slices.Contains(w.changed, name) {
-		w.changed = append(w.changed, strings.Clone(name))
 	}
 }
 
@@ -49,7 +39,7 @@ func (w *walk) forgetAssigned(statement syntax.Phrase, in scope) {
 	assigns := statement.Has("into", ":")
 	for _, token := range statement {
 		if assigns && token.Kind == syntax.Variable {
-			w.values[token.Lower()] = unknown
+			w.values[token.Lower()] = Unknown
 		}
 	}
 	_, targets, _ := statement.Cut("into")
@@ -83,12 +73,12 @@ func (w *walk) value(expression syntax.Phrase, in scope, depth int) string {
 		parts, between = outcomes.List(), ";"
 	}
 	if len(parts) == 0 {
-		return unknown
+		return Unknown
 	}
 	var text strings.Builder
 	for _, part := range parts {
 		if text.WriteString(w.value(part, in, depth+1) + between); text.Len() > maxText {
-			return unknown
+			return Unknown
 		}
 	}
 	return text.String()
@@ -99,7 +89,7 @@ func (w *walk) valueOfToken(token syntax.Token, in scope) string {
 		if value, assigned := w.values[token.Lower()]; assigned {
 			return value
 		}
-		return unknown
+		return Unknown
 	}
 	if value, local := in.locals[token.Lower()]; local && token.IsName() {
 		return value
@@ -114,7 +104,8 @@ func (w *walk) prepare(name string, source syntax.Phrase, in scope) (err error) 
 			return unchecked(err)
 		}
 	}
-	if delete(w.prepared, name); len(text) <= maxText && w.Concerns(text) {
+	w.preparing = append(w.preparing, text)
+	if delete(w.prepared, name); len(text) <= maxText && mustBeWalked(text) {
 		keep(w.prepared, strings.Clone(name), strings.Clone(text))
 	}
 	return nil
@@ -124,7 +115,7 @@ func (w *walk) execute(text string, in scope) error {
 	if w.followed++; w.followed > maxFollowed {
 		return nil
 	}
-	if strings.HasPrefix(text, unknown) && !w.follower {
+	if strings.HasPrefix(text, Unknown) && !w.follower {
 		client, err := w.client()
 		if err != nil {
 			return err

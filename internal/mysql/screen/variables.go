@@ -33,18 +33,10 @@ const (
 // hostZone is the value of time_zone that means another zone on each host.
 const hostZone = "SYSTEM"
 
-// readBy has the variables that an expression can read, with the words of which its text then has one.
-func readBy() map[string]string {
-	return map[string]string{
-		"div_precision_increment": "/", "default_week_format": "week(", "block_encryption_mode": "aes_",
-		"lc_time_names": "monthname( dayname( date_format( from_unixtime(", "max_points_in_geometry": "st_buffer",
-	}
-}
-
-// readIn reports whether some expressions in lower case may read a variable. Any may read one that readBy lacks.
+// readIn reports whether some expressions in lower case may read a variable. Any may read one that allSettings lacks, and the zone.
 func readIn(expressions, variable string) bool {
-	words := strings.Fields(readBy()[variable])
-	return len(words) == 0 || slices.ContainsFunc(words, func(word string) bool { return strings.Contains(expressions, word) })
+	named := settingNamed(variable) &^ zone
+	return named == 0 || named.first().shownIn(expressions)
 }
 
 // unusual returns the variables in which a session differs from an applier, and that are not known to be harmless.

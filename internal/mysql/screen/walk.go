@@ -34,8 +34,11 @@ type walk struct {
 	// created has the tables whose whole definitions it has.
 	created     []string
 	awaitedTurn bool
-	// worked says that it has had more than SET so far, and began that it may have begun a transaction.
-	worked, began bool
+	// statements has all that it would run, and definitions those that define something, each in its pieces.
+	statements  []syntax.Phrase
+	definitions [][]syntax.Phrase
+	// preparing has the texts of its PREPAREs.
+	preparing []string
 }
 
 // scope is where a statement runs.
@@ -56,17 +59,22 @@ func (w *walk) command(text string) error {
 	var in scope
 	if w.asked != nil {
 		in.dialect = dialectOf(*w.asked)
+	} else if strings.ContainsAny(text, `"\`) || strings.ContainsFunc(text, isForeign) {
+		client, err := w.settingsNow(w.ctx)
+		if err != nil {
+			return err
+		}
+		in.dialect = dialectOf(client)
 	}
 	w.screen.locked(func() { delete(w.screen.spelledOut, w.id) })
-	if err := w.settleZone(); err != nil {
-		return err
-	}
 	err := w.text(in.dialect.Decode(text), in)
 	if w.redefines {
 		w.screen.procedures.forget()
-		w.screen.readers.forget()
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return w.judgeSettings(text, in.dialect)
 }
 
 // client returns the session as it will be at the present statement.
@@ -105,7 +113,7 @@ func (w *walk) text(text string, in scope) error {
 			if _, name, found := pieces[0].Cut("procedure"); found && pieces[0][0].Is("create") {
 				w.defined[lowerName(name.Skip("if", "not", "exists"))] = readProcedure(pieces, in.dialect)
 			}
-			i += len(pieces) - 1
+			w.definitions, i = append(w.definitions, pieces), i+len(pieces)-1
 		}
 	}
 	return nil
@@ -119,7 +127,11 @@ func (w *walk) statement(statement syntax.Phrase, in *scope) error {
 		}
 	}
 	w.redefines = w.redefines || verb.Is("create", "alter", "drop") && !rest.At(0).Is("temporary") && in.callers == nil
-	w.worked, w.began = w.worked || !verb.Is("set"), w.began || verb.Is("begin", "xa") || statement.Has("transaction")
+	if !definesProgram(statement) {
+		if w.statements = append(w.statements, statement); defines(statement) {
+			w.definitions = append(w.definitions, []syntax.Phrase{statement})
+		}
+	}
 	if changesAccounts(statement) {
 		w.takeTurn()
 	}
@@ -142,13 +154,13 @@ func (w *walk) statement(statement syntax.Phrase, in *scope) error {
 	case verb.Is("call"):
 		return w.call(rest, *in)
 	case verb.Is("set"):
-		defer w.set(rest, *in)
+		w.set(rest, *in)
 	case verb.Is("create", "drop"):
 		w.noteTemporary(verb, rest)
 	default:
 		w.forgetAssigned(statement, *in)
 	}
-	return w.judgeUse(statement)
+	return nil
 }
 
 func (w *walk) noteTemporary(verb syntax.Token, rest syntax.Phrase) {
@@ -185,7 +197,7 @@ func (w *walk) build(b build, in scope) error {
 		return err
 	}
 	if client.Schema = cmp.Or(in.schema, client.Schema); b.query != nil {
-		if err := cmp.Or(w.judgeUse(b.query), w.judgeCopy(b, client)); err != nil {
+		if err := w.judgeCopy(b, client); err != nil {
 			return err
 		}
 	}

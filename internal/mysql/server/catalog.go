@@ -150,33 +150,3 @@ func (c *Catalog) Procedures(ctx context.Context, name string) (procedures []Pro
 	}
 	return procedures, err
 }
-
-// Definition is some SQL that may run when a statement names something.
-type Definition struct{ Name, Text string }
-
-// Expressions returns those of every table, as in Shape.
-func (c *Catalog) Expressions(ctx context.Context) ([]Definition, error) {
-	return c.definitions(ctx, "select table_name, text from "+expressions)
-}
-
-// ZonedExpressions returns those that may depend on the time zone.
-func (c *Catalog) ZonedExpressions(ctx context.Context) ([]Definition, error) {
-	return c.definitions(ctx, "select table_name, text from "+expressions+` where text like '%unix%' or exists (
-		select 1 from information_schema.columns t where (t.table_schema, t.table_name) = (expressions.table_schema, expressions.table_name)
-			and data_type = 'timestamp' and instr(convert(lower(text) using binary), convert(lower(column_name) using binary)))`)
-}
-
-// Bodies returns those of views and routines under their own names, and those of triggers under their tables'.
-func (c *Catalog) Bodies(ctx context.Context) ([]Definition, error) {
-	return c.definitions(ctx, `select table_name, view_definition from information_schema.views where table_schema <> 'sys'
-		union all select routine_name, routine_definition from information_schema.routines where routine_schema <> 'sys'
-		union all select event_object_table, action_statement from information_schema.triggers`)
-}
-
-func (c *Catalog) definitions(ctx context.Context, query string) (definitions []Definition, err error) {
-	_, rows, err := Table(ctx, c.db, query)
-	for _, row := range rows {
-		definitions = append(definitions, Definition{row[0], row[1]})
-	}
-	return definitions, err
-}

@@ -173,9 +173,11 @@ func (s *Session) row(ctx context.Context, query string) ([]string, error) {
 }
 
 // Executed returns the transactions that the server has committed.
-func (s *Session) Executed(ctx context.Context) (binlog.Set, error) {
+func (s *Session) Executed(ctx context.Context) (binlog.Set, error) { return executed(ctx, s.db) }
+
+func executed(ctx context.Context, db *sql.DB) (binlog.Set, error) {
 	var text string
-	if err := s.db.QueryRowContext(ctx, "select @@global.gtid_executed").Scan(&text); err != nil {
+	if err := db.QueryRowContext(ctx, "select @@global.gtid_executed").Scan(&text); err != nil {
 		return nil, err
 	}
 	return binlog.ParseSet(text)
@@ -185,15 +187,13 @@ func (s *Session) Executed(ctx context.Context) (binlog.Set, error) {
 type Comparison struct {
 	Executed       binlog.Set
 	MaxConnections int
-	// Zone is the time zone of a new session.
-	Zone string
 	// Lacking are those of the settings that it does not have.
 	Lacking []string
 }
 
 // Compare asks, in one statement that takes no lock of a client's, whether the server has some settings. Each is name=value.
 func (s *Session) Compare(ctx context.Context, settings []string) (c Comparison, err error) {
-	names := []string{"gtid_executed", "max_connections", zoneVariable}
+	names := []string{"gtid_executed", "max_connections"}
 	for _, setting := range settings {
 		names = append(names, NameOf(setting))
 	}
@@ -202,13 +202,12 @@ func (s *Session) Compare(ctx context.Context, settings []string) (c Comparison,
 	if err != nil {
 		return c, err
 	}
-	for i, value := range row[3:] {
+	for i, value := range row[2:] {
 		if settings[i] != NameOf(settings[i])+"="+value && (settings[i] != strictApplying || !lenient()) {
 			c.Lacking = append(c.Lacking, settings[i])
 		}
 	}
 	c.MaxConnections, _ = strconv.Atoi(row[1]) // It is a number.
-	c.Zone = row[2]
 	c.Executed, err = binlog.ParseSet(row[0])
 	return c, err
 }

@@ -16,9 +16,9 @@ import (
 // Writer gives a primary's binlog what the server has told clients of, and would not log by itself. It has one connection of its own.
 type Writer struct {
 	db *sql.DB
-	// counters has the values that it has logged. Counting guards it.
+	// noted has the counters that it has last logged, after the server's GTIDs as they were then. Counting guards it.
 	counting sync.Mutex
-	counters map[binlog.Table]string
+	noted    string
 }
 
 // NewWriter connects when it is first used. The caller must Close it.
@@ -27,7 +27,7 @@ func (s *Session) NewWriter() (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Writer{db: db, counters: map[binlog.Table]string{}}, nil
+	return &Writer{db: db}, nil
 }
 
 // Close ends its connection.
@@ -80,31 +80,4 @@ func replaceBranch(ctx context.Context, conn *sql.Conn, xid binlog.XID) error {
 		}
 	}
 	return nil
-}
-
-// LogCounters logs each AUTO_INCREMENT counter that is ahead of its table's rows, as after a rollback. No client may be writing.
-func (w *Writer) LogCounters(ctx context.Context) error {
-	w.counting.Lock()
-	defer w.counting.Unlock()
-	_, tables, err := Table(ctx, w.db, `select table_schema, table_name, replace(column_name, '`+"`', '``"+`'), (
-			select auto_increment from information_schema.tables t where (t.table_schema, t.table_name) = (c.table_schema, c.table_name))
-		from information_schema.columns c where extra like '%auto_increment%'
-			and table_schema not in ('mysql', 'sys', 'performance_schema', 'information_schema')`)
-	for _, row := range tables {
-		table, column, next := binlog.Table{Schema: row[0], Name: row[1]}, row[2], row[3]
-		if next == "" || w.counters[table] == next {
-			continue
-		}
-		var ahead bool
-		failure := w.db.QueryRowContext(ctx, fmt.Sprintf("select coalesce(max(`%s`), 0) < %s - 1 from %s", column, next, table.Quoted())).Scan(&ahead)
-		if ahead {
-			_, failure = w.db.ExecContext(ctx, fmt.Sprintf("alter table %s auto_increment = %s, algorithm = inplace", table.Quoted(), next))
-		}
-		if failure == nil {
-			w.counters[table] = next
-		} else if err = errors.Join(err, fmt.Errorf("%s: %w", table, failure)); Refusal(failure) == 0 {
-			break
-		}
-	}
-	return err
 }

@@ -24,6 +24,8 @@ const (
 	ComQuit            = 0x01
 	ComInitDB          = 0x02
 	ComQuery           = 0x03
+	ComFieldList       = 0x04
+	ComStatistics      = 0x09
 	ComPing            = 0x0e
 	ComChangeUser      = 0x11
 	ComBinlogDump      = 0x12

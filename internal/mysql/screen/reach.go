@@ -1,0 +1,138 @@
+package screen
+
+import (
+	"iter"
+	"slices"
+	"strings"
+	"unicode"
+
+	"cellmend/internal/mysql/server"
+	"cellmend/internal/mysql/syntax"
+)
+
+// foreignWord stands for every word that is not in ASCII, since those are spelled otherwise in each character set.
+const foreignWord = "\x80"
+
+func isForeign(r rune) bool { return r > unicode.MaxASCII }
+
+// wordsOf yields all of a text's in lower case, within quotes and comments too, and then "". So it misses no name in any dialect.
+// It drops the digits with which a word begins, which may be a comment's version.
+func wordsOf(text string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for word := range strings.FieldsFuncSeq(text, syntax.EndsWord) {
+			if strings.ContainsFunc(word, isForeign) {
+				word = foreignWord
+			}
+			if word = strings.TrimLeftFunc(word, unicode.IsDigit); word != "" && !yield(strings.ToLower(word)) {
+				return
+			}
+		}
+		yield("")
+	}
+}
+
+// keyOf returns the word by which a name is looked for.
+func keyOf(name string) (first string) {
+	for first = range wordsOf(name) {
+		break
+	}
+	return first
+}
+
+// keysIn yields those of a statement's keywords and names.
+func keysIn(statement syntax.Phrase) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, token := range statement {
+			if token.IsName() && !yield(keyOf(token.Text)) {
+				return
+			}
+		}
+	}
+}
+
+// effect is all that some SQL may do with the settings, on any of its paths.
+type effect struct {
+	reads, sets settings
+	// modes has those of the stored programs that it may run.
+	modes modeSet
+	// executes says that it may run text which it is given or computes.
+	executes bool
+}
+
+func (e effect) with(other effect) effect {
+	return effect{e.reads | other.reads, e.sets | other.sets, e.modes | other.modes, e.executes || other.executes}
+}
+
+// lead has the effect of any statement with some name, and what is added to that if the statement writes, or calls.
+// Even a read counts, since the server keeps an opened table for other sessions, with the settings that its opener had.
+type lead struct{ named, written, called effect }
+
+func (l lead) with(other lead) lead {
+	return lead{l.named.with(other.named), l.written.with(other.written), l.called.with(other.called)}
+}
+
+// reach says where each name leads, through views, triggers, routines and cascades. It does not change once it is made.
+type reach struct {
+	leads map[string]lead
+	// any is the effect of a statement that could name anything.
+	any effect
+}
+
+func (all definitions) reach() *reach {
+	r := &reach{leads: map[string]lead{}}
+	for grown := true; grown; {
+		grown = false
+		for key, named := range all {
+			for _, d := range named {
+				from := key
+				if d.kind == server.Cascade {
+					from = keyOf(d.alias)
+				}
+				if l := r.leads[from].with(r.leadOf(d)); l != r.leads[from] {
+					r.leads[from], r.any, grown = l, r.any.with(l.named).with(l.written).with(l.called), true
+				}
+			}
+		}
+	}
+	return r
+}
+
+func (r *reach) leadOf(d definition) lead {
+	body := func(writes bool) effect { return d.own.with(r.effectOf(slices.Values(d.words), writes)) }
+	switch d.kind {
+	case server.Kept:
+		return lead{named: effect{reads: d.own.reads &^ carried}, written: d.own}
+	case server.Trigger:
+		return lead{written: body(false)}
+	case server.Cascade:
+		return lead{written: effect{reads: body(true).reads}} // A cascade runs no trigger.
+	case server.View:
+		return lead{named: body(false), written: body(true)}
+	case server.StoredProcedure:
+		return lead{called: body(false)}
+	default:
+		return lead{named: body(false)}
+	}
+}
+
+// effectOf returns that of SQL with some words. Writes says that it counts as a write whatever its verbs are.
+func (r *reach) effectOf(words iter.Seq[string], writes bool) effect {
+	var found lead
+	calls := false
+	for word := range words {
+		switch word {
+		case "insert", "update", "delete", "replace", "load":
+			writes = true
+		case "call":
+			calls = true
+		}
+		found = found.with(r.leads[word])
+	}
+	if writes {
+		found.named = found.named.with(found.written)
+	}
+	if calls {
+		found.named = found.named.with(found.called)
+	}
+	return found.named
+}

@@ -1,0 +1,141 @@
+package screen
+
+import (
+	"math/bits"
+	"regexp"
+	"slices"
+	"strings"
+
+	"cellmend/internal/mysql/server"
+	"cellmend/internal/mysql/syntax"
+)
+
+// settings is a set of the variables that a table's expressions can read, with a bit for each of allSettings.
+type settings uint8
+
+const (
+	zone settings = 1 << iota
+	mode
+	// carried are those of which the log has one value for each transaction. They matter only to writes.
+	carried = zone | mode
+)
+
+const zoneVariable, modeVariable = "time_zone", "sql_mode"
+
+// modeSet has a bit for each combination of the flags of sql_mode that change what is computed from valid values.
+type modeSet uint16
+
+func modeOf(sqlMode string) modeSet {
+	combination := 0
+	for i, flag := range []string{"PAD_CHAR_TO_FULL_LENGTH", "TIME_TRUNCATE_FRACTIONAL", "NO_UNSIGNED_SUBTRACTION", "ALLOW_INVALID_DATES"} {
+		if strings.Contains(sqlMode, flag) {
+			combination |= 1 << i
+		}
+	}
+	return 1 << combination
+}
+
+type setting struct {
+	name string
+	// usual is the only value with which it may be read, unless it is carried.
+	// That is MySQL's own, since replicas take a declared one at different moments.
+	usual string
+	// signs are the texts of which an expression that reads it has one.
+	signs string
+}
+
+func allSettings() []setting {
+	const times = "time date year quarter month week day hour minute second"
+	return []setting{
+		// Even a string is moved into the session's zone, if it has an offset and is read as a time.
+		{zoneVariable, "", times},
+		{modeVariable, "", times + " -"},
+		{"div_precision_increment", "4", "/"},
+		{"default_week_format", "0", "week( (week"},
+		{"block_encryption_mode", "aes-128-ecb", "aes_"},
+		{"lc_time_names", "en_US", "monthname( dayname( date_format( from_unixtime("},
+		{"max_points_in_geometry", "65536", "st_buffer"},
+	}
+}
+
+// literal is its usual value in SQL.
+func (s setting) literal() string {
+	if strings.Contains(s.usual, "-") {
+		return "'" + s.usual + "'"
+	}
+	return s.usual
+}
+
+// settingsWhere returns those that pass a test.
+func settingsWhere(test func(setting) bool) (found settings) {
+	for i, s := range allSettings() {
+		if test(s) {
+			found |= 1 << i
+		}
+	}
+	return found
+}
+
+func settingNamed(name string) settings {
+	return settingsWhere(func(s setting) bool { return s.name == name })
+}
+
+// first returns one of a set that is not empty.
+func (s settings) first() setting { return allSettings()[bits.TrailingZeros8(uint8(s))] }
+
+// unusualIn returns those whose values in a session no applier can be given. The log can carry any zone but a host's own.
+func unusualIn(client server.Client) settings {
+	return settingsWhere(func(s setting) bool {
+		if s.name == zoneVariable {
+			return !client.Zoneless && client.Own[s.name] == hostZone
+		}
+		return s.usual != "" && client.Own[s.name] != s.usual
+	})
+}
+
+var (
+	quotedName = regexp.MustCompile("`[^`'()]*`")
+	// inNumbers matches the beginning of a call that writes a plain column's time with no name of a month or a day.
+	inNumbers = regexp.MustCompile(`(date_format|from_unixtime)\((\)|,\w*\\?'([^%']|%[^MWab'])*'\))`)
+)
+
+// readBy returns those that some expressions may read through their operators. They are spelled as the server shows them.
+func readBy(expressions string) settings {
+	code := inNumbers.ReplaceAllString(quotedName.ReplaceAllString(expressions, ""), "time")
+	return settingsWhere(func(s setting) bool { return s.shownIn(code) })
+}
+
+func (s setting) shownIn(code string) bool {
+	return slices.ContainsFunc(strings.Fields(s.signs), func(sign string) bool { return strings.Contains(code, sign) })
+}
+
+// hintedIn returns those that a text's SET_VAR hints may give a value. A hint is a comment, so it has no tokens.
+func hintedIn(text string) (named settings) {
+	hints := false
+	for word := range wordsOf(text) {
+		if hints = hints || word == "set_var"; hints {
+			named |= settingNamed(word)
+		}
+	}
+	return named
+}
+
+// setBy returns those that some SQL may set. If that prepares statements, its strings count as SQL too.
+func setBy(text string, dialect syntax.Dialect) settings {
+	return hintedIn(text) | setIn(slices.Collect(dialect.Statements(text)), dialect)
+}
+
+func setIn(pieces []syntax.Phrase, dialect syntax.Dialect) (set settings) {
+	for _, target := range dialect.Targets(pieces) {
+		set |= settingNamed(target.SessionVariable())
+	}
+	return set
+}
+
+// setByBody is for a body whose strings have lost their escapes, so that nobody can tell where they end. To ask for its true text
+// could mean to wait for a lock. So it is also read as if it had no strings, both with its comments and as if it had none.
+func setByBody(text string) settings {
+	bare := strings.NewReplacer("'", " ", `"`, " ").Replace(text)
+	open := strings.NewReplacer("#", " ", "--", " ", "/*", " ", "`", " ").Replace(bare)
+	return setBy(text, syntax.Dialect{NoBackslashEscapes: true}) | setBy(bare, syntax.Dialect{}) | setBy(open, syntax.Dialect{})
+}

@@ -1,0 +1,207 @@
+package screen
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"cellmend/internal/mysql/binlog"
+	"cellmend/internal/mysql/server"
+	"cellmend/internal/mysql/syntax"
+)
+
+// standing is what is known of one session's settings. No value in it comes from a statement's text. The Screen's mu guards it.
+type standing struct {
+	// client is as the server described the session, or nil if anything may have changed that since.
+	client *server.Client
+	// doubted has the settings that may have been set since its transaction began.
+	doubted settings
+	// vouched has those that the transaction was let read while they were in no doubt. Zone is the one that it had then.
+	vouched settings
+	zone    string
+	// modes has those of the stored programs that the transaction may have run. Begun says that it may be open as its command starts.
+	modes modeSet
+	begun bool
+}
+
+// vouch lets the transaction read some settings, unless followers might read other values.
+func (st *standing) vouch(read settings, client server.Client) error {
+	own, doubted := client.Own[zoneVariable], st.doubted
+	if st.vouched&zone != 0 && own != st.zone {
+		doubted |= zone
+	}
+	if st.modes&^modeOf(client.Own[modeVariable]) != 0 {
+		doubted |= mode
+	}
+	const reads = "it may reach a generated column, an index or a check that reads "
+	switch unusual := read & unusualIn(client); {
+	case read&doubted != 0:
+		return fmt.Errorf(reads+"%s, which the same command or transaction may set: "+
+			"set that only in a command of its own before the transaction, and in no hint or stored program", (read & doubted).first().name)
+	case unusual&zone != 0:
+		return fmt.Errorf(reads+"%s, and %s may be another on each host: give an offset", zoneVariable, hostZone)
+	case unusual != 0:
+		return fmt.Errorf(reads+"%[1]s, and followers lack this session's value: run SET %[1]s = %[2]s first", unusual.first().name, unusual.first().literal())
+	}
+	if st.vouched |= read; read&zone != 0 {
+		st.zone = own
+	}
+	return nil
+}
+
+func (s *Screen) askSettings(ctx context.Context, id uint32) (server.Client, error) {
+	names := []string{"character_set_client"}
+	for _, setting := range allSettings() {
+		names = append(names, setting.name)
+	}
+	return s.forCheck.Variables(ctx, id, names)
+}
+
+// mentionsSetting reports whether a text has any word by which it could change what askSettings gives.
+func mentionsSetting(text string) bool {
+	sets := false
+	for word := range wordsOf(text) {
+		switch word {
+		case "set", "set_var":
+			sets = true
+		case "names", "char", "character", "charset", "character_set_client":
+			if sets {
+				return true
+			}
+		default:
+			if sets && settingNamed(word) != 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// settingsNow describes the session as it is before its present command.
+func (s *Session) settingsNow(ctx context.Context) (server.Client, error) {
+	if known := s.standing.client; known != nil {
+		return *known, nil
+	}
+	client, err := askApart(ctx, s.screen, nil, func(ctx context.Context) (server.Client, error) { return s.screen.askSettings(ctx, s.id) })
+	if err != nil {
+		return client, unchecked(err)
+	}
+	s.screen.locked(func() { s.standing.client = &client })
+	return client, nil
+}
+
+// matters leaves out what can't on this server. A follower's clients write nothing, so they compute nothing in their zones.
+func (s *Session) matters(e effect) effect {
+	if s.follower {
+		e.reads, e.modes = e.reads&^carried, 0
+	}
+	return e
+}
+
+// judgeSettings refuses a command that may compute a table's expressions with other settings than followers will.
+func (w *walk) judgeSettings(text string, dialect syntax.Dialect) error {
+	reach, err := w.screen.reachAfter(w.ctx, w.definitions)
+	if err != nil {
+		return err
+	}
+	next, forgets := *w.standing, mentionsSetting(text)
+	next.doubted |= hintedIn(text)
+	prepared := w.preparedSets
+	for _, text := range w.preparing {
+		if prepared |= setBy(text, dialect) | reach.effectOf(wordsOf(text), false).sets; strings.Contains(text, Unknown) {
+			prepared |= reach.any.sets
+		}
+	}
+	// A dump begins by setting a zone, which raises no doubt if the session turns out to have that already.
+	var zones []string
+	// The log has the sql_mode of a transaction's first write, so one that is set before any write raises no doubt either.
+	wrote, branched := next.begun, false
+	for _, statement := range w.statements {
+		verb, e := statement.At(0), w.effectOf(statement, reach, prepared)
+		if branched = branched || verb.Is("call", "execute"); len(statement) > 0 && (!verb.Is("set", "use", "unlock") || e.modes != 0) {
+			wrote = branched || !defines(statement)
+		}
+		next.doubted, next.modes, forgets = next.doubted|e.sets, next.modes|e.modes, forgets || e.sets != 0 || e.executes
+		for target, expression := range statement.Assignments() {
+			named := settingNamed(target.SessionVariable())
+			if forgets = forgets || named != 0; named == zone && len(expression) == 1 && expression[0].Kind == syntax.String {
+				zones = append(zones, dialect.Value(expression[0]))
+			} else if named != mode || wrote {
+				next.doubted |= named
+			}
+		}
+		if e.reads == 0 {
+			continue
+		}
+		client, err := w.settingsNow(w.ctx)
+		if err != nil {
+			return err
+		}
+		if zones = slices.DeleteFunc(zones, func(given string) bool { return given == client.Own[zoneVariable] }); len(zones) > 0 {
+			next.doubted |= zone
+		}
+		if err := next.vouch(e.reads, client); err != nil {
+			return err
+		}
+	}
+	if len(zones) > 0 {
+		next.doubted |= zone
+	}
+	if next.client = w.standing.client; forgets {
+		next.client = nil
+	}
+	w.screen.locked(func() { *w.standing, w.preparedSets = next, prepared })
+	return nil
+}
+
+// effectOf is also given the settings that the session's prepared texts may set.
+func (w *walk) effectOf(statement syntax.Phrase, reach *reach, prepared settings) effect {
+	verb := statement.At(0)
+	if verb.Is("drop", "use", "deallocate") {
+		return effect{}
+	}
+	b, _ := buildOf(statement)
+	e := reach.effectOf(keysIn(statement), b.query != nil)
+	if e.executes || verb.Is("prepare", "execute", Unknown) {
+		e = e.with(effect{reads: reach.any.reads, sets: prepared, executes: true})
+	}
+	return w.matters(e)
+}
+
+// CheckRows says why followers might compute other values for the rows of a transaction in the binlog, whose session must still be waiting
+// for the commit. It returns the time zone that they must be given, or "" if none matters.
+//
+// The port has vouched for nearly all. This is left with a table that got its expression while the write was on its way, and with
+// text that a command has computed. Only then does it ask the server, within timed.
+func (s *Screen) CheckRows(id uint32, contents binlog.Contents, timed func(func(context.Context) error) error) (string, error) {
+	var st standing
+	s.locked(func() {
+		if known := cmp.Or(s.standings[id], s.departed[id]); known != nil {
+			st = *known
+		}
+	})
+	var read settings
+	for change := range contents.Changes() {
+		read |= s.atlas.readsOf(change.Table.Name)
+	}
+	// What was set only after the transaction had read it says nothing of the rows.
+	if read &^= st.vouched & (st.doubted | mode); read == 0 {
+		return st.zone, nil
+	}
+	if st.client == nil {
+		st.client = new(server.Client)
+		err := timed(func(ctx context.Context) (err error) {
+			*st.client, err = askApart(ctx, s, s.lookout, func(ctx context.Context) (server.Client, error) { return s.askSettings(ctx, id) })
+			return err
+		})
+		if err != nil && read&^st.vouched == 0 {
+			return st.zone, nil
+		} else if err != nil {
+			return "", unchecked(err)
+		}
+	}
+	err := st.vouch(read, *st.client)
+	return st.zone, err
+}

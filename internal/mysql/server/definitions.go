@@ -1,0 +1,135 @@
+package server
+
+import (
+	"context"
+	"database/sql"
+	"slices"
+	"strings"
+
+	"cellmend/internal/mysql/binlog"
+)
+
+// PartKind is that of a Part. A stored program's is its keyword.
+type PartKind string
+
+// The kinds of Part.
+const (
+	// Kept is an expression whose value is stored, indexed or checked, and Virtual that of a column which is not stored.
+	Kept    PartKind = "kept"
+	Virtual PartKind = "virtual"
+	// Temporal is a column that holds dates, and Padded one of the type CHAR.
+	Temporal PartKind = "temporal"
+	Padded   PartKind = "padded"
+	// Cascade is a foreign key by which a change to another table changes this one.
+	Cascade PartKind = "cascade"
+
+	View            PartKind = "view"
+	Trigger         PartKind = "trigger"
+	StoredFunction  PartKind = "function"
+	StoredProcedure PartKind = "procedure"
+)
+
+// Part is a piece of a definition that bears on what a statement computes.
+type Part struct {
+	Kind PartKind
+	// Owner is the table, view or routine that it belongs to.
+	Owner binlog.Table
+	// Name is that of the column, of the trigger or routine, or of the table that a foreign key refers to.
+	Name string
+	// Text is its expression or body. A program's has lost the escapes of its strings.
+	Text string
+	// SQLMode is that of a stored program.
+	SQLMode string
+}
+
+// Parts returns those of the owners with some names, in any schema, or of all for no names.
+func (c *Catalog) Parts(ctx context.Context, names []string) (parts []Part, err error) {
+	var queries []string
+	var args []any
+	for _, source := range []struct{ kind, schema, owner, name, text, from string }{
+		{"if(extra like 'STORED%', 'kept', 'virtual')", "table_schema", "table_name", "column_name", "generation_expression",
+			"columns where generation_expression <> ''"},
+		{"if(data_type = 'char', 'padded', 'temporal')", "table_schema", "table_name", "column_name", "''",
+			"columns where data_type in ('timestamp', 'datetime', 'date', 'char') and table_schema not in ('sys', 'information_schema')"},
+		{"'kept'", "table_schema", "table_name", "''", "coalesce(expression, concat('`', column_name, '`'))",
+			`statistics s where (expression is not null or exists (select 1 from information_schema.columns c where extra like 'VIRTUAL%'
+				and (s.table_schema, s.table_name, s.column_name) = (c.table_schema, c.table_name, c.column_name)))`},
+		{"'check'", "table_schema", "table_name", "constraint_name", "''", "table_constraints where constraint_type = 'CHECK'"},
+		{"'cascade'", "constraint_schema", "table_name", "referenced_table_name", "''",
+			"referential_constraints where (delete_rule in ('CASCADE', 'SET NULL') or update_rule in ('CASCADE', 'SET NULL'))"},
+		{"'view'", "table_schema", "table_name", "''", "view_definition", "views where table_schema <> 'sys'"},
+		{"'trigger'", "trigger_schema", "event_object_table", "trigger_name", "action_statement", "triggers where trigger_schema <> 'sys'"},
+		{"lower(routine_type)", "routine_schema", "routine_name", "routine_name", "routine_definition",
+			"routines where (routine_schema <> 'sys' or routine_name = 'execute_prepared_stmt')"},
+	} {
+		mode := "''"
+		if source.schema == "trigger_schema" || source.schema == "routine_schema" {
+			mode = "sql_mode"
+		}
+		query := "select cast(" + strings.Join([]string{source.kind, source.schema, source.owner, source.name, source.text, mode}, " as binary), cast(") +
+			" as binary) from information_schema." + source.from
+		if len(names) > 0 {
+			query += " and " + source.owner + among(names, &args)
+		}
+		queries = append(queries, query)
+	}
+	_, rows, err := Table(ctx, c.db, strings.Join(queries, " union all "), args...)
+	for _, row := range rows {
+		parts = append(parts, Part{PartKind(row[0]), binlog.Table{Schema: row[1], Name: row[2]}, row[3], row[4], row[5]})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return parts, c.spellChecks(ctx, parts)
+}
+
+// spellChecks makes each check a Kept expression. The server would take time by the square of their number to join the two.
+func (c *Catalog) spellChecks(ctx context.Context, parts []Part) error {
+	checks := map[binlog.Table]*Part{}
+	var names []string
+	for i, part := range parts {
+		if part.Kind == "check" {
+			parts[i].Kind, parts[i].Name = Kept, ""
+			checks[binlog.Table{Schema: part.Owner.Schema, Name: part.Name}], names = &parts[i], append(names, part.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	var args []any
+	query := "select constraint_schema, constraint_name, check_clause from information_schema.check_constraints where constraint_name" + among(names, &args)
+	_, rows, err := Table(ctx, c.db, query, args...)
+	for _, row := range rows {
+		if check := checks[binlog.Table{Schema: row[0], Name: row[1]}]; check != nil {
+			check.Text = row[2]
+		}
+	}
+	return err
+}
+
+// among returns the end of a condition that a value is one of some, which it adds to a query's arguments.
+func among(values []string, args *[]any) string {
+	for _, value := range values {
+		*args = append(*args, value)
+	}
+	return " in (" + strings.Join(slices.Repeat([]string{"?"}, len(values)), ", ") + ")"
+}
+
+// Variables describes the session with some id, with only some of its own variables and none of the server's.
+func (c *Catalog) Variables(ctx context.Context, id uint32, names []string) (Client, error) {
+	args := []any{id}
+	query := `select variable_name, variable_value from performance_schema.variables_by_thread force index (primary)
+		where thread_id = ps_thread_id(?) and variable_name` + among(names, &args)
+	_, variables, err := Table(ctx, c.db, query, args...)
+	client := Client{Own: map[string]string{}, Zoneless: c.zoneless}
+	for _, v := range variables {
+		client.Own[v[0]] = v[1]
+	}
+	if err == nil && len(variables) != len(names) {
+		err = sql.ErrNoRows
+	}
+	return client, err
+}
+
+// Executed returns the transactions that the server has committed.
+func (c *Catalog) Executed(ctx context.Context) (binlog.Set, error) { return executed(ctx, c.db) }

@@ -1,0 +1,28 @@
+# Settings that a table's expressions read
+
+A MySQL applier computes stored columns, indexed expressions and checks again. These can read seven of a session's variables. The log has one `time_zone` and one `sql_mode` for each transaction.
+An opened table keeps some of the others from whichever session opened it. The port used to work the values out from statements, and [was wrong in every check](bugs/mysql-generated-column-zone.md).
+
+## The rule
+
+1. Values come only from the server, which is asked between two commands. Text can only make the port ask again, or refuse.
+2. A statement may do all that any name in it leads to, through views, triggers, routines and cascades. A `PREPARE` or `EXECUTE` may read anything.
+3. A transaction that may have set a variable can't reach an expression that reads it.
+4. Five of the variables must have MySQL's own default. The zone that the server gave goes into the log, so followers, readers and recoveries need no state.
+5. The intake checks again, by the tables that the binlog names. That catches a write which an `ALTER TABLE` overtook, at the cost of a failover if its settings are wrong.
+
+The definitions are never older than the log. Each DDL statement is noted before it commits, and the server is asked about its names afterwards.
+
+| Other way | Why not |
+| --- | --- |
+| Refuse such definitions. | `DATE(created_at)` and `a / b` are ordinary, and existing tables would need all of this anyway. |
+| Let only sessions in the shard's zone write such tables. | `mysqldump` sets `+00:00`, so no dump could be loaded into a shard with another zone. The log would still need a zone, since an applier keeps the last that it saw. |
+| Let a declared `lc_time_names` count as usual. | Replicas take it at different moments, and their opened tables keep the old one. |
+
+What expressions read comes from trials on 8.4.2 and from reasoning, and not from MySQL's source.
+
+## What it leaves
+
+- Text that a procedure computes from data can set a variable, write, and set it back before the commit.
+- A stored program has the `sql_mode` that it was made with. One that differs from its session's only in `NO_ZERO_DATE` or `NO_ZERO_IN_DATE` is let through, since that is common. An expression over a zero date may then differ.
+- An opened table probably keeps its opener's `NO_UNSIGNED_SUBTRACTION`. That was not tried.
