@@ -83,19 +83,28 @@ func (g *Gateway) serve(ctx context.Context, conn net.Conn, route Route) {
 	}
 	ctx, end := context.WithCancel(ctx)
 	var carrying sync.WaitGroup
+	said := &answers{from: to.conn}
+	var deposed atomic.Bool
 	carrying.Go(func() {
 		defer end()
 		if (&wire.Conn{W: conn}).Begin(to.greeting) == nil {
-			_, _ = io.Copy(conn, to.conn) // The session ends either way.
+			_, _ = io.Copy(conn, said) // The session ends either way.
 		}
 	})
 	carrying.Go(func() {
-		defer end()
 		if passLogin(conn, to.conn) == nil {
 			_, _ = io.Copy(to.conn, conn)
 		}
+		if !deposed.Load() {
+			end()
+		}
 	})
 	g.awaitLossOfRole(ctx, route, to)
+	// The replica gets no more requests, and the client still gets what it has been answered.
+	deposed.Store(true)
+	_, _ = conn.SetReadDeadline(time.Now()), conn.SetWriteDeadline(time.Now().Add(drainLimit))
+	said.drain()
+	<-ctx.Done()
 	_, _ = conn.Close(), to.conn.Close()
 	carrying.Wait()
 }

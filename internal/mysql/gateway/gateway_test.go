@@ -23,6 +23,8 @@ type fleet struct {
 	cohort  []*api.Member
 	at      atomic.Pointer[client.Location]
 	primary atomic.Value
+	// greeted has the first connection on which one has.
+	greeted chan net.Conn
 }
 
 func listen(t *testing.T) net.Listener {
@@ -34,7 +36,7 @@ func listen(t *testing.T) net.Listener {
 
 func newFleet(t *testing.T, primary string) *fleet {
 	t.Parallel()
-	f := &fleet{t: t}
+	f := &fleet{t: t, greeted: make(chan net.Conn, 1)}
 	for _, name := range []string{"a", "b", "mute"} {
 		listener := listen(t)
 		f.cohort = append(f.cohort, &api.Member{Id: name, Cell: name, DbAddr: listener.Addr().String()})
@@ -42,6 +44,10 @@ func newFleet(t *testing.T, primary string) *fleet {
 			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 				if context.AfterFunc(t.Context(), func() { conn.Close() }); name != "mute" {
 					_ = (&wire.Conn{W: conn}).Begin(wire.Greeting(name + "\x00").As(wire.RoleIn("", name != f.primary.Load())))
+					select {
+					case f.greeted <- conn:
+					default:
+					}
 				}
 			}
 		}()
@@ -85,6 +91,24 @@ func TestANewSessionWaitsThroughAFailoverAndEndsAtTheNext(t *testing.T) {
 	f.promote("b")
 	if said, err := conn.Read(); err == nil {
 		t.Fatalf("the client heard %q", said)
+	}
+}
+
+func TestASlowClientHearsAllThatAFormerPrimaryHasSent(t *testing.T) {
+	f := newFleet(t, "a")
+	conn := f.connect(Route{}, mysqltest.Patience)
+	f.expect(conn, "a")
+	// The answer fills every buffer on its way.
+	replica, sent := <-f.greeted, 0
+	for full := error(nil); full == nil; {
+		must(t, replica.SetWriteDeadline(time.Now().Add(doubtAfter)))
+		var n int
+		n, full = replica.Write(make([]byte, 1<<20))
+		sent += n
+	}
+	f.promote("b")
+	if heard, err := io.Copy(io.Discard, conn.R); heard != int64(sent) {
+		t.Fatalf("the client heard %d of %d bytes, and then %v", heard, sent, err)
 	}
 }
 
