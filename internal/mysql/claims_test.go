@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -246,5 +247,33 @@ func TestClaimsHoldAmidWritesAndFailNone(t *testing.T) {
 	stop()
 	writing.Wait()
 	p.expectAlike()
+	p.expectNoWarning()
+}
+
+func TestHistogramsOutlastFailovers(t *testing.T) {
+	parallel(t)
+	trimmed := func(o *Options) { o.SegmentBytes, o.KeepLog = 8<<10, 32<<10 }
+	// The first primary makes no claim, as if it were killed at once.
+	p := pairOf(seededNode(t, t.TempDir(), trimmed), seededNode(t, t.TempDir(), trimmed, claiming))
+	const histograms = `select table_name, column_name, histogram ->> '$."number-of-buckets-specified"' from information_schema.column_statistics order by 1`
+	must(t, p.primary.send("create table s like t", "analyze table s update histogram on v", "analyze table t update histogram on v with 7 buckets"))
+	p.failOver()
+	p.awaitClaims()
+	p.primary.expect(histograms, "s v 100 t v 7")
+
+	p.follower.adjust = p.primary.adjust
+	p.restartFollower(func() {})
+	must(t, p.primary.send("analyze table s drop histogram on v", "alter table t add w int", "analyze table t update histogram on w", "rename table t to u"))
+	p.awaitClaims()
+	for listed := p.primary.State().End.Index; p.follower.currentLog().State().Start < listed; {
+		p.primary.write(strings.Repeat("update d.u set v = v + 1;", 50))
+		p.settle()
+	}
+	must(t, p.primary.currentRun().trim())
+	p.awaitClaims()
+	p.settle()
+	p.failOver()
+	p.awaitClaims()
+	p.primary.expect(histograms+", 2", "u v 7 u w 100")
 	p.expectNoWarning()
 }

@@ -116,6 +116,7 @@ func (r *run) trim() error {
 		}
 		if r.intake != nil {
 			kept = r.intake.acknowledged
+			r.intake.witness.Restate()
 		} else if r.promoted {
 			kept.File = ""
 		}

@@ -22,6 +22,8 @@ type Claim struct {
 	Rows  string `json:"rows,omitempty"`
 	// Done is the index up to which no statement is owed a further claim.
 	Done uint64 `json:"done"`
+	// Histograms has all of the primary's, or is nil if the claim does not list them.
+	Histograms []Histogram `json:"histograms,omitzero"`
 }
 
 // A claim travels as a comment, in a transaction that changes nothing. The number is the version of its format.

@@ -26,6 +26,8 @@ type debt struct {
 	// rest is a condition for the rows that are owed, or "" if only the definition is. Rows is how many the next claim takes.
 	rest string
 	rows int
+	// lists says that its last claim is to list the histograms.
+	lists bool
 	// failures counts those in a row. Due is when it is tried next, after a pause.
 	failures int
 	due      time.Time
@@ -83,6 +85,10 @@ func (d *debt) pay(ctx context.Context, db *sql.DB, done uint64) (paid bool, err
 	}
 	if rest != "" {
 		claim.Done = min(done, d.after)
+	} else if d.lists {
+		if claim.Histograms, err = histogramsIn(ctx, tx); err != nil {
+			return false, err
+		}
 	}
 	if err = claim.write(ctx, tx); err == nil {
 		err = tx.Commit()

@@ -3,9 +3,11 @@ package compare
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cellmend/internal/mysql/binlog"
@@ -32,6 +34,7 @@ type Witness struct {
 	entries *txlog.Log
 	log     *slog.Logger
 	wake    chan struct{}
+	restate atomic.Bool
 
 	// Only Run uses these. The debts take turns, and stand for all statements up to the index read.
 	debts []*debt
@@ -86,7 +89,7 @@ func (w *Witness) Run(ctx context.Context, gather time.Duration) error {
 	}
 	defer db.Close()
 	if sched.Rest(ctx, gather) {
-		w.warn(ctx, w.inherit(ctx))
+		w.warn(ctx, w.inherit(ctx, db))
 	}
 	for rest := time.Duration(0); sched.Rest(ctx, rest) && ctx.Err() == nil; {
 		w.mu.Lock()
@@ -102,6 +105,7 @@ func (w *Witness) Run(ctx context.Context, gather time.Duration) error {
 			continue
 		}
 		began := time.Now()
+		w.warn(ctx, w.oweHistograms(ctx, db))
 		if err := w.takeUp(ctx, db, unread); err != nil {
 			w.warn(ctx, err)
 			w.owe(unread)
@@ -134,15 +138,21 @@ func (w *Witness) each(ctx context.Context, s stretch, visit func(index uint64, 
 }
 
 // inherit takes on what earlier primaries still owed.
-func (w *Witness) inherit(ctx context.Context) error {
+func (w *Witness) inherit(ctx context.Context, db *sql.DB) error {
 	owed := stretch{w.read - min(w.read, inheritedEntries), w.read}
+	listing := Claim{Done: owed.after}
 	err := w.each(ctx, owed, func(_ uint64, contents binlog.Contents) {
 		if claim, found := ClaimIn(contents); found {
-			owed.after = claim.Done
+			if owed.after = claim.Done; claim.Histograms != nil {
+				listing = claim
+			}
 		}
 	})
 	w.owe(owed)
-	return err
+	if err == nil && listing.Histograms != nil {
+		err = buildHistograms(ctx, db, listing.Histograms)
+	}
+	return errors.Join(err, w.repeatAnalyses(ctx, db, listing.Done))
 }
 
 // takeUp adds a debt for each table that the statements of a stretch may have changed.
@@ -200,6 +210,7 @@ func (w *Witness) payNext(ctx context.Context, db *sql.DB) bool {
 	for _, other := range w.debts {
 		done = min(done, other.after)
 	}
+	d.lists = d.lists || len(w.debts) == 0
 	ofRows := d.rest != ""
 	ended, err := d.pay(ctx, db, done)
 	if ofRows {
