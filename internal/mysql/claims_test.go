@@ -277,3 +277,13 @@ func TestHistogramsOutlastFailovers(t *testing.T) {
 	p.primary.expect(histograms+", 2", "u v 7 u w 100")
 	p.expectNoWarning()
 }
+
+func TestARebuildGivesATimestampTheSameDefaultsEverywhere(t *testing.T) {
+	p := newPair(t, func(o *Options) { o.Settings = append(o.Settings, "replica_parallel_workers=1") })
+	must(t, p.primary.send("create table a (id int primary key, at timestamp not null); create table b like a; create table c like a"))
+	must(t, p.primary.send("set explicit_defaults_for_timestamp = 0, sql_mode = ''", "create table l like a", "optimize table a", "alter table b force"))
+	p.expectAlike()
+	// An applier keeps the last value that it was given.
+	must(t, p.primary.send("alter table c force"))
+	p.expectAlike()
+}

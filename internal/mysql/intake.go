@@ -169,7 +169,10 @@ func (in *intake) check(gtid binlog.GTID, transaction []byte) (_ []byte, text bo
 		text = true
 		in.auditDue.ring()
 		in.screen.NoteStatement(gtid, statement)
-		err = in.briefly(func(ctx context.Context) error { return in.screen.Check(ctx, statement) })
+		err = in.briefly(func(ctx context.Context) (err error) {
+			transaction, err = in.screen.Check(ctx, transaction, contents)
+			return err
+		})
 	case found && contents.Prepares():
 		in.e.get(func() { in.prepared[statement.XID()] = true })
 	case found:

@@ -44,3 +44,25 @@ func Emptied(transaction []byte, contents Contents) []byte {
 		return body
 	})
 }
+
+// WithExplicitDefaults returns a statement's transaction with its session's explicit_defaults_for_timestamp.
+func WithExplicitDefaults(transaction []byte, contents Contents, explicit bool) []byte {
+	const code = 16
+	value := []byte{code, 0}
+	if explicit {
+		value[1] = 1
+	}
+	return rebuild(transaction, contents, func(kind Type, body []byte) []byte {
+		if kind != query {
+			return body
+		}
+		return withValue(body, statusEnd(body), value)
+	})
+}
+
+// withValue returns the body of a statement's event with one more of its session's values, at some place among those.
+func withValue(body []byte, place int, value []byte) []byte {
+	body = slices.Concat(body[:place], value, body[place:])
+	binary.LittleEndian.PutUint16(body[statusLengthAt:], binary.LittleEndian.Uint16(body[statusLengthAt:])+uint16(len(value)))
+	return body
+}

@@ -2,7 +2,6 @@ package binlog
 
 import (
 	"encoding/binary"
-	"slices"
 )
 
 const zoneCode = 5
@@ -47,8 +46,7 @@ func WithZone(transaction []byte, contents Contents, zone string) []byte {
 	return rebuild(transaction, contents, func(kind Type, body []byte) []byte {
 		if kind == query && !given {
 			_, place := findZone(body)
-			body, given = slices.Concat(body[:place], []byte{zoneCode, byte(len(zone))}, []byte(zone), body[place:]), true
-			binary.LittleEndian.PutUint16(body[statusLengthAt:], uint16(statusEnd(body)-statusAt+2+len(zone)))
+			body, given = withValue(body, place, append([]byte{zoneCode, byte(len(zone))}, zone...)), true
 		}
 		return body
 	})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,19 +19,31 @@ import (
 //
 // A statement on accounts that commits behind this one holds a lock which every question needs. Check never waits for that. It then goes
 // by what the port had learned, and fails if that is too little.
-func (s *Screen) Check(ctx context.Context, logged binlog.Statement) error {
+//
+// It returns the transaction as followers are to get it.
+func (s *Screen) Check(ctx context.Context, transaction []byte, contents binlog.Contents) ([]byte, error) {
+	logged, _ := contents.Statement()
 	statement := syntax.Phrase(slices.Collect(syntax.Dialect{}.Tokens(logged.Text)))
 	defer func() { s.forgetShapes(statement.Names()) }()
 	// Its first words read the same in every dialect.
 	if _, builds := buildOf(statement); !builds {
-		return nil
+		return transaction, nil
 	}
 	client, err := s.clientAtCommit(ctx, logged.Thread)
 	if err != nil {
-		return unchecked(err)
+		return nil, unchecked(err)
 	}
+	// The server logs this only if the text has a TIMESTAMP column, but reads it for those that the table already has too.
+	if explicit, err := strconv.ParseBool(canonical(client.Own["explicit_defaults_for_timestamp"])); err == nil && !binlog.ChangesRows(transaction) {
+		transaction = binlog.WithExplicitDefaults(transaction, contents, explicit)
+	}
+	return transaction, s.checkBuild(ctx, logged, client)
+}
+
+func (s *Screen) checkBuild(ctx context.Context, logged binlog.Statement, client server.Client) error {
+	client.Schema = logged.Schema
 	dialect := dialectOf(client)
-	client.Schema, statement = logged.Schema, slices.Collect(dialect.Tokens(dialect.Decode(logged.Text)))
+	statement := syntax.Phrase(slices.Collect(dialect.Tokens(dialect.Decode(logged.Text))))
 	b, _ := buildOf(statement)
 	var spelledOut bool
 	s.locked(func() { spelledOut = slices.Contains(s.spelledOut[logged.Thread], b.creates) })
