@@ -31,7 +31,7 @@ func (k *backupKeeper) Outline() (*api.Outline, error) {
 		return nil, errors.New("the archive has refused a file")
 	}
 	book := *v.ledger
-	book.Measured = false
+	book.Measured, book.HasLosses = false, false
 	book.Eras, book.Sealed, book.Archived, book.Stored = v.erasUpTo(v.end), v.end, v.archived, slots.Stored{Slots: v.slots.Set}
 	return &api.Outline{Terms: book.encode(), Archived: uint64(v.archived.Bound(v.end))}, nil
 }

@@ -77,7 +77,7 @@ func (c giver) give(ctx context.Context) error {
 	}
 	book := *v.ledger
 	book.Eras, book.Sealed, book.Led, book.Measured = v.erasUpTo(v.end), v.end, false, false
-	book.Stored = slots.Stored{Slots: v.slots.Set}
+	book.HasLosses, book.Stored = false, slots.Stored{Slots: v.slots.Set}
 	if err := e.unchanged(before); err != nil {
 		return err
 	}

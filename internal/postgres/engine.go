@@ -227,11 +227,13 @@ func Open(opts Options, gate engine.Gate) (*Engine, error) {
 
 // load takes up the current data, once replace has put that in place or failed to. The caller holds changing, and no server runs.
 func (e *Engine) load(replace func() error) error {
-	// The old data's ledger must not be written over the new one's.
+	// The old data's ledger and losses must not be written over the new one's.
+	release := e.files.HoldLosses()
 	e.saving.Lock()
 	unreplaced := replace()
 	err := e.takeUp()
 	e.saving.Unlock()
+	release()
 	if book := e.look().ledger; err == nil && book != nil {
 		e.home.UseSecret(book.Secret)
 		e.slots.Review()
@@ -262,7 +264,7 @@ func (e *Engine) takeUp() error {
 	case err != nil:
 		return err
 	}
-	if err := e.files.Load(); err != nil && book != nil {
+	if err := e.files.Load(book != nil && book.HasLosses); err != nil && book != nil {
 		log.Release()
 		return err
 	}

@@ -24,7 +24,7 @@ func (r checkedReplica) snapshot() integrity.Snapshot {
 		Redo: s.Redo, Replayed: s.Replayed, Progress: e.steps + uint64(min(s.Replayed, s.resumeAt)),
 	}
 	if e.ledger != nil {
-		now.Eras = e.ledger
+		now.Eras, now.HasLosses = e.ledger, e.ledger.HasLosses
 	}
 	if !s.Up {
 		now.Unstartable = e.starts.Hopeless()
@@ -65,6 +65,13 @@ func (r checkedReplica) NoteRedo(redo wal.LSN) {
 
 func (r checkedReplica) NoteMeasured() error {
 	return r.e.amend(func(l *ledger) { l.Measured = true })
+}
+
+func (r checkedReplica) NoteLosses(stored bool) error {
+	if v := r.e.look(); v.ledger == nil || v.HasLosses == stored {
+		return nil
+	}
+	return r.e.amend(func(l *ledger) { l.HasLosses = stored })
 }
 
 func (r checkedReplica) DropClients()              { r.e.front.Drop() }

@@ -84,6 +84,8 @@ type ledger struct {
 	Data        condition `json:"data"`
 	// Measured says that the list of what the data's files must hold has been stored, so that its loss is noticed.
 	Measured bool `json:"measured,omitempty"`
+	// HasLosses says the same of a list of what they have lost.
+	HasLosses bool `json:"has_losses,omitempty"`
 }
 
 // erasUpTo returns the eras that have a record in a log that ends at end.

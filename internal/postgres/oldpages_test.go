@@ -204,3 +204,34 @@ func TestDataFromABackupKnowsWhichPagesAreInUse(t *testing.T) {
 	}))
 	a.refusesToLead(5, "block 3 is invalid")
 }
+
+func TestALossOutlastsTheRemovalOfItsRecord(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	stop()
+	must(t, b.engine.files.Distrust("a table is gone"))
+	stored := b.engine.home.Path(current + "/losses")
+	b.stop()
+	must(t, os.Remove(stored))
+	b.start()
+	b.damaged("the list of its lost files")
+	b.reseed(a)
+}
+
+func TestADatabaseWhoseDropWasCutShortDoesNotBarARelease(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t, "autovacuum=off")
+	a.run("create database doomed oid 99999")
+	b.settle(a, a.connect())
+	a.storesExtents()
+	a.run("update pg_database set datconnlimit = -2 where oid = 99999")
+	must(t, overwrite(a.path("base/99999/2675"), server.PageSize, make([]byte, server.PageSize))) // as a discarded buffer leaves an index
+	eventually(t, "it has forgotten the database", func() bool {
+		stored, err := a.engine.home.ReadFile(current + "/extents")
+		return a.engine.files.VerifyAfterCopy(t.Context()) == nil && err == nil && !strings.Contains(string(stored), `"database":99999`)
+	})
+	stop()
+	a.stop()
+	_, err := newRelease(t, a.dir, newPlain(t).data).Run(t.Context())
+	must(t, err)
+}

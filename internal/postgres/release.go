@@ -41,7 +41,7 @@ func OpenStopped(home *server.Home) (adopt.Stopped, error) {
 }
 
 func stoppedDamage(ctx context.Context, home *server.Home, v view) (string, error) {
-	now := integrity.Snapshot{Log: v.log, End: v.end, Eras: v.ledger, Sound: v.Data == sound, Measured: v.Measured}
+	now := integrity.Snapshot{Log: v.log, End: v.end, Eras: v.ledger, Sound: v.Data == sound, Measured: v.Measured, HasLosses: v.HasLosses}
 	if v.Led && v.log != nil {
 		now.Tail = &wal.Files{Dir: home.Path(serverWALDir), Size: v.SegmentSize, Timeline: v.Eras[len(v.Eras)-1].Timeline}
 		end, err := now.Tail.Walk(v.end, func([]byte) error { return ctx.Err() })

@@ -14,11 +14,11 @@ A list that failed its checksum was taken for none, and the files were measured 
 
 ## Fix
 
-A damaged list condemns the data. So does a missing one, once the ledger says that one was stored.
+A damaged list condemns the data. So does a missing one, once the ledger says that one was stored. The same goes for `losses`, which could be removed between a finding and the reseed.
 
 ## Still open
 
-The removal of `losses`, between a finding and the reseed, is not noticed. Nor is a list that is put back from before the log's start.
+A list that is put back from before the log's start is not noticed.
 
 ## Cost
 
@@ -26,4 +26,4 @@ Harm to that file alone costs a whole copy.
 
 ## Test
 
-`TestDataIsNotTrustedWithoutItsExtents`.
+`TestDataIsNotTrustedWithoutItsExtents` and `TestALossOutlastsTheRemovalOfItsRecord`.

@@ -28,7 +28,14 @@ The guard knew only each file's length, its pages in use and its last changed pa
 - Not every record that names a page leaves its LSN in the file. A primary does not write a page for a hint's image or a map's bit, a hash index names pages only to lock them, and a sorted GiST build of version 15 writes before it logs.
   For the same reason stamps are not learned from the files, which differ between replicas.
 - A primary's checkpoint does not wait for a multixact that has only been logged, so those are judged one checkpoint later there.
+- The rest between two readings was at first 50 times the time by the clock. On a crowded machine a harmed page then went unread for over a minute.
 - A row's lock clears a standby's frozen bit only if the primary had it too, so that bit is checked only against the rows' makers.
+
+A tester, a model, found three faults in the first version:
+
+- SP-GiST empties a recycled page and logs nothing, so sound primaries were called damaged. An LSN of 0 is now accepted in any index's page.
+- An image of a map's page was noted for each of the 32,672 pages that it describes. A hundred new databases took each guard to 1 GB.
+- A cancelled `DROP DATABASE` leaves pages unwritten, for which `release` refused the replica. A database that the catalog does not list is now forgotten.
 
 ## What can't be closed
 
@@ -43,7 +50,7 @@ The buffers of `pg_xact` and `pg_multixact` are not read, so under a running ser
 
 ## Cost
 
-The guard keeps 8 bytes for each page that the log has changed, which is 1 MB for each GB. Extents of over 8 MiB are stored less often, which keeps that much more log. Changed files are read with at most 2% of a core.
+The guard keeps 8 bytes for each page that the log has changed, which is 1 MB for each GB. Extents of over 8 MiB are stored less often, which keeps that much more log. Changed files are read with about 2% of a core.
 A promotion takes up to 5 s longer.
 
 ## Test

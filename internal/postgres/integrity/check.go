@@ -72,7 +72,6 @@ func (c *Checker) Begin(ctx context.Context) (*Check, error) {
 	if k.extents != nil {
 		k.scrubber = newScrubber(k.extents)
 	}
-	c.locked(func() { c.scrubber = k.scrubber })
 	return k, nil
 }
 
@@ -272,7 +271,9 @@ func (k *Check) look(ctx context.Context, judgeable, thorough bool) error {
 	}
 	k.refusals = refusals
 	c.locked(func() { c.findings.Alerts = shut })
-	delete(suspects, 0)
+	if delete(suspects, 0); k.extents != nil {
+		k.extents.giveUp(c.Findings().Losses, suspects)
+	}
 	return errors.Join(untold, k.settle(slices.Concat(slices.Collect(maps.Values(suspects))...), nil))
 }
 

@@ -35,6 +35,8 @@ func (r *still) Await(ctx context.Context, done func(Snapshot) bool) error {
 	return nil
 }
 
+func (r *still) NoteLosses(bool) error { return nil }
+
 func (r *still) Wake()        {}
 func (r *still) DropClients() {}
 func (r *still) Advance()     { r.advances.Add(1) }

@@ -43,6 +43,8 @@ type Snapshot struct {
 	Sound bool
 	// Measured says that NoteMeasured has been called since the data and its log were last replaced together.
 	Measured bool
+	// HasLosses is what NoteLosses was last given.
+	HasLosses bool
 	// Up says that the server has answered, and CaughtUp that its catalog is as new as its files.
 	Up, CaughtUp bool
 	// Closed says that it replays, and takes no session. Stopped says that it has a fault.
@@ -76,6 +78,8 @@ type Replica interface {
 	NoteRedo(wal.LSN)
 	// NoteMeasured durably notes, apart from the Checker's own files, that those exist.
 	NoteMeasured() error
+	// NoteLosses does the same for whether any losses are stored.
+	NoteLosses(stored bool) error
 	// DropClients ends every client's session.
 	DropClients()
 	// CheckSync returns its argument, and marks the log as damaged if that is a failed sync.

@@ -10,6 +10,6 @@
 // What it finds becomes the [Losses], which are stored, since replay soon hides a loss by making the file anew. The [Checker] keeps them,
 // and a promotion or a copy first asks it to Verify the files. With many databases, a promotion leaves most until they are entered (entrance.go).
 //
-// A Checker sees its engine only through [Replica], and never calls that with its own lock held. So the engine may ask for the
+// A Checker sees its engine only through [Replica], and never calls that with the lock of its findings held. So the engine may ask for the
 // Checker's findings under its lock.
 package integrity

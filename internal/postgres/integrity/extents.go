@@ -308,6 +308,24 @@ func (x *extents) doubt(all bool, changed ...iter.Seq[wal.File]) {
 	}
 }
 
+// giveUp forgets the databases that have losses and that the catalog does not list. A DROP DATABASE discards
+// changed pages before it logs anything, so one that is cut short leaves files that would be found wanting for ever.
+func (x *extents) giveUp(found Losses, unlisted map[uint32][]Loss) {
+	gone := map[uint32]bool{}
+	for _, loss := range found.Files {
+		if unlisted[loss.File.Database] != nil {
+			gone[loss.File.Database] = true
+		}
+	}
+	if len(gone) == 0 {
+		return
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	maps.DeleteFunc(x.least, func(file wal.File, _ wal.Extent) bool { return file.IsRelation() && gone[file.Database] })
+	x.unstored, x.storedBytes = true, 0
+}
+
 // measured reports whether no file is in doubt.
 func (x *extents) measured() bool { return !x.allDoubted && len(x.doubted) == 0 }
 
@@ -373,7 +391,7 @@ func (x *extents) shortfalls(ctx context.Context, files iter.Seq[wal.File], gone
 		}
 		stale := func() bool {
 			read, _ := x.files.Read(wal.Page{File: file, Block: least.Block}, page) // as above
-			return len(read) > 0 && server.PageLSN(read) <= least.Changed
+			return len(read) > 0 && !server.HasChange(read, wal.Stamp(least.Changed))
 		}
 		// One read may overlap a write.
 		if found.stale = least.Changed != 0 && stale() && stale(); found.of(least) {

@@ -122,16 +122,16 @@ func (s *scrubber) judge(v view, at wal.Page, page []byte, e expectation, bits s
 		}
 		return found
 	}
-	switch changed := server.PageLSN(page); {
+	switch {
 	case server.IsZeros(page) && !e.used && !logged && (!bits.Lists(at.Block) || v.forgiven != 0):
 		return sound
 	case !s.files.Valid(page, at.Block):
 		return unlessUnwritten(invalid)
-	case !e.settled.MetBy(changed), !e.recent.MetBy(changed) && !unwritten:
+	case !server.HasChange(page, e.settled), !server.HasChange(page, e.recent) && !unwritten:
 		return unlessUnwritten(outdated)
 	case !logged || bits.Fits(page, at.Block):
 		return sound // if the log has never changed a page, every replica has what the shard began with
-	case e.remapped && (unwritten || v.unwritten.Maps[wal.Page{File: at.File, Block: at.Block / wal.MappedPages}]):
+	case e.remapped && (unwritten || v.unwritten.Maps[at.InMap()]):
 		return sound
 	}
 	return mismapped

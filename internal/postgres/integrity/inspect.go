@@ -126,11 +126,16 @@ func (s *scrubber) confirm(ctx context.Context, v view, parts []part, found [][]
 	}
 	defer s.c.opts.Home.Lull.Stir(server.FilesChanged) // the Check, which asks the catalog, may be asleep
 	return lost, s.c.Amend(func(l *Losses) {
-		var accepted bool
-		if s.c.locked(func() { accepted = s.c.forgiven > v.forgiven }); !accepted {
+		if s.stillJudges(v) {
 			l.add(losses...)
 		}
 	})
+}
+
+// stillJudges reports whether what was found in a view counts. The data may have been replaced since, or an operator may have accepted it.
+func (s *scrubber) stillJudges(v view) (still bool) {
+	s.c.locked(func() { still = s.c.scrubber == s && s.c.forgiven <= v.forgiven })
+	return still
 }
 
 // excuse takes out the flaws that the log accounts for. A file may have been cut or dropped. And a record that the server
@@ -145,7 +150,7 @@ func (s *scrubber) excuse(ctx context.Context, v view, flaws map[wal.Page]flaw, 
 	}
 	size := log.Log.Size
 	read := func(from, to wal.LSN, applied bool) error {
-		uncut := wal.Extents{}
+		uncut, imaged := wal.Extents{}, map[wal.Page]bool{}
 		for page := range flaws {
 			uncut[page.File] = wal.Extent{Pages: math.MaxUint32}
 		}
@@ -160,13 +165,13 @@ func (s *scrubber) excuse(ctx context.Context, v view, flaws map[wal.Page]flaw, 
 					if flaws[page].fault == mismapped {
 						delete(flaws, page)
 					}
-				})
+				}, func(page wal.Page) { imaged[page] = true })
 			}
 			how.step()
 			return len(flaws) > 0
 		})
 		maps.DeleteFunc(flaws, func(page wal.Page, f flaw) bool {
-			return uncut[page.File].Pages <= page.Block && (!applied || !f.recent)
+			return uncut[page.File].Pages <= page.Block && (!applied || !f.recent) || f.fault == mismapped && imaged[page.InMap()]
 		})
 		return err
 	}

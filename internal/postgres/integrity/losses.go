@@ -76,9 +76,13 @@ func (c *Checker) beside(name string) string { return filepath.Join(filepath.Dir
 
 const lossesFile = "losses"
 
-func readLosses(home *server.Home, data string) (stored Losses, _ error) {
+// readLosses condemns the data if the list is damaged, or is expected and gone.
+func readLosses(home *server.Home, data string, expected bool) (stored Losses, _ error) {
 	content, err := home.ReadFile(filepath.Join(filepath.Dir(data), lossesFile))
 	if errors.Is(err, fs.ErrNotExist) {
+		if expected {
+			stored.condemn(fmt.Errorf("%w: it has lost the list of its lost files", server.ErrDamaged))
+		}
 		return stored, nil
 	} else if err != nil {
 		return stored, err
@@ -89,11 +93,16 @@ func readLosses(home *server.Home, data string) (stored Losses, _ error) {
 	return stored, nil
 }
 
-// Load reads the losses of data that has just become current, and forgets all else.
-func (c *Checker) Load() error {
+// HoldLosses keeps them from changing until release is called. A change calls NoteLosses, so this comes before any lock that that takes.
+func (c *Checker) HoldLosses() (release func()) {
 	c.amending.Lock()
-	defer c.amending.Unlock()
-	stored, err := readLosses(c.opts.Home, c.opts.Data)
+	return c.amending.Unlock
+}
+
+// Load reads the losses of data that has just become current, and forgets all else. Its argument is as in the data's Snapshot.
+// The caller has called HoldLosses.
+func (c *Checker) Load(hasLosses bool) error {
+	stored, err := readLosses(c.opts.Home, c.opts.Data, hasLosses)
 	if err != nil {
 		return err
 	}
@@ -126,17 +135,26 @@ func (c *Checker) Amend(change func(*Losses)) error {
 			c.opts.Replica.DropClients()
 		}
 	}
-	var err error
-	if home, name := c.opts.Home, c.beside(lossesFile); now.Empty() {
-		err = errors.Join(home.RemoveAll(name), home.Sync(filepath.Dir(name)))
-	} else {
-		err = home.Put(name, sealed.Encode(now))
-	}
-	if err != nil {
+	if err := c.storeLosses(now); err != nil {
 		return fmt.Errorf("recording what the server has lost: %w", c.opts.Replica.CheckSync(err))
 	}
 	c.unstored = false
 	return nil
+}
+
+// storeLosses never leaves the replica's note that there is a list without the list.
+func (c *Checker) storeLosses(now Losses) error {
+	home, name := c.opts.Home, c.beside(lossesFile)
+	if now.Empty() {
+		if err := c.opts.Replica.NoteLosses(false); err != nil {
+			return err
+		}
+		return errors.Join(home.RemoveAll(name), home.Sync(filepath.Dir(name)))
+	}
+	if err := home.Put(name, sealed.Encode(now)); err != nil {
+		return err
+	}
+	return c.opts.Replica.NoteLosses(true)
 }
 
 // Forget clears the losses that have been found. It is called once the server's files have been replaced.

@@ -17,6 +17,8 @@ const (
 	scrubEvery, scrubRest, changedRest = 24 * time.Hour, 3, 50
 	// A turn reads for shortestTurn, or for turnPerSurvey times as long as it took to find what is due.
 	shortestTurn, turnPerSurvey = 50 * time.Millisecond, 4
+	// usualSurvey is about how long that takes for each part.
+	usualSurvey = 15 * time.Microsecond
 )
 
 // scrubber reads the pages of one run of a server, which no client may read until their replica leads. Several readings may overlap.
@@ -33,8 +35,11 @@ type scrubber struct {
 	putOff []uint32
 }
 
+// newScrubber returns one that takes the place of its Checker's last.
 func newScrubber(x *extents) *scrubber {
-	return &scrubber{c: x.c, files: x.files, extents: x, read: map[wal.Page]reading{}}
+	s := &scrubber{c: x.c, files: x.files, extents: x, read: map[wal.Page]reading{}}
+	x.c.locked(func() { x.c.scrubber = s })
+	return s
 }
 
 // run reads what is due, until ctx ends. A file in which the server meets a bad page does not wait for its turn.
@@ -74,12 +79,17 @@ func (s *scrubber) takeTurn(ctx context.Context) (more bool, next time.Time, err
 	parts := s.survey(ctx, s.files.List())
 	s.forgetOthers(parts)
 	due, _ := s.divide(parts, askAgainAfter)
-	until := time.Now().Add(max(shortestTurn, turnPerSurvey*time.Since(began)))
+	until := time.Now().Add(readingAfter(time.Since(began)))
 	left, err := s.inspect(ctx, due, inspection{readers: 1, until: until})
-	rest := time.Duration(scrubRest)
+	took := time.Since(began)
+	rest := scrubRest * took
 	if !slices.ContainsFunc(due, s.overdue) {
-		rest = changedRest
+		// Time that was spent waiting for a processor must not put the next turn off by fifty times as much.
+		survey := time.Duration(len(parts)) * usualSurvey
+		rest = max(rest, changedRest*min(took, survey+readingAfter(survey)))
 		s.extents.keepLearned()
 	}
-	return left > 0, time.Now().Add(rest * time.Since(began)), err
+	return left > 0, time.Now().Add(rest), err
 }
+
+func readingAfter(survey time.Duration) time.Duration { return max(shortestTurn, turnPerSurvey*survey) }

@@ -32,7 +32,7 @@ func openStopped(ctx context.Context, home *server.Home, data string, replica st
 
 // StoppedDamage says what is wrong with the data of a replica that is not running, or returns "". It reads every page, and changes nothing.
 func StoppedDamage(ctx context.Context, home *server.Home, data string, now Snapshot) (string, error) {
-	found, err := readLosses(home, data)
+	found, err := readLosses(home, data, now.HasLosses)
 	if err == nil && found.Empty() && now.Sound && now.Log != nil {
 		if found, err = findLosses(ctx, home, data, now); err != nil {
 			return "its files can't be checked: " + err.Error(), ctx.Err()

@@ -1,12 +1,26 @@
 package server
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"cellmend/internal/postgres/wal"
+)
 
 // The layout of bufpage.h.
 const checksumAt, flagsAt, lowerAt, upperAt, specialAt, validFlags = 8, 10, 12, 14, 16, 0x0007
 
 // IsZeros reports whether a page is all zeros. The server takes such a page for one that has yet to be used.
 func IsZeros(page []byte) bool { return [PageSize]byte(page) == [PageSize]byte{} }
+
+// HasChange reports whether a page may have the change that a stamp names, or a later one.
+//
+// An index may empty a page that it has no more use for and log nothing, as SP-GiST does, which leaves an LSN of 0.
+// And a build may write a page with an LSN of 0 or 1, and only then log it.
+func HasChange(page []byte, stamp wal.Stamp) bool {
+	special := binary.LittleEndian.Uint16(page[specialAt:])
+	changed, ofIndex := PageLSN(page), 0 < special && special < PageSize
+	return stamp == 0 || changed > stamp.At() || changed == 0 && ofIndex || changed <= 1 && stamp.Loose()
+}
 
 // Valid reports whether a page that is in use has the header and the checksum that the server would accept for that block.
 func (f *Files) Valid(page []byte, block uint32) bool {

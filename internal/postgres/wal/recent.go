@@ -17,18 +17,19 @@ const (
 // Recent is what the records since a checkpoint have done. A server may have any of that only in its buffers. The zero value is empty.
 type Recent struct {
 	// changed has only stamps. remapped has, for each page, the last record that changed what the visibility map says of it.
-	changed, remapped Extents
+	// imaged has, for each page of a map, the last record that wrote it whole.
+	changed, remapped, imaged Extents
 }
 
 // Add takes whole records that begin at the boundary at.
 func (n *Recent) Add(s SegmentSize, records []byte, at LSN) {
 	if n.changed == nil {
-		n.changed, n.remapped = Extents{}, Extents{}
+		n.changed, n.remapped, n.imaged = Extents{}, Extents{}, Extents{}
 	}
 	s.each(records, at, func(r *record, c cursor, head fields) {
 		n.changed.shrink(r, c, head, false)
 		r.blocks(head, func(page blockRef) { n.changed.stamp(page.Page, r.stamp(page, c.at)) })
-		r.remapped(c, head, func(page Page) { n.remapped.stamp(page, Stamp(c.at)) })
+		r.remapped(c, head, func(page Page) { n.remapped.stamp(page, Stamp(c.at)) }, func(page Page) { n.imaged.stamp(page, Stamp(c.at)) })
 	})
 }
 
@@ -44,11 +45,16 @@ func (x Extents) stamp(page Page, stamp Stamp) {
 func (n *Recent) Stamps(file File) Stamps { return n.changed[file].Stamps }
 
 // Remapped reports whether a record has changed what the visibility map says of a page.
-func (n *Recent) Remapped(page Page) bool { return n.remapped[page.File].Stamps.Of(page.Block) != 0 }
+func (n *Recent) Remapped(page Page) bool {
+	return n.remapped[page.File].Stamps.Of(page.Block) != 0 || n.imaged[page.File].Stamps.Of(page.InMap().Block) != 0
+}
+
+// InMap returns the page of the visibility map that describes a table's page.
+func (p Page) InMap() Page { return Page{p.File, p.Block / MappedPages} }
 
 // Forget drops what it knows of the records before an address.
 func (n *Recent) Forget(before LSN) {
-	for _, files := range []Extents{n.changed, n.remapped} {
+	for _, files := range []Extents{n.changed, n.remapped, n.imaged} {
 		maps.DeleteFunc(files, func(_ File, extent Extent) bool {
 			extent.Stamps.forget(func(stamp Stamp) bool { return stamp.At() < before })
 			return len(extent.Stamps) == 0
@@ -56,16 +62,17 @@ func (n *Recent) Forget(before LSN) {
 	}
 }
 
-// Remapped passes visit each page whose bits in the visibility map whole records change. They begin at the boundary at.
-func (s SegmentSize) Remapped(records []byte, at LSN, visit func(Page)) {
-	s.each(records, at, func(r *record, c cursor, head fields) { r.remapped(c, head, visit) })
+// Remapped passes visit each page whose bits in the visibility map whole records change, and visitMap each page of a map that they write whole.
+// They begin at the boundary at.
+func (s SegmentSize) Remapped(records []byte, at LSN, visit, visitMap func(Page)) {
+	s.each(records, at, func(r *record, c cursor, head fields) { r.remapped(c, head, visit, visitMap) })
 }
 
-func (r *record) remapped(c cursor, head fields, visit func(Page)) {
+func (r *record) remapped(c cursor, head fields, visit, visitMap func(Page)) {
 	if r.is(xlogManager, imageInfo) {
 		r.blocks(head, func(page blockRef) {
-			for i := uint32(0); page.fork == MapFork && i < MappedPages; i++ {
-				visit(Page{page.File, page.Block*MappedPages + i})
+			if page.fork == MapFork {
+				visitMap(page.Page)
 			}
 		})
 	} else if r.changesMap(c, head) {

@@ -27,9 +27,6 @@ func (s Stamp) At() LSN { return LSN(s &^ loose) }
 // Loose reports whether a primary may log the change before it has the page in a buffer or a file.
 func (s Stamp) Loose() bool { return s&loose != 0 }
 
-// MetBy reports whether a page with that LSN has the change. An index's build may write a page with an LSN of 0 or 1, and then log it.
-func (s Stamp) MetBy(page LSN) bool { return s == 0 || page > s.At() || s.Loose() && page <= 1 }
-
 // stamp returns 0 unless both a primary and a standby are sure to store the page with the record's LSN.
 func (r *record) stamp(page blockRef, at LSN) Stamp {
 	if page.fork != mainFork || !page.used {

@@ -1,0 +1,24 @@
+package server
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"cellmend/internal/postgres/wal"
+)
+
+func TestOnlyAnIndexMayEmptyAPageWithoutLoggingThat(t *testing.T) {
+	const stamp, ofTable, ofIndex = wal.Stamp(800), PageSize, PageSize - 8
+	for _, c := range []struct {
+		lsn     uint32
+		special uint16
+		want    bool
+	}{{808, ofTable, true}, {800, ofTable, false}, {0, ofTable, false}, {0, ofIndex, true}, {8, ofIndex, false}, {0, 0, false}} {
+		page := make([]byte, PageSize)
+		binary.LittleEndian.PutUint32(page[4:], c.lsn)
+		binary.LittleEndian.PutUint16(page[specialAt:], c.special)
+		if HasChange(page, stamp) != c.want {
+			t.Errorf("it is wrong about %+v", c)
+		}
+	}
+}
