@@ -25,4 +25,4 @@ What expressions read comes from trials on 8.4.2 and from reasoning, and not fro
 
 - Text that a procedure computes from data can set a variable, write, and set it back before the commit.
 - A stored program has the `sql_mode` that it was made with. One that differs from its session's only in `NO_ZERO_DATE` or `NO_ZERO_IN_DATE` is let through, since that is common. An expression over a zero date may then differ.
-- An opened table probably keeps its opener's `NO_UNSIGNED_SUBTRACTION`. That was not tried.
+- An opened table keeps its opener's `NO_UNSIGNED_SUBTRACTION`, and a trial stopped an applier that way. A session's own is refused. But where that mode is declared, a session without it is let through, since `mysqldump` is one.

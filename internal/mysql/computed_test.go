@@ -53,6 +53,7 @@ func TestNoRouteLetsARowBeComputedWithSettingsThatFollowersLack(t *testing.T) {
 		"create table weeks (id int primary key, at date, check (extract(week from at) > 0)); create table old like paid; rename table old to renamed",
 		"create table codes (id int primary key, code char(9), n int as (length(code)) stored)",
 		"set sql_mode = pad_char_to_full_length", "create procedure padding() update t set v = v + 1", "set sql_mode = default",
+		"create table stock (id int unsigned primary key, n int as (id - 5) stored)",
 		"create table parents like orders",
 		"create table children (id int primary key, at timestamp, h int as (hour(at)), key (h), foreign key (id) references parents (id) on delete cascade)"))
 	// A | ends a command.
@@ -89,6 +90,7 @@ func TestNoRouteLetsARowBeComputedWithSettingsThatFollowersLack(t *testing.T) {
 		"sql_mode": {
 			zonelessBegin + "|set sql_mode = pad_char_to_full_length|insert into codes (id, code) values (1, 'a')",
 			zonelessBegin + "; set sql_mode = time_truncate_fractional; insert into stamps (id) values (1)",
+			"set sql_mode = no_unsigned_subtraction|insert into stock (id) values (1)", "set sql_mode = no_unsigned_subtraction; table stock",
 			"begin|call padding|insert into codes (id, code) values (1, 'a')",
 		},
 		"default_week_format": {"set default_week_format = 3|insert into weeks values (1, 20210101)"},
@@ -124,6 +126,7 @@ func TestSessionsWithTheirOwnZonesWriteRowsThatFollowersShare(t *testing.T) {
 		zonelessBegin + "|" + payAtEight + "|commit",
 		"set lc_time_names = de_DE, div_precision_increment = 9|insert into periods (id, at) values (1, 20200301)",
 		"set sql_mode = ''; " + payAtEight + "; alter table paid enable keys; unlock tables; set sql_mode = default; " + payAtEight,
+		"insert into paid (time_zone) values ('/*+ set_var(time_zone = 1) */')",
 		"set @old = @@time_zone; set time_zone = '+00:00'; create table dumped like paid; " + payAtEight + "; set time_zone = @old",
 		inTokyo + "; create table n (id int primary key, at timestamp, n int check (n > 0)); insert into n values (1, now(), 1)",
 	} {

@@ -37,7 +37,7 @@ func (all definitions) table(name string) (t table) {
 	return t
 }
 
-// table has the expressions and the temporal and padded columns of one.
+// table has the expressions of one, and the columns whose types bear on them.
 type table []server.Part
 
 func (t table) named(name string) definition {
@@ -46,7 +46,7 @@ func (t table) named(name string) definition {
 
 // reads returns the settings that its kept values may depend on.
 func (t table) reads() (read settings) {
-	used := map[string]bool{}
+	used, unsigned := map[string]bool{}, false
 	for known := -1; known < len(used); {
 		known = len(used)
 		for _, part := range t {
@@ -54,6 +54,8 @@ func (t table) reads() (read settings) {
 			case part.Kind != server.Kept && !used[keyOf(part.Name)]:
 			case part.Kind == server.Temporal:
 				read |= zone | mode
+			case part.Kind == server.Unsigned:
+				unsigned = true
 			case part.Kind == server.Padded:
 				read |= mode
 			default:
@@ -63,6 +65,9 @@ func (t table) reads() (read settings) {
 				}
 			}
 		}
+	}
+	if !unsigned && !used["unsigned"] {
+		read &^= signs
 	}
 	return read
 }
@@ -136,6 +141,8 @@ func (b build) parts() (t table) {
 			t = append(t, server.Part{Kind: server.Temporal, Name: column})
 		case d[i].Is("char", "character", "nchar") && !d.At(i+1).Is("set", "varying") && d.At(i-1).IsName():
 			t = append(t, server.Part{Kind: server.Padded, Name: d[i-1].Text})
+		case d[i].Is("unsigned", "serial"):
+			t = append(t, server.Part{Kind: server.Unsigned}) // With no name, every expression counts as having it.
 		// An index's expression has brackets of its own within the list of its parts.
 		case d[i].Is("(") && d.At(i-1).Is("as", "check", "(", ","):
 			expression := d[i:].Bracketed()

@@ -16,18 +16,20 @@ type settings uint8
 const (
 	zone settings = 1 << iota
 	mode
+	// signs stands for the one flag of sql_mode that an opened table keeps.
+	signs
 	// carried are those of which the log has one value for each transaction. They matter only to writes.
 	carried = zone | mode
 )
 
-const zoneVariable, modeVariable = "time_zone", "sql_mode"
+const zoneVariable, modeVariable, signsFlag = "time_zone", "sql_mode", "NO_UNSIGNED_SUBTRACTION"
 
 // modeSet has a bit for each combination of the flags of sql_mode that change what is computed from valid values.
 type modeSet uint16
 
 func modeOf(sqlMode string) modeSet {
 	combination := 0
-	for i, flag := range []string{"PAD_CHAR_TO_FULL_LENGTH", "TIME_TRUNCATE_FRACTIONAL", "NO_UNSIGNED_SUBTRACTION", "ALLOW_INVALID_DATES"} {
+	for i, flag := range []string{"PAD_CHAR_TO_FULL_LENGTH", "TIME_TRUNCATE_FRACTIONAL", signsFlag, "ALLOW_INVALID_DATES"} {
 		if strings.Contains(sqlMode, flag) {
 			combination |= 1 << i
 		}
@@ -40,8 +42,8 @@ type setting struct {
 	// usual is the only value with which it may be read, unless it is carried.
 	// That is MySQL's own, since replicas take a declared one at different moments.
 	usual string
-	// signs are the texts of which an expression that reads it has one.
-	signs string
+	// marks are the texts of which an expression that reads it has one.
+	marks string
 }
 
 func allSettings() []setting {
@@ -49,7 +51,8 @@ func allSettings() []setting {
 	return []setting{
 		// Even a string is moved into the session's zone, if it has an offset and is read as a time.
 		{zoneVariable, "", times},
-		{modeVariable, "", times + " -"},
+		{modeVariable, "", times},
+		{modeVariable, "", "-"},
 		{"div_precision_increment", "4", "/"},
 		{"default_week_format", "0", "week( (week"},
 		{"block_encryption_mode", "aes-128-ecb", "aes_"},
@@ -84,8 +87,11 @@ func settingNamed(name string) settings {
 func (s settings) first() setting { return allSettings()[bits.TrailingZeros8(uint8(s))] }
 
 // unusualIn returns those whose values in a session no applier can be given. The log can carry any zone but a host's own.
-func unusualIn(client server.Client) settings {
-	return settingsWhere(func(s setting) bool {
+func unusualIn(client server.Client) (found settings) {
+	if strings.Contains(client.Own[modeVariable], signsFlag) && !strings.Contains(client.Global[modeVariable], signsFlag) {
+		found = signs
+	}
+	return found | settingsWhere(func(s setting) bool {
 		if s.name == zoneVariable {
 			return !client.Zoneless && client.Own[s.name] == hostZone
 		}
@@ -106,23 +112,42 @@ func readBy(expressions string) settings {
 }
 
 func (s setting) shownIn(code string) bool {
-	return slices.ContainsFunc(strings.Fields(s.signs), func(sign string) bool { return strings.Contains(code, sign) })
+	return slices.ContainsFunc(strings.Fields(s.marks), func(mark string) bool { return strings.Contains(code, mark) })
 }
 
-// hintedIn returns those that a text's SET_VAR hints may give a value. A hint is a comment, so it has no tokens.
-func hintedIn(text string) (named settings) {
-	hints := false
-	for word := range wordsOf(text) {
-		if hints = hints || word == "set_var"; hints {
-			named |= settingNamed(word)
+// hintedIn returns those that a text's SET_VAR hints may give a value.
+func hintedIn(text string, dialect syntax.Dialect) (named settings) {
+	if !strings.Contains(text, "/*+") {
+		return 0
+	}
+	dialect.Hints = true
+	var inStrings settings
+	prepares := false
+	for token := range dialect.Tokens(text) {
+		switch prepares = prepares || token.Is("prepare", "call"); token.Kind {
+		case syntax.Hint:
+			named |= namedIn(token.Text)
+		case syntax.String:
+			inStrings |= hintedIn(dialect.Value(token), dialect)
+		default:
 		}
+	}
+	if prepares {
+		named |= inStrings
+	}
+	return named
+}
+
+func namedIn(text string) (named settings) {
+	for word := range wordsOf(text) {
+		named |= settingNamed(word)
 	}
 	return named
 }
 
 // setBy returns those that some SQL may set. If that prepares statements, its strings count as SQL too.
 func setBy(text string, dialect syntax.Dialect) settings {
-	return hintedIn(text) | setIn(slices.Collect(dialect.Statements(text)), dialect)
+	return hintedIn(text, dialect) | setIn(slices.Collect(dialect.Statements(text)), dialect)
 }
 
 func setIn(pieces []syntax.Phrase, dialect syntax.Dialect) (set settings) {
@@ -136,6 +161,6 @@ func setIn(pieces []syntax.Phrase, dialect syntax.Dialect) (set settings) {
 // could mean to wait for a lock. So it is also read as if it had no strings, both with its comments and as if it had none.
 func setByBody(text string) settings {
 	bare := strings.NewReplacer("'", " ", `"`, " ").Replace(text)
-	open := strings.NewReplacer("#", " ", "--", " ", "/*", " ", "`", " ").Replace(bare)
+	open := strings.NewReplacer("#", " ", "--", " ", "/*+", "/*+", "/*", " ", "`", " ").Replace(bare)
 	return setBy(text, syntax.Dialect{NoBackslashEscapes: true}) | setBy(bare, syntax.Dialect{}) | setBy(open, syntax.Dialect{})
 }

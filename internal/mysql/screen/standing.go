@@ -33,7 +33,7 @@ func (st *standing) vouch(read settings, client server.Client) error {
 		doubted |= zone
 	}
 	if st.modes&^modeOf(client.Own[modeVariable]) != 0 {
-		doubted |= mode
+		doubted |= mode | signs
 	}
 	const reads = "it may reach a generated column, an index or a check that reads "
 	switch unusual := read & unusualIn(client); {
@@ -42,6 +42,8 @@ func (st *standing) vouch(read settings, client server.Client) error {
 			"set that only in a command of its own before the transaction, and in no hint or stored program", (read & doubted).first().name)
 	case unusual&zone != 0:
 		return fmt.Errorf(reads+"%s, and %s may be another on each host: give an offset", zoneVariable, hostZone)
+	case unusual&signs != 0:
+		return fmt.Errorf(reads+"%s, which followers lack: take it out of this session's %s, or declare it", signsFlag, modeVariable)
 	case unusual != 0:
 		return fmt.Errorf(reads+"%[1]s, and followers lack this session's value: run SET %[1]s = %[2]s first", unusual.first().name, unusual.first().literal())
 	}
@@ -95,7 +97,7 @@ func (s *Session) settingsNow(ctx context.Context) (server.Client, error) {
 // matters leaves out what can't on this server. A follower's clients write nothing, so they compute nothing in their zones.
 func (s *Session) matters(e effect) effect {
 	if s.follower {
-		e.reads, e.modes = e.reads&^carried, 0
+		e.reads &^= carried
 	}
 	return e
 }
@@ -107,7 +109,7 @@ func (w *walk) judgeSettings(text string, dialect syntax.Dialect) error {
 		return err
 	}
 	next, forgets := *w.standing, mentionsSetting(text)
-	next.doubted |= hintedIn(text)
+	next.doubted |= hintedIn(text, dialect)
 	prepared := w.preparedSets
 	for _, text := range w.preparing {
 		if prepared |= setBy(text, dialect) | reach.effectOf(wordsOf(text), false).sets; strings.Contains(text, Unknown) {
@@ -116,7 +118,6 @@ func (w *walk) judgeSettings(text string, dialect syntax.Dialect) error {
 	}
 	// A dump begins by setting a zone, which raises no doubt if the session turns out to have that already.
 	var zones []string
-	// The log has the sql_mode of a transaction's first write, so one that is set before any write raises no doubt either.
 	wrote, branched := next.begun, false
 	for _, statement := range w.statements {
 		verb, e := statement.At(0), w.effectOf(statement, reach, prepared)
@@ -128,8 +129,8 @@ func (w *walk) judgeSettings(text string, dialect syntax.Dialect) error {
 			named := settingNamed(target.SessionVariable())
 			if forgets = forgets || named != 0; named == zone && len(expression) == 1 && expression[0].Kind == syntax.String {
 				zones = append(zones, dialect.Value(expression[0]))
-			} else if named != mode || wrote {
-				next.doubted |= named
+			} else {
+				next.doubted |= named &^ unharmedBy(expression, wrote)
 			}
 		}
 		if e.reads == 0 {
@@ -154,6 +155,18 @@ func (w *walk) judgeSettings(text string, dialect syntax.Dialect) error {
 	}
 	w.screen.locked(func() { *w.standing, w.preparedSets = next, prepared })
 	return nil
+}
+
+// unharmedBy returns the settings that stay in no doubt when sql_mode is set to an expression.
+// The log has the mode of a transaction's first write, so that may be set before any.
+func unharmedBy(expression syntax.Phrase, wrote bool) (unharmed settings) {
+	if !wrote {
+		unharmed = mode
+	}
+	if len(expression) == 1 && expression[0].Kind != syntax.Variable && !strings.Contains(strings.ToUpper(expression[0].Text), signsFlag) {
+		unharmed |= signs
+	}
+	return unharmed
 }
 
 // effectOf is also given the settings that the session's prepared texts may set.
@@ -187,7 +200,7 @@ func (s *Screen) CheckRows(id uint32, contents binlog.Contents, timed func(func(
 		read |= s.atlas.readsOf(change.Table.Name)
 	}
 	// What was set only after the transaction had read it says nothing of the rows.
-	if read &^= st.vouched & (st.doubted | mode); read == 0 {
+	if read &^= st.vouched & (st.doubted | mode | signs); read == 0 {
 		return st.zone, nil
 	}
 	if st.client == nil {

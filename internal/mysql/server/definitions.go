@@ -20,6 +20,8 @@ const (
 	// Temporal is a column that holds dates, and Padded one of the type CHAR.
 	Temporal PartKind = "temporal"
 	Padded   PartKind = "padded"
+	// Unsigned is a column whose numbers have no sign.
+	Unsigned PartKind = "unsigned"
 	// Cascade is a foreign key by which a change to another table changes this one.
 	Cascade PartKind = "cascade"
 
@@ -49,8 +51,9 @@ func (c *Catalog) Parts(ctx context.Context, names []string) (parts []Part, err 
 	for _, source := range []struct{ kind, schema, owner, name, text, from string }{
 		{"if(extra like 'STORED%', 'kept', 'virtual')", "table_schema", "table_name", "column_name", "generation_expression",
 			"columns where generation_expression <> ''"},
-		{"if(data_type = 'char', 'padded', 'temporal')", "table_schema", "table_name", "column_name", "''",
-			"columns where data_type in ('timestamp', 'datetime', 'date', 'char') and table_schema not in ('sys', 'information_schema')"},
+		{"if(data_type = 'char', 'padded', if(column_type like '%unsigned%', 'unsigned', 'temporal'))", "table_schema", "table_name", "column_name", "''",
+			`columns where (data_type in ('timestamp', 'datetime', 'date', 'char') or column_type like '%unsigned%')
+				and table_schema not in ('sys', 'information_schema', 'performance_schema')`},
 		{"'kept'", "table_schema", "table_name", "''", "coalesce(expression, concat('`', column_name, '`'))",
 			`statistics s where (expression is not null or exists (select 1 from information_schema.columns c where extra like 'VIRTUAL%'
 				and (s.table_schema, s.table_name, s.column_name) = (c.table_schema, c.table_name, c.column_name)))`},
@@ -115,17 +118,17 @@ func among(values []string, args *[]any) string {
 	return " in (" + strings.Join(slices.Repeat([]string{"?"}, len(values)), ", ") + ")"
 }
 
-// Variables describes the session with some id, with only some of its own variables and none of the server's.
+// Variables describes the session with some id, with only some of its own variables, and the server's sql_mode.
 func (c *Catalog) Variables(ctx context.Context, id uint32, names []string) (Client, error) {
 	args := []any{id}
-	query := `select variable_name, variable_value from performance_schema.variables_by_thread force index (primary)
+	query := `select variable_name, variable_value, @@global.sql_mode from performance_schema.variables_by_thread force index (primary)
 		where thread_id = ps_thread_id(?) and variable_name` + among(names, &args)
 	_, variables, err := Table(ctx, c.db, query, args...)
 	client := Client{Own: map[string]string{}, Zoneless: c.zoneless}
 	for _, v := range variables {
-		client.Own[v[0]] = v[1]
+		client.Own[v[0]], client.Global = v[1], map[string]string{"sql_mode": v[2]}
 	}
-	if err == nil && len(variables) != len(names) {
+	if err == nil && len(variables) == 0 {
 		err = sql.ErrNoRows
 	}
 	return client, err

@@ -24,6 +24,8 @@ const (
 	Variable
 	// Unclosed is the rest of a text in which a quote does not end.
 	Unclosed
+	// Hint is what an optimizer's comment has.
+	Hint
 )
 
 // Token is one of a statement. The zero Token stands for none.
@@ -48,6 +50,8 @@ type Dialect struct {
 	ANSIQuotes, NoBackslashEscapes bool
 	// Charset is the client's, or "" for UTF-8.
 	Charset string
+	// Hints says that those are wanted as tokens.
+	Hints bool
 }
 
 // DialectOf takes the values of sql_mode and character_set_client.
@@ -55,7 +59,7 @@ func DialectOf(mode, charset string) Dialect {
 	if strings.HasPrefix(charset, "utf8") {
 		charset = ""
 	}
-	return Dialect{strings.Contains(mode, "ANSI_QUOTES"), strings.Contains(mode, "NO_BACKSLASH_ESCAPES"), charset}
+	return Dialect{strings.Contains(mode, "ANSI_QUOTES"), strings.Contains(mode, "NO_BACKSLASH_ESCAPES"), charset, false}
 }
 
 // Decode returns a client's text in UTF-8, in which no part of a character looks like a quote or a backslash.
@@ -77,6 +81,11 @@ func (d Dialect) Tokens(text string) iter.Seq[Token] {
 				_, rest, _ = strings.Cut(rest, "\n")
 			case strings.HasPrefix(rest, "/*!") && !strings.HasPrefix(rest, "/*!99999"):
 				rest, running = strings.TrimLeft(rest[3:], "0123456789"), true
+			case d.Hints && strings.HasPrefix(rest, "/*+"):
+				var hint string
+				if hint, rest, _ = strings.Cut(rest[3:], "*/"); !yield(Token{Hint, hint}) {
+					return
+				}
 			case strings.HasPrefix(rest, "/*"):
 				_, rest, _ = strings.Cut(rest[2:], "*/")
 			case running && strings.HasPrefix(rest, "*/"):
