@@ -49,10 +49,9 @@ func TestPromotionGoesOnWhileReplayAdvances(t *testing.T) {
 	b.shows("")
 	replay, err := strconv.Atoi(b.inside("select pid from pg_stat_activity where backend_type = 'startup'"))
 	must(t, err)
-	writer := a.connect()
 	// The server takes only as much WAL as its replay limit allows, so the promotion has all of this to replay.
 	stop()
-	query(t, writer, "set synchronous_commit = local; insert into t select 'v' from generate_series(1, 1000000)")
+	a.apart("set synchronous_commit = local; insert into public.t select 'v' from generate_series(1, 1000000)")
 	must(t, a.do(a.engine.Yield))
 	b.catchUp(a)
 	promoted, began := make(chan error, 1), time.Now()

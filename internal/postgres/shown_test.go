@@ -11,7 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 )
 
-func TestAsynchronousCommitIsHeardOfOnlyByASessionThatAskedForOne(t *testing.T) {
+func TestAsynchronousCommitIsHeardOfByOtherSessionsOnlyWithAQuorum(t *testing.T) {
 	withAndWithoutBuffers(t, func(t *testing.T, a, b *node, stop func()) {
 		hasty, reader := a.connect(), a.connect()
 		query(t, hasty, "set synchronous_commit = off")
@@ -23,17 +23,15 @@ func TestAsynchronousCommitIsHeardOfOnlyByASessionThatAskedForOne(t *testing.T) 
 		} {
 			query(t, reader, story.before)
 			stop()
-			query(t, hasty, story.write)
-			if rows := a.inside(listRows); rows != story.rows {
-				t.Fatalf("%s: the server shows %q", story.name, rows)
-			}
+			written := begin(t, hasty, story.write)
+			eventually(t, story.name+": the server shows it", func() bool { return a.inside(listRows) == story.rows })
 			read := begin(t, reader, story.read)
 			if time.Sleep(quiet); len(read) > 0 {
 				t.Errorf("%s: an ordinary session was answered with no quorum", story.name)
 			}
 			stop = replicate(a, b)
-			if got := <-read; got != story.want {
-				t.Errorf("%s: the answer is %q", story.name, got)
+			if wrote, got := <-written, <-read; wrote != "" || got != story.want {
+				t.Errorf("%s: the writer heard %q, and the reader %q", story.name, wrote, got)
 			}
 		}
 	})
@@ -146,7 +144,8 @@ func TestReadWaitsThoughItsSessionIsAsynchronousByTheTimeOfItsAnswer(t *testing.
 		}
 	}
 	stop()
-	query(t, hasty, off+"; "+insert("v"))
+	begin(t, hasty, insert("v"))
+	eventually(t, "the server shows the row", func() bool { return a.inside(listRows) == "v" })
 	answered := make(chan string, len(stories))
 	for name, story := range stories {
 		for _, sql := range story.then {

@@ -72,14 +72,12 @@ func TestLogThatWasCutWithinARecordAsksForACopy(t *testing.T) {
 	t.Parallel()
 	a, b, stop := newPair(t)
 	other, _, _ := newPair(t)
-	writer := a.connect()
 	stop()
 	// The other shard's log has a boundary where this one's has none.
 	other.run("select pg_logical_emit_message(true, 'test', 'x')")
 	at := other.state().End.Index
 	other.run("insert into t values ('foreign')")
-	query(t, writer, "set synchronous_commit = local")
-	query(t, writer, "select pg_logical_emit_message(true, 'test', repeat('x', 100000))")
+	a.apart("set synchronous_commit = local; select pg_logical_emit_message(true, 'test', repeat('x', 100000))")
 	eventually(t, "the follower has passed it", func() bool { must(t, b.pull(a)); return b.state().End.Index > at })
 	must(t, b.do(func() error { return b.engine.Cut(at) }))
 	if err := b.pull(other); !errors.Is(err, engine.ErrNeedsCopy) {

@@ -58,7 +58,7 @@
 //   - XLogCtlData leads to the WAL buffers and to the position of the next record (package wal). The list of running
 //     transactions and the next transaction ID are where pg_shmem_allocations says (transactions.go). These are compared
 //     with SQL's answers at each promotion. If they differ, the gate flushes before each answer instead (memory.go here).
-//   - Backends are forks, so each has synchronous_commit, and the text of its statement, at the address that the program exports.
+//   - Backends are forks, so each has the text of its statement at the address that the program exports.
 //
 // Its system calls, at which a seccomp filter stops the calling process until the guard lets it go on (syscallgate.go):
 //
@@ -75,7 +75,7 @@
 //
 //   - A message's kind says whether it can carry a value, and a command's tag whether a transaction or an ALTER SYSTEM has ended.
 //     A tag also says whether a write changed any row, and a block lasts from a BEGIN's tag to that of its end (needs.go).
-//   - No SQL is parsed. SET LOCAL, AND CHAIN, CALL and DO are looked for in the text, and a false match only makes the port
+//   - No SQL is parsed. AND CHAIN, CALL and DO are looked for in the text, and a false match only makes the port
 //     more careful. A decoding is allowed only if its text names a peek, an advance or a stream. A gateway knows a restore by the
 //     spelling of pg_dump.
 //

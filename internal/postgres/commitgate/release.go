@@ -12,7 +12,6 @@ import (
 // Session is the client's session that an answer is for, as package front describes it.
 type Session interface {
 	Backend() uint32
-	Lone() bool
 }
 
 // Answer is something that the server has said, and that nobody outside has heard yet.
@@ -69,7 +68,7 @@ func (g *Gate) coverWAL(ctx context.Context, answer Answer) error {
 	if err := g.bringIn(ctx, unsure); err != nil {
 		return err
 	}
-	if err := g.coverShown(ctx, answer.To, unlogged); err != nil || !answer.Values {
+	if err := g.coverShown(ctx, unlogged); err != nil || !answer.Values {
 		return err
 	}
 	if drawn > unsure {
@@ -84,8 +83,8 @@ func (g *Gate) coverWAL(ctx context.Context, answer Answer) error {
 
 // coverShown waits for each commit that the server shows without a write quorum, whatever let it do that: a session's
 // synchronous_commit, a wait that was given up, or another's acknowledgement. Even an answer with no value can
-// tell of one, as "DELETE 0" does. A command that is known to have run with synchronous_commit off has chosen not to wait.
-func (g *Gate) coverShown(ctx context.Context, to Session, unlogged wal.Commits) error {
+// tell of one, as "DELETE 0" does. The session that made the commit is no exception.
+func (g *Gate) coverShown(ctx context.Context, unlogged wal.Commits) error {
 	log, seen := g.now()
 	logged, unlogged := log.Commits.After(log.Commit), unlogged.After(log.Commit)
 	if len(logged)+len(unlogged) == 0 {
@@ -93,8 +92,7 @@ func (g *Gate) coverShown(ctx context.Context, to Session, unlogged wal.Commits)
 	}
 	running := seen.transactions.Running()
 	shown := max(logged.LastShown(running), unlogged.LastShown(running))
-	// The setting is read before Lone is asked, so that it is not the setting of a later request.
-	if shown == 0 || to != nil && seen.transactions.Asynchronous(to.Backend()) && to.Lone() {
+	if shown == 0 {
 		return nil
 	}
 	if err := g.bringIn(ctx, shown); err != nil {

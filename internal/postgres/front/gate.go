@@ -43,7 +43,6 @@ type Gate interface {
 // Session is what a Gate may read of its session, from any goroutine.
 type Session struct {
 	backend  atomic.Uint32
-	lone     atomic.Bool
 	requests atomic.Uint64
 }
 
@@ -52,7 +51,3 @@ func (s *Session) Requests() uint64 { return s.requests.Load() }
 
 // Backend is the server's process for the session, or 0 before the login has ended.
 func (s *Session) Backend() uint32 { return s.backend.Load() }
-
-// Lone reports whether all that the client has yet to hear was done under the settings that its backend had just before the call.
-// That is known only of the whole answer to a single command, with no request behind it.
-func (s *Session) Lone() bool { return s.lone.Load() }

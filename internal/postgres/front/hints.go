@@ -12,7 +12,6 @@ type phrases uint16
 const (
 	chainsTransaction phrases = 1 << iota
 	dropsSlot
-	setsLocally
 	beginsBlock
 	// The rest are the halves of a phrase that a comment splits.
 	andThenComment
@@ -29,9 +28,6 @@ var spellings = [...]struct {
 	{[]byte("and--"), andThenComment},
 	{[]byte("chain"), saysChain},
 	{[]byte("drop_replication_slot"), dropsSlot},
-	{[]byte("setlocal"), setsLocally},
-	{[]byte("set/*"), setsLocally},
-	{[]byte("set--"), setsLocally},
 	{[]byte("begin"), beginsBlock},
 	{[]byte("starttransaction"), beginsBlock},
 }

@@ -15,13 +15,12 @@ func (s *portSession) Request(request []byte) error {
 	}
 	s.judgeRequest(request)
 	s.answers.idle = false
-	s.state.lone.Store(false)
 	if s.login == nil {
 		s.state.requests.Add(1)
 	}
 	t := &s.answers.transaction
 	if len(s.held.bytes) == 0 && s.requests.answered(s.answers.readies) {
-		t.turn.begin(!t.outside)
+		t.failed = false
 	}
 	s.hints.take(request, s.noteMessage)
 	reads := s.requests.have == 0 && s.forecast.request(request, t.needs.inBlock)
@@ -35,7 +34,6 @@ func (s *portSession) Request(request []byte) error {
 
 // noteMessage takes the phrases of one whole message from the client, before the server has its end.
 func (s *portSession) noteMessage(said phrases) {
-	s.answers.transaction.turn.maySetLocally = s.hints.ever&setsLocally != 0
 	if s.dropHeard != nil {
 		s.dropHeard()
 		s.dropHeard = nil

@@ -51,9 +51,8 @@ func (s *portSession) describe(bytes []byte) Answer {
 		answer.Need = readgate.Commit
 	}
 	s.forecast.answered(answer.Need)
-	answered := s.requests.answered(s.answers.readies)
-	if s.state.lone.Store(t.turn.lone() && answered); answered {
-		s.leave(!t.turn.failed)
+	if s.requests.answered(s.answers.readies) {
+		s.leave(!t.failed)
 	}
 	return answer
 }

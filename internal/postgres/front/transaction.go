@@ -27,13 +27,14 @@ type transaction struct {
 	savepoint bool
 	// altersSystem is set by the tag of ALTER SYSTEM, and cleared by whoever acts on that.
 	altersSystem bool
-	turn         turn
-	needs        needs
+	// failed says that the server has sent an error since the client last had all its answers.
+	failed bool
+	needs  needs
 }
 
 // take follows the next part of a message's body.
 func (t *transaction) take(kind byte, body []byte, last bool) {
-	const commandComplete, closeComplete, portalSuspended, callResult, failure, ready = 'C', '3', 's', 'V', 'E', 'Z'
+	const commandComplete, closeComplete, failure, ready = 'C', '3', 'E', 'Z'
 	if kind != closeComplete {
 		t.ending = goesOn
 	}
@@ -43,15 +44,11 @@ func (t *transaction) take(kind byte, body []byte, last bool) {
 			t.complete(t.tag[:t.tagged])
 			t.tagged = 0
 		}
-	case kind == portalSuspended:
-		t.turn.commands++
-	case kind == callResult && last:
-		t.turn.commands++
 	case kind == failure:
-		t.turn.failed = true
+		t.failed = true
 	case kind == ready && len(body) > 0:
 		if t.outside = body[0] == 'I'; t.outside {
-			t.savepoint, t.turn.ended = false, true
+			t.savepoint = false
 			t.ends++
 		}
 	}
@@ -60,7 +57,6 @@ func (t *transaction) take(kind byte, body []byte, last bool) {
 func (t *transaction) complete(tag []byte) {
 	tag, _, _ = bytes.Cut(tag, []byte{0})
 	command := bytes.TrimRight(tag, " 0123456789")
-	t.turn.complete(command)
 	t.needs.complete(tag, command)
 	switch string(command) {
 	case "COMMIT":

@@ -17,19 +17,17 @@ const (
 	nextAt = 8
 	// maxBackends is the server's own limit.
 	maxBackends = 1 << 18
-	// localFlush is the highest SyncCommitLevel, of xact.h, with which a commit waits for no standby.
-	localFlush = 1
 )
 
 // TransactionsQuery gives the offsets that OpenTransactions takes.
 const TransactionsQuery = `select h.off, a.off from pg_shmem_allocations h, pg_shmem_allocations a where h.name = 'Proc Header' and a.name = 'Proc Array'`
 
-// Transactions reads from a server's memory which transactions run, and which sessions' commits wait for no standby.
-// What it can't read counts as ended, and as waiting, so a surprise only makes its caller wait more.
+// Transactions reads from a server's memory which transactions run.
+// What it can't read counts as ended, so a surprise only makes its caller wait more.
 type Transactions struct {
 	memory *Memory
-	// count, ids and next are addresses in shared memory, and level one in each backend's own, or 0.
-	count, ids, next, level int64
+	// count, ids and next are addresses in shared memory.
+	count, ids, next int64
 }
 
 // OpenTransactions is of use for as long as memory is open.
@@ -43,7 +41,6 @@ func (p *Process) OpenTransactions(memory *Memory, header, array uint64) (*Trans
 		return int64(binary.LittleEndian.Uint64(pointer[:]))
 	}
 	t := &Transactions{memory: memory, count: int64(memory.Segment + array), ids: follow(int64(memory.Segment + header + runningAt)), next: follow(counters) + nextAt}
-	t.level, _ = p.addressOf("synchronous_commit") // without it, every session counts as waiting
 	return t, err
 }
 
@@ -56,9 +53,7 @@ func (p *Process) countersName() string {
 
 // FindTransactions does the slow part of OpenTransactions ahead of need.
 func (p *Process) FindTransactions() {
-	for _, name := range []string{p.countersName(), "synchronous_commit"} {
-		_, _ = p.addressOf(name) // a failure is met again
-	}
+	_, _ = p.addressOf(p.countersName()) // a failure is met again
 }
 
 // addressOf is the function addressOf, which reads thousands of symbols, but only once for each name.
@@ -103,15 +98,6 @@ func (t *Transactions) Running() []uint32 {
 	}
 	slices.Sort(running)
 	return running
-}
-
-// Asynchronous reports whether a backend has synchronous_commit at off or local now.
-func (t *Transactions) Asynchronous(backend uint32) bool {
-	if t == nil || t.level == 0 {
-		return false
-	}
-	var level [4]byte
-	return readBackend(int(backend), t.level, level[:]) == nil && binary.LittleEndian.Uint32(level[:]) <= localFlush
 }
 
 // readBackend reads from a backend's own memory.

@@ -15,7 +15,7 @@ const ownPrefix = "cellmend\x00"
 // originManager's records move a replication origin, which shows at once and belongs to no transaction.
 const originManager = 19
 
-// Commit is the record that commits a transaction which may have changed something, or that moves an origin.
+// Commit is the record that commits a transaction which may have changed something, or that prepares one, or moves an origin.
 type Commit struct {
 	// ID is the transaction's. It is zero if that is not known.
 	ID  uint32
@@ -73,6 +73,8 @@ func (ch *changes) commit(r *record, c cursor) (Commit, bool) {
 		return Commit{End: r.end}, true
 	case manager == xactManager && (operation == commitPreparedInfo || operation == abortPreparedInfo):
 		return Commit{End: r.end}, true // its header has no ID
+	case manager == xactManager && operation == prepareInfo:
+		return Commit{End: r.end}, true // its transaction still runs, so nothing tells whether its backend waits
 	case id != 0 && later && (manager != messageManager || !r.isOwnMessage(c)):
 		ch.newest, ch.any = id, true
 	}
