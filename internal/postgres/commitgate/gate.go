@@ -50,8 +50,6 @@ type Replica interface {
 type Slots interface {
 	// Cover puts the slots' present state in the log.
 	Cover(context.Context) error
-	// Finished reports whether no slot is still being changed by what the server's log has counted so far.
-	Finished(abandoned uint64) bool
 }
 
 // Options are a Gate's surroundings.

@@ -108,6 +108,9 @@ func (g *Gate) coverAbandoned(ctx context.Context) error {
 	if process == nil {
 		return errors.New("the database server has ended")
 	}
+	if err := process.CountNewSlots(ctx); err != nil {
+		return err
+	}
 	abandoned, err := process.Abandoned(ctx)
 	if err != nil || abandoned <= g.settledOf(process) {
 		return err
@@ -115,8 +118,7 @@ func (g *Gate) coverAbandoned(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	finished := g.opts.Slots.Finished(abandoned)
-	if err := g.Settle(ctx); err != nil || !finished {
+	if err := g.Settle(ctx); err != nil {
 		return err
 	}
 	g.mu.Lock()

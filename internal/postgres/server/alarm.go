@@ -55,6 +55,8 @@ type alarm struct {
 	announced  chan struct{}
 	// drained is closed once the whole log has been passed on.
 	drained chan struct{}
+	// newSlots raise the alarm as each is finished.
+	newSlots newSlots
 }
 
 // newAlarm returns the file for a server's log, all of which it passes on to words and to logins.

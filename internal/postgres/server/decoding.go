@@ -83,8 +83,12 @@ func (p *Process) noteSlotUse(ctx context.Context, pid uint32, slot string) {
 	if strings.HasSuffix(slot, ".tmp") {
 		return
 	}
+	state, unread := p.home.readSlot(p.data, slot)
+	if unread != nil || state.unfinished() {
+		p.alarm.newSlots.add(slot)
+	}
 	// A slot that is being made has given nothing yet, and a temporary one ends with the session that could lose its answer.
-	if state, err := p.home.readSlot(p.data, slot); err == nil && !state.lasting() {
+	if unread == nil && !state.lasting() {
 		return
 	}
 	v, err := p.polls.locate(pid)

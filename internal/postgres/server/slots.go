@@ -99,6 +99,9 @@ func (s SlotState) Invalidated() SlotState {
 	})
 }
 
+// unfinished says that the slot is still being made, and is to be a lasting one.
+func (s SlotState) unfinished() bool { return s.word(slotPersistencyAt) == slotEphemeral }
+
 func (s SlotState) edited(edit func(SlotState)) SlotState {
 	s = bytes.Clone(s)
 	edit(s)
@@ -129,7 +132,7 @@ func (d *Dir) LogicalSlots(data string) (slots []SlotState, unfinished bool, err
 		case state.word(slotDatabaseAt) == 0:
 		case state.lasting():
 			slots = append(slots, state)
-		case state.word(slotPersistencyAt) == slotEphemeral:
+		case state.unfinished():
 			unfinished = true
 		}
 	}

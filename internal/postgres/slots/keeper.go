@@ -85,9 +85,6 @@ type Keeper struct {
 	usable []string
 	// announced has the slots of the last set that a record in the log has carried.
 	announced []server.SlotID
-	// unfinished is since when a slot has been in the making, with the server's count of alarms at unfinishedAt.
-	unfinished   time.Time
-	unfinishedAt uint64
 }
 
 // NewKeeper returns a Keeper that knows of no slots until Reset.

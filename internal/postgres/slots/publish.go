@@ -14,8 +14,6 @@ const (
 	publishEvery = 100 * time.Millisecond
 	// offerEvery is how often chunks repeat the set's body.
 	offerEvery = 2 * time.Second
-	// finishLimit is how long the server may take to save a new slot, once it has logged the slot's start.
-	finishLimit = 2 * time.Second
 
 	// announceQuery makes a chunk flow from an idle primary.
 	announceQuery = `set transaction read write; select pg_logical_emit_message(true, 'cellmend', 'slots')`
@@ -92,18 +90,6 @@ func (k *Keeper) identify(names []string) (slots []server.SlotID) {
 		slots = append(slots, k.home.IdentifySlot(k.data, name))
 	}
 	return slots
-}
-
-// Finished reports whether the server has saved each new slot that it had logged by that count of
-// alarms. A slot that stays unfinished is waiting for older transactions, and is logged again when those end.
-func (k *Keeper) Finished(alarms uint64) bool {
-	_, unfinished, _ := k.home.LogicalSlots(k.data) // Cover reports a failure
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.unfinishedAt != alarms {
-		k.unfinished, k.unfinishedAt = time.Now(), alarms
-	}
-	return !unfinished || time.Since(k.unfinished) > finishLimit
 }
 
 // Exclude waits for its turn to publish, and keeps that until release is called.
