@@ -113,8 +113,9 @@ func TestADeposedPrimaryGivesOnlyTheAnswersThatItsModeAllows(t *testing.T) {
 		need    readgate.Need
 	}{
 		{"", simply("begin"), inBlock, readgate.Provisional},
-		{"begin", simply("set local work_mem = '5MB'; savepoint s; " + insert), inBlock, readgate.Provisional},
-		{"", pipelined(sync, "begin", insert, "update t set v = 'y'"), inBlock, readgate.Provisional},
+		{"begin", simply("set local work_mem = '5MB'; savepoint s"), inBlock, readgate.Provisional},
+		{"begin", simply(insert), "INSERT 0 1", readgate.Read},
+		{"", pipelined(sync, "begin", insert, "update t set v = 'y'"), "UPDATE 1", readgate.Read},
 		{"", simply("select 'stale'"), "stale", readgate.Read},
 		{"", simply("begin; select 1; commit"), "COMMIT", readgate.Read},
 		{"begin", simply("select from t"), "SELECT 0", readgate.Read},

@@ -1,15 +1,11 @@
 package front
 
-import (
-	"bytes"
-
-	"cellmend/internal/readgate"
-)
+import "cellmend/internal/readgate"
 
 // needs works out what a server's messages need of the primary's term, from their kinds and their commands' tags.
 //
-// Only these are provisional: a BEGIN, and inside a transaction block a SET, a SAVEPOINT, and a write that changed rows.
-// None of them holds until the block's end, which is never provisional. Rows, empty results, counts of zero and errors
+// Only these are provisional: a BEGIN, and inside a transaction block a SET or a SAVEPOINT.
+// None of them holds until the block's end, which is never provisional. Rows, empty results, counts of rows and errors
 // are reads. Whatever may tell of the commit of a write is a commit, as is any command that is not known to be a read.
 type needs struct {
 	// highest is that of the messages since it was last taken.
@@ -52,7 +48,7 @@ func (n *needs) message(kind byte, body []byte, last bool) {
 	case notice: // A procedure can commit, and then say so in a notice.
 		n.raise(readgate.Commit)
 	case callResult:
-		n.write(false)
+		n.write()
 	default:
 		n.raise(readgate.Read)
 	}
@@ -70,8 +66,8 @@ func (n *needs) ready(status byte) {
 	n.wrote = n.wrote && n.inBlock
 }
 
-// complete takes a command's whole tag, and that without its counts.
-func (n *needs) complete(tag, command []byte) {
+// complete takes a command's tag, without its counts.
+func (n *needs) complete(command []byte) {
 	n.prepared = false
 	switch string(command) {
 	case "BEGIN", "START TRANSACTION":
@@ -80,8 +76,6 @@ func (n *needs) complete(tag, command []byte) {
 		if !n.inBlock {
 			n.raise(readgate.Read)
 		}
-	case "INSERT", "UPDATE", "DELETE", "MERGE":
-		n.write(!bytes.HasSuffix(tag, []byte(" 0")))
 	case "COMMIT", "ROLLBACK": // After AND CHAIN or TO SAVEPOINT, the next ReadyForQuery shows the block again.
 		if n.inBlock = false; n.wrote && string(command) == "COMMIT" {
 			n.raise(readgate.Commit)
@@ -89,20 +83,19 @@ func (n *needs) complete(tag, command []byte) {
 		n.raise(readgate.Read)
 	case "PREPARE TRANSACTION":
 		n.inBlock = false
-		n.write(false)
+		n.write()
 	case "SELECT", "FETCH", "MOVE", "SHOW", "RESET", "RELEASE", "DECLARE CURSOR", "CLOSE CURSOR", "CLOSE CURSOR ALL",
 		"PREPARE", "DEALLOCATE", "DEALLOCATE ALL", "DISCARD ALL":
 		n.raise(readgate.Read)
 	default:
-		n.write(false)
+		n.write()
 	}
 }
 
-func (n *needs) write(changedRows bool) {
-	switch n.wrote = true; {
-	case !n.inBlock:
-		n.raise(readgate.Commit)
-	case !changedRows:
+func (n *needs) write() {
+	if n.wrote = true; n.inBlock {
 		n.raise(readgate.Read)
+	} else {
+		n.raise(readgate.Commit)
 	}
 }

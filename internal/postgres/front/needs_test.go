@@ -26,8 +26,9 @@ func TestAnAnswerNeedsNoLessWhereverReadsSplitIt(t *testing.T) {
 		before, answer string
 		need           readgate.Need
 	}{
-		{"ZT", "CUPDATE 10", readgate.Provisional},
-		{"ZT", "CINSERT 0 1000000000000000", readgate.Provisional},
+		{"ZT", "CSAVEPOINT", readgate.Provisional},
+		{"ZT", "CUPDATE 10", readgate.Read},
+		{"ZT", "CINSERT 0 1000000000000000", readgate.Read},
 		{"ZT", "CINSERT 0 0", readgate.Read},
 		{"ZT", "CMERGE 0", readgate.Read},
 		{"ZT", "CLOCK TABLE", readgate.Read},

@@ -57,7 +57,7 @@ func (t *transaction) take(kind byte, body []byte, last bool) {
 func (t *transaction) complete(tag []byte) {
 	tag, _, _ = bytes.Cut(tag, []byte{0})
 	command := bytes.TrimRight(tag, " 0123456789")
-	t.needs.complete(tag, command)
+	t.needs.complete(command)
 	switch string(command) {
 	case "COMMIT":
 		t.ending, t.savepoint = committed, false
