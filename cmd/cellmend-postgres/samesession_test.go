@@ -14,14 +14,16 @@ func (d door) testDoubtfulSessions(t *testing.T) {
 	d.psql(t, "s0001", `create function perform(text) returns void language plpgsql as $$begin execute $1; end$$;
 		create function relay(text) returns void language sql as 'select perform($1)'`)
 	d.psql(t, "s0001", "create database alike")
-	d.psql(t, "s0001.alike", "create extension pg_trgm")
+	d.psql(t, "s0001.alike", "create extension pg_trgm; create extension tablefunc")
 	d.psql(t, "s0001", "create database migrated")
 	const enter = "create or replace function enter() returns text return set_config('app.%s', '5', false)"
 	d.psql(t, "s0001.migrated", fmt.Sprintf(enter, "tenant"))
 	stay := map[string]*pgx.Conn{
 		"has changed since it logged in": execute(t, d.connect(t, "s0001.migrated"), "select enter()"),
 		"only rounded":                   execute(t, d.connect(t, "s0001.alike"), "select set_limit(2::real / 3::real)"),
-		"unnamed statement":              d.connect(t, "s0001"),
+		"loaded tablefunc": execute(t, d.connect(t, "s0001.alike"),
+			"select from crosstab('select 1, 1, set' || '_config(''app.tenant'', ''5'', false)') c (n int, v text)"),
+		"unnamed statement": d.connect(t, "s0001"),
 	}
 	d.psql(t, "s0001.migrated", fmt.Sprintf(enter, "customer"))
 	for reason, statement := range map[string]string{

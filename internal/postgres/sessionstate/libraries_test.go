@@ -1,6 +1,15 @@
 package sessionstate
 
-import "testing"
+import (
+	"debug/elf"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"cellmend/internal/postgres/server"
+)
 
 func TestOnlyAnUnknownLibraryKeepsASession(t *testing.T) {
 	for file, want := range map[string]string{
@@ -21,4 +30,47 @@ func TestOnlyAnUnknownLibraryKeepsASession(t *testing.T) {
 			t.Errorf("%s gave %q", file, got)
 		}
 	}
+}
+
+// A library can change a setting, run SQL or hold a session elsewhere only by calling the server or libpq, which its imports show.
+func TestNoInstalledLibraryThatLetsASessionMoveCanMakeUpASetting(t *testing.T) {
+	reaches := regexp.MustCompile(`^(SetConfigOption|set_config|SetPGVariable|ExecSetVariableStmt|SPI_(exec|cursor_open)|PQconnect)`)
+	understood := map[string]string{
+		"plpgsql.so": "a survey reads its functions",
+		"pg_trgm.so": "it sets only its own setting, which the server lists",
+		"refint.so":  "it runs only statements of its own making",
+		"pg_cron.so": "its jobs run in other processes",
+	}
+	programs, err := server.FindPrograms()
+	if err != nil {
+		t.Skip(err)
+	}
+	dir, err := exec.CommandContext(t.Context(), filepath.Join(programs, "pg_config"), "--pkglibdir").Output()
+	files, _ := filepath.Glob(strings.TrimSpace(string(dir)) + "/*.so") // the pattern is sound
+	if err != nil || len(files) == 0 {
+		t.Fatalf("the server has no libraries in %q: %v", dir, err)
+	}
+	for _, file := range files {
+		if KeepingLibrary([]byte("0-1 r-xp 0 0:0 0 "+file)) != "" || understood[filepath.Base(file)] != "" {
+			continue
+		}
+		for _, symbol := range importsOf(t, file) {
+			if reaches.MatchString(symbol.Name) {
+				t.Errorf("%s calls %s", file, symbol.Name)
+			}
+		}
+	}
+}
+
+func importsOf(t *testing.T, file string) []elf.ImportedSymbol {
+	library, err := elf.Open(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer library.Close()
+	symbols, err := library.ImportedSymbols()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return symbols
 }

@@ -44,6 +44,9 @@ func TestEveryWayToNameACustomSettingIsFoundOrKeepsTheSession(t *testing.T) {
 		"set transform_null_equals = on":                                 "stays",
 		"set local seed = 0.5":                                           "stays",
 		"select set_config('seed', '0.5', false)":                        "stays",
+		"select ts_stat(q) from t":                                       "stays",
+		"select ts_rewrite('a', q) from t":                               "stays",
+		"select payments_stat, ts_status from t":                         "",
 		"select pg_backup_start('b')":                                    "stays",
 		"select 1; LOAD 'auto_explain'":                                  "stays",
 		"select payload, load from t; execute p(1)":                      "",
@@ -61,10 +64,10 @@ func TestEveryWayToNameACustomSettingIsFoundOrKeepsTheSession(t *testing.T) {
 		"do $$begin execute ' set ' || k; end$$":                         "stays",
 		"do $$begin execute format('update t set %I = 1', k); end$$":     "",
 		"insert into t values ('Set up.'); update t set seed = 1":        "",
-		"set seed = 0.5":      "stays",
-		"select setseed(0.5)": "stays",
-		"select pg_replication_origin_session_setup('o')": "stays",
-		strings.Repeat(" ", maxWhole-2) + "set app.x = 1": "app.x",
+		"set seed = 0.5":                                                 "stays",
+		"select setseed(0.5)":                                            "stays",
+		"select pg_replication_origin_session_setup('o')":                "stays",
+		strings.Repeat(" ", maxWhole-2) + "set app.x = 1":                "app.x",
 	} {
 		for _, size := range []int{1, 1 << 20} {
 			if got := new(Tracker).send(size, &pgproto3.Query{String: query}).summary(); got != want {

@@ -20,7 +20,7 @@ var (
 )
 
 // unlistedCalls matches the words that unlistedCall knows.
-const unlistedCalls = "setseed|origin_session_setup|pg_backup_start|query_to_xml|dynamic_library_path|extension_control_path|transform_null_equals"
+const unlistedCalls = "setseed|origin_session_setup|pg_backup_start|query_to_xml|ts_stat[^a-z_]|ts_rewrite|dynamic_library_path|extension_control_path|transform_null_equals"
 
 // unlistedCall returns why a session can't move once it has run some SQL, which is in lower case, or nil.
 func unlistedCall(text []byte) error {
@@ -31,7 +31,7 @@ func unlistedCall(text []byte) error {
 		return errOrigin
 	case bytes.Contains(text, []byte("pg_backup_start")):
 		return errBackup
-	case bytes.Contains(text, []byte("query_to_xml")):
+	case bytes.Contains(text, []byte("query_to_xml")) || hasWord(text, "ts_") && searchesByQuery.Match(text):
 		return errRunsText
 	case bytes.Contains(text, []byte("dynamic_library_path")) || bytes.Contains(text, []byte("extension_control_path")):
 		return errHidden
@@ -50,7 +50,9 @@ const (
 )
 
 var (
-	executes = regexp.MustCompile(`\bexecute\b`)
+	// searchesByQuery matches the functions of text search that run a query which they are given as a value.
+	searchesByQuery = regexp.MustCompile(`\bts_(?:stat|rewrite)\b`)
+	executes        = regexp.MustCompile(`\bexecute\b`)
 	// executesFixed matches an EXECUTE that can run nothing but what its source shows, and the word's other uses.
 	executesFixed = regexp.MustCompile(`\bexecute\s*(?:` + fixedPart + `(?:\s*\|\|\s*` + fixedPart + `)*\s*(?:;|into\b|using\b|loop\b)` +
 		`|(?:on|function|procedure)\s)`)
