@@ -72,7 +72,7 @@ This is the detail behind [the manual](../docs/postgres-logical.md), as of versi
 - **A promotion restarts the server**, since a server reads slots only as it starts. That adds [a restart and the replay since the last checkpoint](logical-slots.md#cost) to each move of such a shard, so run `CHECKPOINT` before a planned one.
 - **Every replica keeps the WAL that a slot needs**, with no limit unless you set `max_slot_wal_keep_size`. Commits wait before that fills a disk.
 - The primary has one more slot, `cellmend_catalog`, which holds no WAL. Leave it alone.
-- A slot is safe once its client has heard that it was made, and is gone for good once its client has heard that it was dropped. A copy of a slot takes 0.1 s longer to be safe.
+- A slot is safe once its client has heard that it was made, and is gone for good once its client has heard that it was dropped.
 
 | A member can't keep a slot if | Until |
 | --- | --- |

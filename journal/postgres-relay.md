@@ -179,9 +179,9 @@ that in four ways, which are closed:
   `pg_cancel_backend`, `pg_terminate_backend`, a `statement_timeout` in a procedure, or the postmaster's death. Here no session
   then hears anything until that commit has a write quorum.
 - **Logical decoding** gives out what no standby has, in a stream or through `pg_logical_slot_peek_changes` and its kin. Here it waits for a write quorum.
-- **Some commits do not wait at all:** a subscription's, and those of a role or database with `synchronous_commit` off. Here they do, unless the session itself asks not to.
-  Whatever lets a commit, or a replication origin's move, show with no write quorum, the port holds every answer until it has one, except in a session that has `synchronous_commit` at `off` or `local`. So such a session gives up
-  only its own guarantee, but each of its commits can cost the others a commit's wait. After `SET LOCAL`, the answer to the commit waits too, and so does such a session's batch, pipeline, error or long answer, during which the setting may have changed.
+- **Some commits do not wait at all:** a subscription's, and those of a role or database with `synchronous_commit` off. Here they do.
+  Whatever lets a commit, or a replication origin's move, show with no write quorum, the port holds every answer until it has one. A session that had the setting off [was once exempt](bugs/asynchronous-session-loses-its-commit.md).
+  Each such commit can cost the other sessions a commit's wait.
 - **A restarted primary** shows commits that no standby has. Here it takes no client until a confirmed primary has committed
   all of its WAL, or it has been rewound.
 
@@ -190,12 +190,12 @@ which takes a round trip to the nearest follower that counts. A group can give t
 
 | Answer | By default | With `reads: lease` |
 | --- | --- | --- |
-| `BEGIN`; and inside a transaction block `SET`, `SAVEPOINT`, or a write that changed rows and returns none | at once | at once |
-| rows, an empty result, a count of zero in a block, an error, or the end of a transaction that only read | a round trip | at once |
+| `BEGIN`; and inside a transaction block `SET` or `SAVEPOINT` | at once | at once |
+| rows, an empty result, a count of rows in a block, an error, or the end of a transaction that only read | a round trip | at once |
 | the commit of a write | its own round trip serves | the same |
 | the commit of a write that changed nothing, the rollback of a write, or a notice | a round trip | a round trip |
 
-So the count of changed rows in a block is certain only once its `COMMIT` is answered. The port knows a write by its command's tag. Under `reads: lease`, a `SELECT` whose function or `WITH` clause finds nothing to change counts as a read.
+A write that changed rows in a block [once did not wait](bugs/deposed-primary-counts-rows.md). The port knows a write by its command's tag. Under `reads: lease`, a `SELECT` whose function or `WITH` clause finds nothing to change counts as a read.
 
 A primary also holds a lease from its followers, and drops its clients about 2 s after that runs out. A failover waits
 for the lease's end, which takes up to 1 s, unless the old primary has answered or its host has seen it exit. A silent primary's lease is over before its failover begins.

@@ -133,5 +133,5 @@ Its lead is kept to what the quorum takes in 0.25 s and four round trips, though
 Over links of 2 MB a second the slowest read [took](bulk-pacing.md) 1.4 to 2 s, and under sixteen loading sessions at 4 MB a second, 3 s. A paused backend heeds a cancel request when it is next let go.
 
 The guard finds these records by reading the server's WAL buffers, through `/proc/PID/mem`. Their layout is private to PostgreSQL, so it
-is checked against the server at each promotion. It reads the list of running transactions, and a backend's `synchronous_commit`, in the same way. If that fails,
+is checked against the server at each promotion. It reads the list of running transactions in the same way. If that fails,
 the guard raises an alert and flushes the WAL before every answer, which then also waits for each commit that is under way. That is as safe, and makes a short read several times slower.

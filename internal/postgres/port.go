@@ -202,7 +202,7 @@ func (p port) awaitOpen(ctx context.Context) error {
 
 // awaitRelease waits until a client may hear all that its server had said before the call.
 func (p port) awaitRelease(ctx context.Context, answer front.Answer) error {
-	primary, err := p.e.release(ctx, commitgate.Answer{To: p.session, Values: answer.Values, Ticket: answer.Ticket, Need: answer.Need})
+	primary, err := p.e.release(ctx, commitgate.Answer{Values: answer.Values, Ticket: answer.Ticket, Need: answer.Need})
 	if err != nil || !primary {
 		return err
 	}

@@ -32,4 +32,4 @@ The commits of autovacuum, and some of those to temporary or unlogged tables, ho
 
 ## Test
 
-`TestAsynchronousCommitIsHeardOfOnlyByASessionThatAskedForOne`, `TestCommitThatTheServerLetsGoEarlyIsNotHeardOfUntilItHasAQuorum` and `TestNoAnswerWaitsForAHiddenCommitOrOneThatLoggedNothing`.
+`TestAsynchronousCommitIsHeardOfByOtherSessionsOnlyWithAQuorum`, `TestCommitThatTheServerLetsGoEarlyIsNotHeardOfUntilItHasAQuorum` and `TestNoAnswerWaitsForAHiddenCommitOrOneThatLoggedNothing`.

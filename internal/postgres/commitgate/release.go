@@ -9,15 +9,8 @@ import (
 	"cellmend/internal/readgate"
 )
 
-// Session is the client's session that an answer is for, as package front describes it.
-type Session interface {
-	Backend() uint32
-}
-
 // Answer is something that the server has said, and that nobody outside has heard yet.
 type Answer struct {
-	// To is nil for what the server sends on a connection of its own.
-	To Session
 	// Values is false if it only says how a client's requests went.
 	Values bool
 	// Ticket is that of the request which it answers, and Need what it needs of the term.
