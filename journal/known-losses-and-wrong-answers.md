@@ -24,3 +24,4 @@ This table has each one's outcome. "On a plain server" means a run on PostgreSQL
 | all | A standby passes its bound on staleness if two members are paused together with their clocks stopped. | No fix that keeps reads during a failover | When they resume, cut off, the two have the state and the messages that they would have had if the primary had died just then, when they must answer. [The other sources of time](bugs/paused-standby-passes-its-bound.md) were weighed, and the gateway's was tried. The bound is promised through a pause of one machine. |
 | all | A machine is reverted with its memory, as all that heard its later state is lost. | [No fix is possible](bugs/memory-revert-loses-write.md) | Every survivor is as it would be after a mere pause, when the shard must fail over. |
 | simdb | A key that an older release took at another shard's port can be read only with `LOCALGET`. | No safe fix; [no more can be written](bugs/replica-takes-other-shards-key.md) once the shard's record says how keys are divided | Its own shard may since have set or deleted that key, and the two logs share no order. To serve or move the stray value could therefore undo an acknowledged write. The value is kept, and `LOCALSCAN` finds it. |
+| PostgreSQL | With `sslmode=disable`, a gateway ignores the shard in a host's name. | [No fix is possible](gateway-against-a-plain-server.md) | Only the TLS handshake has that name, so the client's bytes are those of one that names its shard by the database. |
