@@ -3376,8 +3376,10 @@ func (x *HoldOverRequest) GetHold() *Hold {
 
 // HoldOver is one agent's opinion of that.
 type HoldOver struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Over          bool                   `protobuf:"varint,1,opt,name=over,proto3" json:"over,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Over  bool                   `protobuf:"varint,1,opt,name=over,proto3" json:"over,omitempty"`
+	// What its wall clock shows.
+	NowUnixMs     int64 `protobuf:"varint,2,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3417,6 +3419,13 @@ func (x *HoldOver) GetOver() bool {
 		return x.Over
 	}
 	return false
+}
+
+func (x *HoldOver) GetNowUnixMs() int64 {
+	if x != nil {
+		return x.NowUnixMs
+	}
+	return 0
 }
 
 // HoldOutcome says how far a hold got.
@@ -4032,9 +4041,10 @@ const file_console_proto_rawDesc = "" +
 	"\x04hold\x18\x02 \x01(\v2\x11.cellmend.v1.HoldR\x04hold\"N\n" +
 	"\x0fHoldOverRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12%\n" +
-	"\x04hold\x18\x02 \x01(\v2\x11.cellmend.v1.HoldR\x04hold\"\x1e\n" +
+	"\x04hold\x18\x02 \x01(\v2\x11.cellmend.v1.HoldR\x04hold\">\n" +
 	"\bHoldOver\x12\x12\n" +
-	"\x04over\x18\x01 \x01(\bR\x04over\"\x92\x02\n" +
+	"\x04over\x18\x01 \x01(\bR\x04over\x12\x1e\n" +
+	"\vnow_unix_ms\x18\x02 \x01(\x03R\tnowUnixMs\"\x92\x02\n" +
 	"\vHoldOutcome\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.cellmend.v1.HoldR\x04hold\x12\x16\n" +
 	"\x06stored\x18\x02 \x03(\tR\x06stored\x12)\n" +

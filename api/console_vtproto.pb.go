@@ -1090,6 +1090,7 @@ func (m *HoldOver) CloneVT() *HoldOver {
 	}
 	r := new(HoldOver)
 	r.Over = m.Over
+	r.NowUnixMs = m.NowUnixMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2953,6 +2954,9 @@ func (this *HoldOver) EqualVT(that *HoldOver) bool {
 		return false
 	}
 	if this.Over != that.Over {
+		return false
+	}
+	if this.NowUnixMs != that.NowUnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6102,6 +6106,11 @@ func (m *HoldOver) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NowUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NowUnixMs))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Over {
 		i--
 		if m.Over {
@@ -7679,6 +7688,9 @@ func (m *HoldOver) SizeVT() (n int) {
 	_ = l
 	if m.Over {
 		n += 2
+	}
+	if m.NowUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NowUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15637,6 +15649,25 @@ func (m *HoldOver) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Over = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NowUnixMs", wireType)
+			}
+			m.NowUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NowUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

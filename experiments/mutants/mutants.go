@@ -118,8 +118,12 @@ func mutants() []mutant {
 			{"internal/agent/site.go", "request.GetEra() <= shard.Era(", "request.GetEra() < shard.Era("},
 		}},
 		{"left-behind", "the refusal of a store that missed an era: it is reopened", []edit{
-			{"internal/store/superseded.go", "case l.missedEra(found):", "case false:"},
-			{"internal/store/home.go", `return h != "" && other != "" &&`, "return false &&"},
+			{"internal/store/superseded.go", "case l.missedEra(found),", "case"},
+		}},
+		{"superseded", "the closing of a store that another has superseded", []edit{
+			{"internal/store/superseded.go", "return found != nil && found.id != restoredID && ", "return false && "},
+		}},
+		{"unplaced-epoch", "the wait for every cell before a store is reopened above an unknown epoch", []edit{
 			{"internal/store/superseded.go", "case found != nil && unanswered", "case false && unanswered"},
 		}},
 		{"fork", "the fork in a promotion's record, by which an abandoned log is kept", []edit{

@@ -56,6 +56,9 @@ func (c *Console) hold(from transport.Peer, request *api.HoldRequest) (*api.Hold
 	}
 	return carryOut(c, from, order{request.GetAsker(), entry}, func(by string) (*api.HoldOutcome, *api.Repair, error) {
 		now := c.Sched.Wall()
+		if request.GetForMs() > 0 {
+			now = c.holdClock.now()
+		}
 		hold := &api.Hold{
 			Kind: request.GetKind(), Scope: request.GetScope(), Released: request.GetRelease(),
 			Reason: request.GetReason(), By: by, SinceUnixMs: now.UnixMilli(), GraceMs: request.GetGraceMs(),

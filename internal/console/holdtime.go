@@ -3,6 +3,7 @@ package console
 import (
 	"net"
 	"slices"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/store"
@@ -27,7 +28,27 @@ func (h *holdClock) looksOver(hold *api.Hold) bool {
 }
 
 func (h *holdClock) answer(request *api.HoldOverRequest) (*api.HoldOver, error) {
-	return &api.HoldOver{Over: h.looksOver(request.GetHold())}, h.console.checkFleet(request.GetFleet())
+	return &api.HoldOver{Over: h.looksOver(request.GetHold()), NowUnixMs: h.console.Sched.Wall().UnixMilli()}, h.console.checkFleet(request.GetFleet())
+}
+
+func (h *holdClock) askAll(hold *api.Hold) []reply[*api.HoldOver] {
+	c, request := h.console, &api.HoldOverRequest{Fleet: h.console.Config.Fleet, Hold: hold}
+	return askAgents(c, patience, patience, func(p *peer) (*api.HoldOver, error) { return call(c, p, request, peerTimeout(), h.answer) })
+}
+
+// now is the time by the median of the agents' clocks, from which a new hold's end is reckoned. Of two, the later counts.
+func (h *holdClock) now() time.Time {
+	asked := h.console.Sched.Wall()
+	var ahead []time.Duration
+	for _, r := range h.askAll(nil) {
+		if r.err == nil {
+			ahead = append(ahead, time.UnixMilli(r.answer.GetNowUnixMs()).Sub(asked))
+		}
+	}
+	if slices.Sort(ahead); len(ahead) == 0 {
+		return h.console.Sched.Wall()
+	}
+	return h.console.Sched.Wall().Add(ahead[len(ahead)/2])
 }
 
 func (h *holdClock) keep() {
@@ -42,11 +63,9 @@ func (h *holdClock) keep() {
 
 // othersAgree needs the clocks of two machines, unless the fleet has only one.
 func (h *holdClock) othersAgree(hold *api.Hold) bool {
-	c, request := h.console, &api.HoldOverRequest{Fleet: h.console.Config.Fleet, Hold: hold}
 	type machine struct{ cell, addr string }
 	clocks, everyone := map[machine]bool{}, true
-	ask := func(p *peer) (*api.HoldOver, error) { return call(c, p, request, peerTimeout(), h.answer) }
-	for _, r := range askAgents(c, patience, patience, ask) {
+	for _, r := range h.askAll(hold) {
 		switch addr, _, _ := net.SplitHostPort(r.peer.at.Addr); { // the configuration has been checked
 		case r.err != nil:
 			everyone = false

@@ -41,6 +41,7 @@ func TestATimedHoldLastsItsTimeWhateverAClockShows(t *testing.T) {
 			f.isolate("c", true)
 			f.restartAll("c", off)
 		}},
+		"a slow giver is set right as all restart": {giver: -off, meanwhile: func(f *fleet) { f.restartAll("c", 0) }},
 		"a slow giver dies, and another restarts": {giver: -off, meanwhile: func(f *fleet) {
 			for _, name := range []string{"a-agent1", "a-agent2", "b-agent1"} {
 				f.agents[name].process.Stop()

@@ -249,21 +249,22 @@ func (a *Admin) Reopen(cell string) (epoch uint64, err error) {
 	if cell == "" {
 		highest = max(highest, a.mirroredEpoch())
 	}
+	moving := told.id == movingID
 	for range maxTries {
 		old, _, err := readMark(kv)
 		if err == nil && old != nil {
 			highest, err = max(highest, old.epoch), o.check(old)
 		}
-		// Until agents have used the new store, the fleet can be moved back to the one that they have closed.
-		if takenBack := errors.Is(err, ErrLeftBehind) && told.id == movingID; err != nil && !takenBack {
+		// Agents close their store for a move. That may be taken back, or be to another address of the same store.
+		if closedForMove := errors.Is(err, ErrLeftBehind) && moving; err != nil && !closedForMove {
 			return 0, inStore(cell, err)
 		}
 		// A move that was cut short may not have reached every cell.
-		if a.home.apart(told.home) || told.id == movingID {
+		if a.home.apart(told.home) || told.id == movingID || old != nil && old.id == restoredID && a.home.differs(told.home) {
 			if highest, err = a.moveTo(old, told, highest, unanswered); err != nil {
 				return 0, err
 			}
-			told = memory{}
+			told, moving = memory{}, true
 		}
 		if m, err := o.reopen(a.s, kv, old, highest); err != nil {
 			return 0, inStore(cell, err)

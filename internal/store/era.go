@@ -19,7 +19,7 @@ func (g *global) Era() *api.Era {
 func (g *global) NoteEra(era *api.Era) (ahead bool) {
 	l := g.link
 	other := memory{id: era.GetOpening(), epoch: max(era.GetEpoch(), shard.InEra(era.GetNumber(), 0)), home: home(era.GetStore())}
-	ahead = era.GetNumber() > shard.Era(l.seen.epoch) || l.home.apart(other.home) && other.follows(l.seen.epoch, l.seen.id)
+	ahead = era.GetNumber() > shard.Era(l.seen.epoch) || other.replaces(l.home, l.seen.epoch, l.seen.id)
 	if ahead && other.follows(l.reported.epoch, l.reported.id) {
 		l.reported = other
 		l.leaveIfSuperseded()

@@ -23,6 +23,9 @@ func (h home) apart(other home) bool {
 	return h != "" && other != "" && !slices.ContainsFunc(strings.Split(string(other), ","), func(addr string) bool { return slices.Contains(own, addr) })
 }
 
+// differs reports whether two homes are known, and are not the very same.
+func (h home) differs(other home) bool { return h != "" && other != "" && h != other }
+
 // leftFor returns the homes that the fleet has left once its store is at next, which may be where it is now.
 func (m memory) leftFor(next home) home {
 	if next == "" {
@@ -80,7 +83,7 @@ func (a *Admin) moveTo(m *storeIdentity, told memory, highest uint64, unanswered
 // to hear of it closes that store. It returns the epoch that it told them, and the error of those that it missed.
 func (a *Admin) move(told memory, highest uint64) (epoch uint64, missed error) {
 	next := memory{id: movingID, epoch: max(highest, clockEpoch(a.s.Wall())) + 1, home: a.home, left: told.leftFor(a.home)}
-	if told.id == movingID && !a.home.apart(told.home) && told.epoch >= highest {
+	if told.id == movingID && !a.home.differs(told.home) && told.epoch >= highest {
 		next.epoch = told.epoch // another has begun the same move, and may be about to open the store
 	}
 	// An agent that has lost its cell's store finds that out within its lease, and asks the others.
@@ -96,11 +99,21 @@ func (a *Admin) move(told memory, highest uint64) (epoch uint64, missed error) {
 	return next.epoch, missed
 }
 
-// tell gives a cell a memory of the global store, unless it has a later one.
+// errUntold means that a cell's store answers, and yet was not told.
+var errUntold = errors.New("a cell's store did not take the news of the global store's addresses")
+
+// tell gives a cell a memory of the global store, unless it has that or a later one.
 func (a *Admin) tell(cell string, m memory) error {
+	has, _, err := a.memoryIn(cell)
+	if err != nil || has.epoch > m.epoch || has.epoch == m.epoch && has.id == m.id && has.home == m.home {
+		return err
+	}
 	run, _, err := a.open(cell)
 	if err == nil {
 		_, err = run(&Txn{Then: []Op{unlessAtLeast(memoryKey, m.epoch+1, Put(memoryKey, encodeMessage(m.epoch, &m)))}})
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("%w: %w", errUntold, err)
+	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
 	"time"
 
@@ -86,12 +87,31 @@ func (o owner) check(m *storeIdentity) error {
 // is no longer old or another condition fails. It returns the new mark, or nil
 // if another got there first.
 func (o owner) replaceMark(s sched.Scheduler, kv KV, old *storeIdentity, epoch uint64, also ...Cond) (*storeIdentity, error) {
-	m := newMark(o, randomID(s), epoch)
+	m := newMark(o, o.nextID(s, old, epoch), epoch)
 	result, err := transact(kv, &Txn{If: append(also, old.unchanged()), Then: m.install()})
 	if err != nil || !result.Succeeded {
 		return nil, err
 	}
 	return m, nil
+}
+
+// nextID is random. For a global store that has ever been restored or emptied, a dot and the epoch that followed come after that.
+func (o owner) nextID(s sched.Scheduler, old *storeIdentity, epoch uint64) string {
+	born := epoch
+	if old != nil && old.id != restoredID && old.id != leftID {
+		born = bornIn(old.id)
+	}
+	if o.cell != "" || born == 0 {
+		return randomID(s)
+	}
+	return fmt.Sprint(randomID(s), ".", born)
+}
+
+// bornIn returns that epoch, or 0 if the id has none.
+func bornIn(id string) uint64 {
+	_, text, _ := strings.Cut(id, ".")
+	epoch, _ := strconv.ParseUint(text, 10, 64)
+	return epoch
 }
 
 func randomID(s sched.Scheduler) string { return fmt.Sprintf("%016x", s.Rand().Uint64()) }

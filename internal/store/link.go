@@ -260,7 +260,7 @@ func (l *link) verify(asWrite bool) error {
 			return err
 		}
 		revision := result.Revision
-		if err := l.owner.check(found); errors.Is(err, ErrForeign) {
+		if err := l.owner.check(found); errors.Is(err, ErrForeign) && (!errors.Is(err, ErrLeftBehind) || !l.movingHere(found)) {
 			l.adopt(nil)
 			return err
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -17,12 +18,14 @@ const leftID = "left"
 
 // ErrLeftBehind means that another global store has taken this one's place.
 var ErrLeftBehind = fmt.Errorf("%w: it was left behind when the fleet went on with another global store. "+
-	"Stop it, and restart the agents with the configuration that names the present one", ErrForeign)
+	"Stop it, and restart the agents with the configuration that names the present one. Once emptied, it can be moved to again", ErrForeign)
+
+func (l *link) sightings() []memory { return append(l.memories(), l.reported) }
 
 // whereabouts returns the latest memory that says where the global store is, or the zero value.
 // Two stores that were opened in one second have the same epoch, and every agent then takes the higher id for the later.
 func (l *link) whereabouts() (latest memory) {
-	for _, m := range []memory{l.seen, l.told, l.attested, l.reported} {
+	for _, m := range l.sightings() {
 		if m.home != "" && (latest.home == "" || m.follows(latest.epoch, latest.id)) {
 			latest = m
 		}
@@ -35,11 +38,34 @@ func (m memory) follows(epoch uint64, id string) bool {
 	return cmp.Or(cmp.Compare(m.epoch, epoch), cmp.Compare(m.id, id)) > 0
 }
 
+// born is the epoch in which the store was last opened as a restored or empty one, or is about to be. It is 0 if that is not known.
+func (m memory) born() uint64 {
+	if m.id == movingID {
+		return m.epoch
+	}
+	return bornIn(m.id)
+}
+
+// replaces reports whether a memory is of another store than the one at a home that has an epoch and an id, and of a later one.
+func (m memory) replaces(at home, epoch uint64, id string) bool {
+	return at.apart(m.home) && m.follows(epoch, id) || at.differs(m.home) && m.born() > epoch
+}
+
 // superseded reports whether a store at another home has been opened since this one was, or is about to be.
 // A copy that has just been restored never is, since the operator means it to be the fleet's.
 func (l *link) superseded(found *storeIdentity) bool {
 	latest := l.whereabouts()
-	return found != nil && found.id != restoredID && l.home.apart(latest.home) && latest.follows(found.epoch, found.id)
+	// An agent can reach both stores if they share an address, so its own memory may place the later one at its own home.
+	replaces := func(m memory) bool {
+		return !latest.follows(m.epoch, m.id) && m.replaces(l.home, found.epoch, found.id)
+	}
+	return found != nil && found.id != restoredID && !l.movingHere(found) && slices.ContainsFunc(l.sightings(), replaces)
+}
+
+// movingHere reports whether the cells have been told, since a store was last opened, that the fleet moves to this agent's addresses.
+func (l *link) movingHere(found *storeIdentity) bool {
+	latest := l.whereabouts()
+	return latest.id == movingID && latest.home == l.home && latest.epoch > found.epoch
 }
 
 // hear takes a cell's memory of the global store. The next probe refuses or reopens a store that contradicts it.
@@ -77,17 +103,19 @@ func (l *link) claimHome(found *storeIdentity) error {
 	latest, highest := l.whereabouts(), l.highestEpoch()
 	elsewhere, restored := l.home.apart(latest.home), found != nil && found.id == restoredID
 	switch {
-	case elsewhere && !restored:
+	case elsewhere && !restored || l.superseded(found):
 		return errElsewhere(latest.home)
-	case elsewhere || latest.id == movingID:
+	case restored && l.home.differs(latest.home) || latest.id == movingID:
 		if found != nil {
 			highest = max(highest, found.epoch)
 		}
 		// The cells that do not answer may be lost for good. They are told if they return.
-		epoch, _ := l.fleet.move(latest, highest)
-		l.floor = max(l.floor, epoch)
+		epoch, missed := l.fleet.move(latest, highest)
+		if l.floor = max(l.floor, epoch); errors.Is(missed, errUntold) {
+			return fmt.Errorf("restart that cell's agents with this configuration, or run `cellmend store reopen`, since %w", missed)
+		}
 	case restored:
-	case l.missedEra(found):
+	case l.missedEra(found), found != nil && latest.born() > found.epoch:
 		return fmt.Errorf("%w. If the fleet has no other, open this one with `cellmend store reopen`", ErrLeftBehind)
 	case found != nil && unanswered != nil && highest > max(found.epoch, latest.epoch):
 		return fmt.Errorf("%w: the fleet has terms of a later epoch than its own, and a cell that does not answer may know of another global store. "+
@@ -119,13 +147,15 @@ func (d *directory) listenForMove() {
 // tellOfMove brings the cells that missed a move up to date, however late they return.
 func (d *directory) tellOfMove() {
 	local, global := d.sides[cellSide], d.sides[globalSide].link
-	moved := func() bool { return global.up() && local.memory.left != "" && local.memory.id == global.seen.id }
+	moved := func() bool {
+		return global.up() && local.memory.id == global.seen.id && (local.memory.left != "" || global.seen.born() > 0)
+	}
 	sched.Each(d.s, global.fleet.otherCells(d.self.GetCell()), func(cell string) {
 		for ; !global.left; d.s.Sleep(global.pace.probe) {
 			sched.Until(d.s, &global.changed, sched.Forever, moved)
 			here := memory{id: global.seen.id, epoch: global.seen.epoch, home: global.home, left: local.memory.left}
 			told, _, err := global.fleet.memoryIn(cell)
-			if err == nil && told.id != here.id && (told.home == "" || here.home.apart(told.home)) {
+			if err == nil && told.id != here.id && (told.home == "" && here.left != "" || here.replaces(told.home, told.epoch, told.id)) {
 				err = global.fleet.tell(cell, here)
 			}
 			if err == nil {

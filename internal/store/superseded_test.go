@@ -144,3 +144,64 @@ func TestOneOfTwoSitesStoresIsLeftWhenTheyMeet(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreThatSharesAnAddressWithItsSuccessorIsClosed(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		r := newRig(t)
+		agents := r.atOldHome("a1", "b1")
+		agents[0].process.Stop()
+		r.cells["b"].Partition("a1", cut)
+		stays, moved := agents[1], r.startAt("a1", r.restoredCopy(), "new:1,old:1")
+		r.within(moving, "the copy opens", moved.up)
+		if stays.globalUp() != cut {
+			t.Fatalf("with its cell cut off: %t, the old store is %v", cut, stays.Global().Health())
+		}
+		moved.beginEra()
+		r.cells["b"].Partition("a1", false)
+		epoch, record := moved.Global().Epoch(), moved.change("s")
+		stays.do(func() { stays.Directory().Learn(record) })
+		if r.world.Run(moving); !moved.up() || moved.Global().Epoch() != epoch {
+			t.Errorf("the new store is %v", moved.Global().Health())
+		}
+		r.wantOldStoreClosed()
+	}
+}
+
+func TestAReopeningThroughAnotherAddressLeavesTheStoreOpen(t *testing.T) {
+	r := newRig(t)
+	agents := r.atOldHome("a1", "b1")
+	r.operate(func() error { _, err := r.admin.At([]string{"balancer:1"}).Reopen(""); return err })
+	if r.world.Run(moving); !agents[0].up() || !agents[1].up() {
+		t.Errorf("the store is %v and %v", agents[0].Global().Health(), agents[1].Global().Health())
+	}
+}
+
+func TestAgentsThatNameARestoredStoreDifferentlyAllComeToUseIt(t *testing.T) {
+	for _, addrs := range []string{"new:1,old:1", "balancer:1"} {
+		for late := time.Duration(0); late < moving; late += 150 * time.Millisecond {
+			r := newRig(t)
+			for _, a := range r.atOldHome("a1", "b1") {
+				a.process.Stop()
+			}
+			r.global.Restore(r.global.Snapshot())
+			first := r.startAt("a1", r.global, addrs)
+			r.world.Run(late)
+			second := r.startAt("b1", r.global, "old:1")
+			if r.world.Run(2 * moving); !first.up() || !second.up() {
+				t.Fatalf("started %v apart, they find it %v and %v", late, first.Global().Health(), second.Global().Health())
+			}
+		}
+	}
+}
+
+func TestACopyWaitsForACellThatAnswersAndIsNotTold(t *testing.T) {
+	r := newRig(t)
+	r.atOldHome("a1", "b1")[0].process.Stop()
+	r.cells["b"].SetCondition(store.ReadOnly)
+	moved := r.startAt("a1", r.restoredCopy(), "new:1")
+	if r.world.Run(2 * moving); moved.globalUp() {
+		t.Fatal("the copy has opened")
+	}
+	r.cells["b"].SetCondition(store.Up)
+	r.within(2*moving, "the copy opens", moved.up)
+}

@@ -11,6 +11,13 @@ Whoever opens a restored copy at new addresses first tells the cells, as `store 
 The news also travels through the other cells' stores, hosts' copies of the orders, and the agents of other regions. An agent that can't place a later epoch does not reopen its store.
 Of two sites' stores, the one with the lower epoch is closed, and the id breaks a tie.
 
+**What the first version missed**, as a tester, a model, found:
+
+- Two stores that shared one address passed for one, and outbid each other even after a promotion. A mark's id now ends with the epoch in which its store was last restored or empty.
+  An open store from before that is closed, or only refused if no other addresses are known. Older programs pass the id on unread.
+- A cell's store of `92c9a090` refuses the news from another cell's agent, and that was taken for silence. The copy now waits until that cell's own agent has told it.
+- `store reopen` through another address of the same store had the agents close it, and then refused it. Whoever makes a move now opens a store that was closed for that move.
+
 **Not taken.** The new store's agent could dial the old addresses and close that store itself. It would then write to addresses that its configuration does not name, and has no keys for an external etcd that was left.
 Waiting for every cell would rule out the restore that follows the loss of a region.
 

@@ -185,7 +185,7 @@ func (a *agentNode) start() {
 		global := cmp.Or(a.leftStore, f.global)
 		session := store.Join(store.Options{
 			Sched: p, Fleet: fleetName, Agent: self, Notary: transport.PlainNotary(peer),
-			Global: global.client(p, a.name), GlobalAt: []string{global.addr}, Cells: f.cellStores(p, a.name),
+			Global: global.client(p, a.name), GlobalAt: []string{cmp.Or(global.addr, "global:1")}, Cells: f.cellStores(p, a.name),
 		})
 		a.agent = agent.New(agent.Options{
 			Sched: p, Fleet: fleetName, Self: self, Hosts: f.hosts(), Net: f.net.Dial(p, peer), Notary: transport.PlainNotary(peer),

@@ -90,7 +90,6 @@ func newDisaster(sh *simShard, loss SiteLoss) *disaster {
 }
 
 func (sh *simShard) loseRegion(s Scenario) {
-	sh.global.addr = "global:1"
 	sh.loseRegionOnce(s)
 	if s.Loss.Twice && sh.verdict.result.Violation == nil {
 		// The lost region's operator may have taken the site's cells out of the fleet, and `apply` lists them again.
