@@ -1,6 +1,7 @@
 package mysql
 
 import (
+	"errors"
 	"testing"
 )
 
@@ -57,4 +58,24 @@ func TestAServerKnowsItsForeignKeysBeforeItAppliesAnything(t *testing.T) {
 	p.restartFollower(func() {})
 	p.follower.expect("show open tables from d like 'c'", "d c 0 0")
 	p.follower.expect("show open tables from d like 'p'", "d p 0 0")
+}
+
+// A server keeps an opened table for other sessions, with the locale that its opener had.
+func TestTheGuardOpensTablesAsAnApplierWould(t *testing.T) {
+	p := newPair(t)
+	p.primary.write("create table d.m (id int primary key, at date, name text as (monthname(at)) stored, foreign key (id) references d.t (id))")
+	p.settle()
+	p.follower.adjust = []func(*Options){func(o *Options) {
+		o.Settings = append(o.Settings, "lc_time_names=de_DE", "table_open_cache_instances=1")
+	}}
+	p.restartFollower(func() {})
+	p.primary.write("insert into d.m (id, at) values (1, '2020-10-01')")
+	p.settle()
+	conn, end := p.follower.session()
+	defer end()
+	_, err := conn.ExecContext(t.Context(), "set lc_time_names = en_US")
+	var name string
+	if must(t, errors.Join(err, conn.QueryRowContext(t.Context(), "select name from d.m").Scan(&name))); name != "October" {
+		t.Fatalf("the follower has %s", name)
+	}
 }

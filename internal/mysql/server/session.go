@@ -57,6 +57,8 @@ func Connect(run string) (*Session, error) {
 	c.Params = map[string]string{
 		"sql_log_bin": "0", "autocommit": "1", "sql_mode": "''", "max_execution_time": "0", "wait_timeout": "31536000",
 		"lock_wait_timeout": "31536000", "sql_select_limit": "18446744073709551615", "sql_big_selects": "1",
+		// A table keeps these from whoever opens it, and an applier has MySQL's defaults whatever is declared.
+		"lc_time_names": "en_US", "max_points_in_geometry": "65536",
 	}
 	connector, err := mysql.NewConnector(c)
 	if err != nil {
