@@ -81,7 +81,7 @@ func (p *promotion) promote(ctx context.Context) (err error) {
 		_ = p.relay.Conn().Close() // it was never used
 	}
 	if server.LockedOut(err) != nil && p.opened.Timeline != 0 {
-		err = errors.Join(err, p.restoreLogin(ctx))
+		err = errors.Join(err, p.restoreLogin())
 	}
 	return err
 }
@@ -346,8 +346,11 @@ func (p *promotion) checkpoint(ctx context.Context) {
 
 // restoreLogin lets the guard back into a server that it has promoted and can't use. Only a primary can
 // change a role, so this is the one chance. The change is an entry of this term, which the next one takes over.
-func (p *promotion) restoreLogin(ctx context.Context) error {
+func (p *promotion) restoreLogin() error {
 	e := p.e
+	// A shutdown and a start show no progress, and can take longer than a promotion may stand still.
+	ctx, cancel := context.WithTimeout(e.life, 6*e.t.Lead())
+	defer cancel()
 	err := p.process.Shutdown(ctx)
 	e.leadership.stop()
 	if e.supervision.stop(); err != nil {
