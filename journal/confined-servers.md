@@ -15,3 +15,7 @@ Under root the files' modes already keep the user `postgres` out, but for other 
 A mount namespace misses later mounts where those are private. The guard could then find the archive's marker while the server wrote to the disk beneath. So it also compares the folder with the one that the server sees.
 
 A machine that allows no user namespaces runs its servers unconfined, with a line in the log. Refusing would take its replicas down at an upgrade.
+
+It was first on for every user. A tester, a model, then found that `ssh` refuses root's included configuration, since an ordinary user's namespace can map no other owner.
+That would have stopped archives at an upgrade. libpq checks a key's owner in the same way. Copies that the user owns would mend the known files, but not all, and would go stale.
+So an ordinary user must ask for it, with `--confine`. Root's namespace maps every user, and is always used.

@@ -2,10 +2,12 @@ package main
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -29,14 +31,17 @@ func TestTheShardsOfOneHostShareNeitherSaltNorFiles(t *testing.T) {
 		t.Errorf("both superusers have the verifier %s", first)
 	}
 
-	if err := exec.CommandContext(t.Context(), "unshare", "-rm", "true").Run(); err != nil {
-		t.Skip("this machine allows no namespaces: ", err)
+	if err := exec.CommandContext(t.Context(), "unshare", "-rm", "true").Run(); err != nil || os.Geteuid() != 0 {
+		t.Skip("only root's servers are confined by default, and only where namespaces are allowed: ", err)
 	}
 	working := "/proc/" + d.psql(t, "s0002", "select split_part(pg_read_file('postmaster.pid'), chr(10), 1)") + "/cwd"
 	other, err := os.Readlink(working)
 	must(t, err)
 	_, below, _ := strings.Cut(other, "/replicas/")
 	conn := d.connect(t, "s0001")
+	if owned := filepath.Join(openDir(t), "owned"); errors.Join(os.WriteFile(owned, nil, 0o644), os.Chown(owned, 4321, 4321)) == nil {
+		execute(t, conn, "copy (select where false) to program 'test $(stat -c %u:%g "+owned+") = 4321:4321'")
+	}
 	for _, path := range []string{
 		"PG_VERSION", other + "/PG_VERSION", working + "/PG_VERSION", "../../../../../" + below + "/PG_VERSION",
 		"/proc/self/fd/3/../../../" + below + "/PG_VERSION", pki.Paths(d.config.Certs, "a-host1").Key, d.config.PasswordFile,

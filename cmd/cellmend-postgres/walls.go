@@ -25,8 +25,11 @@ func wallsOf(launch replica.Launch, hostDir string) (walls enclosure.Walls) {
 			walls.Shown = append(walls.Shown, path)
 		}
 	}
-	// The key may be a link to another directory. The whole directory is covered too, since a renewal would uncover a single file.
-	walls.Hidden = append(walls.Hidden, pki.Paths(launch.Certs, launch.Identity.GetHost()).Key, launch.Certs)
+	// A key may be a link to another directory. The whole directory is covered too, since a renewal would uncover a single file.
+	for _, holder := range holders {
+		walls.Hidden = append(walls.Hidden, pki.Paths(launch.Certs, holder).Key)
+	}
+	walls.Hidden = append(walls.Hidden, launch.Certs)
 	_ = os.Mkdir(host.Layout{Data: hostDir}.Retired(), 0o700) // it can be covered only if it exists, which it may do already
 	for _, layout := range (host.Layout{Data: hostDir}).WithNeighbours() {
 		walls.Hidden = append(walls.Hidden, layout.Private()...)

@@ -14,9 +14,15 @@ func (l Layout) WithNeighbours() []Layout {
 	entries, _ := os.ReadDir(filepath.Dir(l.Data)) // a directory that can't be listed shows none
 	for _, entry := range entries {
 		other := Layout{Data: filepath.Join(filepath.Dir(l.Data), entry.Name())}
-		if _, missing := os.Stat(other.upgraded()); missing == nil && entry.IsDir() && other.Data != l.Data {
+		if _, missing := os.Stat(other.upgraded()); missing == nil && !sameFile(other.Data, l.Data) {
 			all = append(all, other)
 		}
 	}
 	return all
+}
+
+func sameFile(a, b string) bool {
+	x, _ := os.Stat(a) // a file that is missing is the same as no other
+	y, _ := os.Stat(b)
+	return os.SameFile(x, y)
 }

@@ -2,8 +2,10 @@ package enclosure
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -41,15 +43,24 @@ func (w Walls) Enclose(cmd *exec.Cmd, home Home) {
 	if attr.Cloneflags |= unix.CLONE_NEWUSER; attr.UidMappings == nil {
 		attr.UidMappings, attr.GidMappings = []syscall.SysProcIDMap{same(os.Geteuid())}, []syscall.SysProcIDMap{same(os.Getegid())}
 	}
-	if other := attr.Credential; other != nil {
-		// The files' modes keep that user out.
-		attr.UidMappings, attr.GidMappingsEnableSetgroups = append(attr.UidMappings, same(int(other.Uid))), true
-		if int(other.Gid) != os.Getegid() {
-			attr.GidMappings = append(attr.GidMappings, same(int(other.Gid)))
-		}
+	if attr.Credential != nil {
+		// It runs as another user, whom the files' modes keep out. Owners and set-user-ID programs stay as they are.
+		attr.UidMappings, attr.GidMappings, attr.GidMappingsEnableSetgroups = everyID("uid_map"), everyID("gid_map"), true
 		return
 	}
 	encoded, _ := json.Marshal(order{w, home, cmd.Path, attr.Pdeathsig}) // of plain fields
 	attr.Cloneflags, attr.AmbientCaps = attr.Cloneflags|unix.CLONE_NEWNS, []uintptr{unix.CAP_SYS_ADMIN}
 	cmd.Path, cmd.Env = "/proc/self/exe", append(cmd.Env, orderVariable+"="+string(encoded))
+}
+
+// everyID maps each user or group of this process's namespace to itself.
+func everyID(file string) (all []syscall.SysProcIDMap) {
+	text, _ := os.ReadFile("/proc/self/" + file) // with no mapping the command fails to start
+	for line := range strings.Lines(string(text)) {
+		var first, outside, size int
+		if _, err := fmt.Sscan(line, &first, &outside, &size); err == nil {
+			all = append(all, syscall.SysProcIDMap{ContainerID: first, HostID: first, Size: size})
+		}
+	}
+	return all
 }
