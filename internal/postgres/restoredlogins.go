@@ -3,7 +3,6 @@ package postgres
 import (
 	"context"
 	"errors"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -27,7 +26,7 @@ const revokeRetry, revokePoll = time.Second, 50 * time.Millisecond
 // An agent asks for a report just before it fences the shard, so a revocation also counts if it came after the preparation.
 func (k *backupKeeper) compareLogins(report *api.Preparation) {
 	result := k.preparer.Result()
-	if result == nil || result.Logins == nil {
+	if result == nil || result.Logins == nil || !k.e.access.HasReplayedChanges() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(k.e.life, compareLoginsTimeout)
@@ -42,11 +41,11 @@ func (k *backupKeeper) compareLogins(report *api.Preparation) {
 	maps.DeleteFunc(prepared, func(role server.RoleKey, _ server.RoleLogin) bool { return k.e.objects.Password(role.Name()) != "" })
 	revoked, spared := restore.CompareLogins(prepared, k.revoked().Over(present))
 	k.preparer.NoteRevoked(result, revoked, report)
-	report.RevokedLogins, report.ReturningLogins, report.LoginsCompared = roleNames(maps.Keys(revoked)), roleNames(slices.Values(spared)), true
+	report.RevokedLogins, report.ReturningLogins, report.LoginsCompared = roleNames(revoked.Roles()), roleNames(spared), true
 }
 
-func roleNames(roles iter.Seq[server.RoleKey]) (names []string) {
-	for _, role := range slices.Sorted(roles) {
+func roleNames(roles []server.RoleKey) (names []string) {
+	for _, role := range slices.Sorted(slices.Values(roles)) {
 		names = append(names, strings.ToValidUTF8(role.Name(), "?"))
 	}
 	return names
@@ -87,7 +86,7 @@ func (p port) awaitRevocation(ctx context.Context, client front.Client) error {
 	name, _ := access.LoginNames(client)
 	role := server.KeyOfRole(name)
 	change, revoked := p.e.backups.revoked()[role]
-	if !revoked {
+	if !revoked || change.From == 0 {
 		return nil
 	}
 	patience, cancel := context.WithTimeout(ctx, admitPatience)

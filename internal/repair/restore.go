@@ -141,15 +141,28 @@ func (r *restore) checkPrepared(order *api.RestoreRequest) error {
 		if otherData || said.GetPrepared().GetPoint().GetUnixMicros() != order.GetPoint().GetUnixMicros() {
 			continue
 		}
-		r.order, r.ready = &api.InstallRequest{Prepared: said.GetPrepared(), Lineage: said.GetLineage()}, map[string]bool{}
+		r.order, r.ready = &api.InstallRequest{Prepared: said.GetPrepared()}, map[string]bool{}
 		for _, other := range members {
 			r.ready[other.GetId()] = said.GetPrepared().Same(preparations[other.GetId()].GetPrepared())
 		}
+		r.order.Lineage = bestLineage(m, members, r.seen, preparations)
 		if next, blocked := r.plan.Next(r.asRestored(r.seen)); blocked == nil && r.plan.complete(next, r.isReady) {
 			return r.superseded(r.seen)
 		}
 	}
 	return fmt.Errorf("too few replicas answer, or have the restored data ready: %w", r.plan.blocked(r.asRestored(r.seen)))
+}
+
+// bestLineage prefers to the highest member's that of one in the same term which has compared its logins. A member whose replay is held up can't do that.
+func bestLineage(highest *api.Member, members []*api.Member, seen Answers, preparations map[string]*api.Preparation) []byte {
+	own := preparations[highest.GetId()]
+	for _, m := range members {
+		said := preparations[m.GetId()]
+		if said.GetLoginsCompared() && said.GetPrepared().Same(own.GetPrepared()) && position(seen[m.GetId()]).Term == position(seen[highest.GetId()]).Term {
+			return said.GetLineage()
+		}
+	}
+	return own.GetLineage()
 }
 
 func (r *restore) isReady(id string) bool { return r.ready[id] }

@@ -12,6 +12,10 @@ Now each member compares them again just before the fence, and one member's list
 A port holds the role's clients until its server has that. A change is due only while the role's row has its restored `xmin`, so no later primary undoes an administrator's `ALTER ROLE`.
 If that would leave no superuser with a password, the superusers go back, and the command says so.
 
+A tester, a model, found three faults in that. The list could be a standby's whose replay was held up, so a member now compares only once it has replayed each change of access, and the agent prefers one that has.
+An undo took the roles that the first restore had removed for dropped, so the list now notes those too. And a password was carried over without its expiry.
+`TestARestoreTakesTheLineageOfAMemberThatHasComparedItsLogins` and `TestOnlyARevocationOrAnExpiryIsCarriedOver` cover them.
+
 **Still open.** With every disk lost there is nothing to compare. Privileges, memberships and undeclared access rules go back, as in a plain server's restore.
 
 The first try read the catalog's file, and found none of the roles: a recovery that ends with no new checkpoint does not write its buffers.

@@ -33,6 +33,12 @@ var (
 // NoteChange is given the end of a commit that may change who can log in, before that enters a follower's log.
 func (k *Keeper) NoteChange(end wal.LSN) { k.changedAt.Store(uint64(end)) }
 
+// HasReplayedChanges reports whether the server shows every change of access that its replica's log has.
+func (k *Keeper) HasReplayedChanges() bool {
+	now := k.replica.Snapshot()
+	return now.Serving || now.Replayed >= min(wal.LSN(k.changedAt.Load()), now.End)
+}
+
 // awaitCurrent holds a standby's client until the standby can judge it as the primary would, and refuses it if the files are damaged.
 // A superuser on the replica's own machine is judged by what it has, so that someone can look into what holds the standby up.
 func (k *Keeper) awaitCurrent(ctx context.Context, from netip.Addr, roles func() (hba.Roles, error)) error {

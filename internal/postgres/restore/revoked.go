@@ -8,6 +8,7 @@ import (
 )
 
 // Revoked has the changes that keep restored data from admitting a login or a password that the shard had revoked before the restore.
+// A change from version 0 is never due. It notes a login that only the restore took away, so that an undo does not take that for revoked.
 type Revoked map[server.RoleKey]server.LoginChange
 
 // Over returns a server's logins as they are once the changes have been made.
@@ -21,17 +22,34 @@ func (r Revoked) Over(logins server.Logins) server.Logins {
 	return logins
 }
 
+// Roles lists those whose restored logins are changed.
+func (r Revoked) Roles() (roles []server.RoleKey) {
+	for role, change := range r {
+		if change.From != 0 {
+			roles = append(roles, role)
+		}
+	}
+	return roles
+}
+
 // CompareLogins finds what restored data admits and the present data does not. If no superuser could log in with a password
 // once all that is revoked, nobody could put the roles right. The superusers are then spared, and listed.
 func CompareLogins(restored, present server.Logins) (revoked Revoked, spared []server.RoleKey) {
+	hashes := map[string]bool{}
+	revoked = Revoked{}
+	for role, now := range present {
+		if now.Allowed() && !restored[role].Allowed() {
+			revoked[role], hashes[string(now.Hash)] = server.LoginChange{To: now}, len(now.Hash) > 0
+		}
+	}
 	var managed bool
 	for role, old := range restored {
 		managed = managed || old.Superuser && len(old.Hash) > 0 && len(present[role].Hash) > 0
 	}
-	revoked = Revoked{}
 	for role, old := range restored {
 		switch now := present[role]; {
-		case now.Allowed() && (len(old.Hash) == 0 || bytes.Equal(old.Hash, now.Hash)):
+		case now.Allowed() && (len(old.Hash) == 0 || bytes.Equal(old.Hash, now.Hash) && old.Until == now.Until):
+		case !now.Allowed() && hashes[string(old.Hash)]: // it has only been renamed
 		case old.Superuser && !managed:
 			spared = append(spared, role)
 		default:

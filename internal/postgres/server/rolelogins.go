@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -24,7 +25,9 @@ type RoleLogin struct {
 	// Version is the xmin of its row, which any ALTER ROLE of its attributes or password changes.
 	Version uint32 `json:"version"`
 	// Hash is that of its password. It is empty if it has none, or if that has expired.
-	Hash      []byte `json:"hash,omitempty"`
+	Hash []byte `json:"hash,omitempty"`
+	// Until is when that expires.
+	Until     string `json:"until,omitempty"`
 	Superuser bool   `json:"superuser,omitempty"`
 }
 
@@ -36,6 +39,7 @@ type Logins map[RoleKey]RoleLogin
 
 const loginsQuery = Briefly + `select coalesce(json_object_agg(encode(convert_to(rolname, getdatabaseencoding()), 'hex'), json_build_object(
 	'version', xmin::text::bigint, 'superuser', rolsuper,
+	'until', coalesce((rolvaliduntil at time zone 'UTC')::text, 'infinity'),
 	'hash', case when rolvaliduntil < now() then null else encode(convert_to(rolpassword, 'SQL_ASCII'), 'base64') end)), '{}')
 	from pg_catalog.pg_authid where rolcanlogin and rolname <> '` + GuardRole + `'`
 
@@ -60,8 +64,10 @@ func (c LoginChange) Query(role RoleKey) string {
 	if c.To.Allowed() {
 		attribute = "login"
 	}
-	return Briefly + fmt.Sprintf(`select format('alter role %%I %s password %%L', rolname, nullif(convert_from('\x%x', 'SQL_ASCII'), ''))
-		from pg_catalog.pg_authid where rolname = convert_from('\x%x', getdatabaseencoding())::name and xmin = '%d'`, attribute, c.To.Hash, role.Name(), c.From)
+	return Briefly + fmt.Sprintf(`select format('alter role %%I %s password %%L valid until %%L', rolname,
+		nullif(convert_from('\x%x', 'SQL_ASCII'), ''), convert_from('\x%x', 'SQL_ASCII')::timestamp at time zone 'UTC')
+		from pg_catalog.pg_authid where rolname = convert_from('\x%x', getdatabaseencoding())::name and xmin = '%d'`,
+		attribute, c.To.Hash, cmp.Or(c.To.Until, "infinity"), role.Name(), c.From)
 }
 
 // ChangeLogin makes a change, if it is due.
