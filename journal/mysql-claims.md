@@ -15,6 +15,21 @@ Two servers can be compared only at the same entry of the log, and the choice wa
 - Which tables a statement may have changed is decided from its bare words, with no grammar and none of the screen's code.
 - Each claim says how far all statements have been compared. A new primary reads that from the log's last 100,000 entries, and makes the rest.
 
+## Cost
+
+Three runs each, in turn, with one Python client on a lab of three replicas, on tmpfs, with MySQL 8.4.2. Its four cores were heavily shared, so the figures are rough.
+"After" has every change since `92c9a090`, among them the screen, the sync after DDL, and the round trip for a write within a transaction.
+
+| | `92c9a090` | After |
+| --- | --- | --- |
+| `INSERT`, median | 0.8 to 1.3 ms | 1.1 to 1.4 ms |
+| A transaction of three `UPDATE`s, median | 1.9 to 3.0 ms | 2.8 to 3.4 ms |
+| `CREATE TABLE`, median of 60 in a row | 3 to 8 ms | 21 to 39 ms |
+| `ALTER TABLE ... FORCE` of 250 MB | 1.4 to 2.0 s | 1.6 to 2.3 s |
+| From its answer to its last claim | | 3.8 to 6.0 s, for 32 to 42 claims |
+
+`TestRandomStatementsLeaveReplicasAlike` ran about 19,000 commands with claims, and found [one true difference](bugs/mysql-rebuild-promotes-a-timestamp.md). After its fix, about 20,000 more found none. Neither run had a false alarm.
+
 ## Wrong guesses
 
 - That `information_schema` is the same on sound replicas. After a `CREATE TABLE ... SELECT` of a column with `DEFAULT (0xff)`, only one of the two shows the default.
