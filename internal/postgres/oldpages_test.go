@@ -184,11 +184,22 @@ func TestAReleaseFindsHarmFromAfterTheReplicaStopped(t *testing.T) {
 	}
 }
 
-func TestDataFromABackupKnowsWhichPagesAreInUse(t *testing.T) {
+func TestDataFromABackupKnowsWhatItsFilesHeld(t *testing.T) {
+	t.Parallel()
+	t.Run("index", func(t *testing.T) {
+		// No record has ever named this index, and no server reads it unasked.
+		harmPreparedData(t, "select pg_relation_filepath('pg_description_o_c_o_index')", 3*server.PageSize, server.PageSize, "block 3 is invalid")
+	})
+	t.Run("commits", func(t *testing.T) {
+		harmPreparedData(t, "select 'pg_xact/0000'", 0, server.PageSize, "differs from the log")
+	})
+}
+
+// harmPreparedData zeroes some bytes of the file that a query names.
+func harmPreparedData(t *testing.T, named string, at int64, bytes int, says string) {
 	t.Parallel()
 	a, _, stop, _ := newBackedUpPair(t, backupplan.Plan{})
-	// No record has ever named this index, and no server reads it unasked.
-	file, to := a.run("select pg_relation_filepath('pg_description_o_c_o_index')"), a.commitTime("kept")
+	file, to := a.run(named), a.commitTime("kept")
 	a.restoreStep(api.RestoreStep_RESTORE_STEP_ARCHIVE, 0)
 	said := a.restoreStep(api.RestoreStep_RESTORE_STEP_PREPARE, to)
 	stop()
@@ -197,12 +208,12 @@ func TestDataFromABackupKnowsWhichPagesAreInUse(t *testing.T) {
 	if err != nil || len(prepared) != 1 {
 		t.Fatalf("it has prepared %v: %v", prepared, err)
 	}
-	must(t, overwrite(prepared[0], 3*server.PageSize, make([]byte, server.PageSize)))
+	must(t, overwrite(prepared[0], at, make([]byte, bytes)))
 	a.start()
 	must(t, a.do(func() error {
 		return a.engine.backups.Install(4, &api.InstallRequest{Prepared: said.GetPrepared(), Lineage: said.GetLineage()})
 	}))
-	a.refusesToLead(5, "block 3 is invalid")
+	a.refusesToLead(5, says)
 }
 
 func TestALossOutlastsTheRemovalOfItsRecord(t *testing.T) {

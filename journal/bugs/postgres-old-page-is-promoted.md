@@ -31,11 +31,12 @@ The guard knew only each file's length, its pages in use and its last changed pa
 - The rest between two readings was at first 50 times the time by the clock. On a crowded machine a harmed page then went unread for over a minute.
 - A row's lock clears a standby's frozen bit only if the primary had it too, so that bit is checked only against the rows' makers.
 
-A tester, a model, found three faults in the first version:
+A tester, a model, found four faults in the first version:
 
 - SP-GiST empties a recycled page and logs nothing, so sound primaries were called damaged. An LSN of 0 is now accepted in any index's page.
 - An image of a map's page was noted for each of the 32,672 pages that it describes. A hundred new databases took each guard to 1 GB.
 - A cancelled `DROP DATABASE` leaves pages unwritten, for which `release` refused the replica. A database that the catalog does not list is now forgotten.
+- Data from a backup had no tallies. Each start now learns from `pg_xact` the statuses of transactions that had ended before its checkpoint, which also serves adopted and upgraded data.
 
 ## What can't be closed
 

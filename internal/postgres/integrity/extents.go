@@ -147,6 +147,9 @@ func (x *extents) checkStopped(ctx context.Context, v Snapshot, start server.Sta
 			return nil, err
 		}
 	}
+	if v.Sound {
+		x.learnCommits(v, start)
+	}
 	if !v.Measured {
 		if err := x.c.opts.Replica.NoteMeasured(); err != nil {
 			return nil, err
@@ -178,8 +181,8 @@ func (x *extents) load(v Snapshot, expected bool) (known bool, err error) {
 	for _, f := range stored.Files {
 		x.least[f.File] = f.Extent
 	}
-	// A failover that gives up writes may have cut what these rest on.
-	if x.term, x.forgiven = stored.Term, stored.Forgiven; x.settled > v.End || x.term != v.Eras.TermAt(x.settled) {
+	// A failover that gives up writes may have cut what these rest on. Those of a backup's data have no term yet.
+	if x.term, x.forgiven = stored.Term, stored.Forgiven; x.settled > v.End || x.term != 0 && x.term != v.Eras.TermAt(x.settled) {
 		x.least.Unsettle(0)
 	}
 	return true, nil
@@ -204,6 +207,25 @@ func (x *extents) begin(v Snapshot, redo wal.LSN) (err error) {
 	}
 	x.term, x.unstored = v.Eras.TermAt(x.settled), true
 	return x.store()
+}
+
+// learnCommits takes from a stopped server's files the statuses of transactions that had ended before its checkpoint.
+func (x *extents) learnCommits(v Snapshot, start server.Start) {
+	checkpoint, err := v.Log.Checkpoint(start.Checkpoint, v.End)
+	if err != nil {
+		return // an adopted standby's log begins after its checkpoint
+	}
+	buffer := make([]byte, server.PageSize)
+	for file, extent := range x.least {
+		for at := (wal.Page{File: file}); !file.IsRelation() && file.Database == wal.CommitLog && at.Block < extent.Pages; at.Block++ {
+			x.least.LearnCommits(at, checkpoint, v.Log.Size.Boundary(start.Redo), func() []byte {
+				page, _ := x.files.Read(at, buffer) // the server says so if it can't read that
+				x.unstored = true
+				x.advance()
+				return page
+			})
+		}
+	}
 }
 
 func (x *extents) encode() []byte {

@@ -23,6 +23,8 @@ type Checkpoint struct {
 	Timeline uint32
 	// NextTransaction is the first ID that had not been given out, without its epoch.
 	NextTransaction uint32
+	// Every transaction from OldestTransaction up to OldestRunning had ended. A shutdown's checkpoint has 0 for the second.
+	OldestTransaction, OldestRunning uint32
 }
 
 func (r *record) is(manager, info byte) bool {
@@ -67,6 +69,10 @@ func parseCheckpoint(body fields) (c Checkpoint) {
 	c.Redo, c.Timeline = LSN(binary.LittleEndian.Uint64(body.take(8))), body.number()
 	body.take(12)
 	c.NextTransaction = body.number()
+	body.take(16)
+	c.OldestTransaction = body.number()
+	body.take(32)
+	c.OldestRunning = body.number()
 	return c
 }
 

@@ -1,6 +1,9 @@
 package wal
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // The layout of clog.c and multixact.c.
 const (
@@ -80,7 +83,41 @@ func (x Extents) tally(r *record, c cursor, version int) {
 	}
 }
 
+// LearnCommits adds the statuses that a page of the commit log has for transactions that had ended before a checkpoint, and that
+// the log has not given. Data from a backup, an adoption or an earlier version has those. It calls read only if there are any.
+func (x Extents) LearnCommits(at Page, before Checkpoint, settled LSN, read func() []byte) {
+	number := at.Number*StatusPages + at.Block
+	place := func(id uint32) uint32 { return uint32(min(max(int32(id-number*commitsPerPage), 0), commitsPerPage)) } // IDs wrap around
+	ended := Run{From: place(before.OldestTransaction), To: place(before.OldestRunning)}
+	lag := number*commitsPerPage + ended.From - before.OldestTransaction
+	if before.OldestRunning == 0 || ended.From >= ended.To || lag >= before.OldestRunning-before.OldestTransaction {
+		return
+	}
+	if t := x[at.File].Tallies[at.Block]; t != nil && slices.Equal(t.Entries.Within(Blocks{ended}), Blocks{ended}) {
+		return
+	}
+	page := read()
+	if len(page) == 0 {
+		return
+	}
+	t := x.tallyOf(CommitLog, number, settled-1)
+	for place := ended.From; place < ended.To; place++ {
+		if !t.Entries.Has(place) {
+			t.Sum += weigh(place, entryOf(CommitLog, page, place))
+		}
+	}
+	t.Entries.merge(ended)
+	t.Last = max(t.Last, settled-1)
+}
+
 func (x Extents) count(kind, page, place uint32, value uint64, at LSN) {
+	if t := x.tallyOf(kind, page, at); t.Entries.merge(Run{From: place, To: place + 1}) {
+		t.Sum, t.Last = t.Sum+weigh(place, value), at
+	}
+}
+
+// tallyOf returns a page's, which begins at an address if it is new.
+func (x Extents) tallyOf(kind, page uint32, at LSN) *Tally {
 	file := File{Database: kind, Number: page / StatusPages}
 	extent := x[file]
 	if extent.Tallies == nil {
@@ -92,7 +129,5 @@ func (x Extents) count(kind, page, place uint32, value uint64, at LSN) {
 		t = &Tally{First: at}
 		extent.Tallies[page%StatusPages] = t
 	}
-	if t.Entries.merge(Run{From: place, To: place + 1}) {
-		t.Sum, t.Last = t.Sum+weigh(place, value), at
-	}
+	return t
 }
