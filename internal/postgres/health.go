@@ -50,7 +50,7 @@ func (r reporter) reportHealth(state *engine.State) {
 	} else if why := e.access.ShutOut(); e.leading && why != nil {
 		state.Report(engine.ShutOut, why.Error())
 	} else if e.leading {
-		state.Report(engine.ShutOut, cmp.Or(e.logins.heldUp(), e.front.Moves.HeldUp()))
+		state.Report(engine.ShutOut, cmp.Or(e.settings.Debt.Failure(), e.logins.heldUp(), e.front.Moves.HeldUp()))
 		state.Opened = e.opened
 	}
 	// An archive that has begun has an alert of its own.

@@ -173,17 +173,40 @@ func TestANewPrimaryTakesNoClientUntilTheLastOnesSettingsAreInForce(t *testing.T
 	}
 }
 
-func TestAPrimaryThatHadToOpenWithoutTheLastOnesSettingsTakesThemOverLater(t *testing.T) {
+func TestAPrimaryThatCannotTakeOverTheLastOnesSettingsStaysShut(t *testing.T) {
 	t.Parallel()
-	const alert = "is not in force here yet"
 	a, b, obstacle := newPairWithObstacle(t)
 	failOver(a, b, 2)
-	if b.run(insert("one")); !b.alerts(alert) {
-		t.Error("it has opened with no alert")
+	eventually(t, "it asks to be failed over", func() bool { return strings.Contains(b.state().Why(engine.ShutOut), "ALTER SYSTEM") })
+	if _, err := b.dial(server.Superuser, ""); err == nil {
+		t.Error("it has opened")
 	}
 	must(t, os.RemoveAll(obstacle))
-	eventually(t, "the setting is in force", func() bool { return b.run("show default_transaction_isolation") == "serializable" })
+	if got := b.run("show default_transaction_isolation"); got != "serializable" {
+		t.Errorf("its first client has %s", got)
+	}
+}
+
+func TestOnlyASuperuserGetsInWhileALockHidesTheLastPrimarysSettings(t *testing.T) {
+	t.Parallel()
+	const alert = "is not in force here yet"
+	a, b, stop := newPair(t)
+	a.run("create role clerk login password '"+password+"'", "alter system set default_transaction_isolation = serializable")
+	b.noted("serializable")
+	a.run("begin; lock pg_file_settings; prepare transaction 'p'")
+	stop()
+	failOver(a, b, 2)
+	eventually(t, "it has an alert", func() bool { return b.alerts(alert) })
+	conn := b.connect()
+	if _, err := b.dial("clerk", ""); err == nil {
+		t.Error("it has let a clerk in")
+	}
+	query(t, conn, "rollback prepared 'p'")
 	eventually(t, "the alert has ended", func() bool { return !b.alerts(alert) })
+	eventually(t, "the clerk gets in", func() bool { conn, _ = b.dial("clerk", ""); return conn != nil })
+	if got := query(t, conn, "show default_transaction_isolation"); got != "serializable" {
+		t.Errorf("the clerk has %s", got)
+	}
 }
 
 func TestFailoverRevivesNoSettingThatWasReset(t *testing.T) {

@@ -89,6 +89,9 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error
 	if err := p.checkRoom(ctx, client); err != nil {
 		return nil, err
 	}
+	if err := p.checkDebt(ctx, client); err != nil {
+		return nil, err
+	}
 	if err := p.admitRelayed(ctx, client); err != nil {
 		return nil, err
 	}
@@ -106,6 +109,15 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error
 	return p.newGate(p.e.commits.Term, release), p.e.access.Permit(ctx, client, physical)
 }
 
+// checkDebt admits only superusers while something that only they can end keeps the last primary's settings from being taken over.
+func (p port) checkDebt(ctx context.Context, client front.Client) error {
+	var obstructed bool
+	if p.e.get(func() { obstructed = p.e.leading && p.e.settings.Debt.Obstructed() }); !obstructed || !p.isKnownRole(ctx, client, "not rolsuper") {
+		return nil
+	}
+	return errors.New("this primary has yet to take over the last one's settings, so it admits only superusers: a lock on a catalog may be in the way")
+}
+
 // awaitSettled is the release for logical decoding and base backups, which read what is flushed whether or not it has a quorum.
 func (p port) awaitSettled(ctx context.Context, answer front.Answer) error {
 	return errors.Join(p.e.commits.Settle(ctx), p.awaitRelease(ctx, answer))
@@ -120,7 +132,7 @@ func (p port) awaitBackup(ctx context.Context, answer front.Answer) error {
 		return err
 	}
 	// A backup passes over a file that has gone, and would restore without it.
-	return errors.Join(p.e.files.Verify(ctx), p.awaitSettled(ctx, answer))
+	return errors.Join(p.e.files.VerifyAfterCopy(ctx), p.awaitSettled(ctx, answer))
 }
 
 // admitRebuilder does not wait for a write quorum, which may need the rebuilt replica. A rewind
@@ -134,7 +146,7 @@ func (p port) admitRebuilder(ctx context.Context, application string, whole bool
 		return nil, err
 	}
 	var owed atomic.Bool
-	owed.Store(whole && limited.Err() != nil)
+	owed.Store(whole)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if !e.leading || e.relaying.relay == nil || application != rebuild.Application(e.ledger.eraAt(e.end).Term) {
@@ -146,7 +158,7 @@ func (p port) admitRebuilder(ctx context.Context, application string, whole bool
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			if err := cmp.Or(e.files.Verify(ctx), ctx.Err()); err != nil {
+			if err := cmp.Or(e.files.VerifyAfterCopy(ctx), ctx.Err()); err != nil {
 				return err
 			}
 			owed.Store(false)

@@ -63,16 +63,19 @@ func (r reporter) reportRoom(state *engine.State) {
 
 // checkRoom refuses a client that could only write more while the disks are nearly full.
 func (p port) checkRoom(ctx context.Context, client front.Client) error {
-	if !p.e.room.Bars() {
-		return nil
-	}
-	user, _ := access.LoginNames(client)
-	const query = server.Briefly + `select 1 from pg_authid where textsend(rolname) = '\x%x' and not rolsuper and not rolreplication`
-	if row, _ := p.e.access.AskForLogin(ctx, fmt.Sprintf(query, user)); row == nil { // a failure must not keep the operator out
+	if !p.e.room.Bars() || !p.isKnownRole(ctx, client, "not rolsuper and not rolreplication") {
 		return nil
 	}
 	return errors.New("this shard's disks are nearly full of WAL that must be kept, so it admits only superusers and roles with REPLICATION: " +
 		"cellmend faults names the replication slot or the archive that needs it")
+}
+
+// isKnownRole reports whether a client's role meets a condition on pg_authid. After a failure it does not, so that none keeps the operator out.
+func (p port) isKnownRole(ctx context.Context, client front.Client, condition string) bool {
+	user, _ := access.LoginNames(client)
+	const query = server.Briefly + `select 1 from pg_authid where textsend(rolname) = '\x%x' and %s`
+	row, _ := p.e.access.AskForLogin(ctx, fmt.Sprintf(query, user, condition))
+	return row != nil
 }
 
 // noteRoom takes a measure of the disk. The caller holds mu.

@@ -17,6 +17,10 @@ A promotion makes one attempt, of 5 s at most, which takes up to three logins. I
 While they are owed the primary refuses logins with `57P03`, is not reported as serving, and tries again ten times a second. After 15 s it opens with an alert, since it may take a client to end what is in the way,
 such as a prepared transaction's lock.
 
+That opening was the same wrong answer, 15 s later. Now a primary whose own trouble is the cause stays shut, and reports that, so that it is failed over. The note is not overwritten until it is taken over, so the next primary still has it.
+If the note can't be read, or a lock is in the way, every replica would meet the same. That primary admits only superusers, since only they can end such a lock. Their sessions still lack the values, which are unknown until the lock ends.
+The cost is availability: ordinary roles wait for an operator in that case.
+
 ## Test
 
-`TestANewPrimaryTakesNoClientUntilTheLastOnesSettingsAreInForce`.
+`TestANewPrimaryTakesNoClientUntilTheLastOnesSettingsAreInForce`, `TestAPrimaryThatCannotTakeOverTheLastOnesSettingsStaysShut` and `TestOnlyASuperuserGetsInWhileALockHidesTheLastPrimarysSettings`.

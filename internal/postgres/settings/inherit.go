@@ -23,7 +23,7 @@ const (
 
 	// maxFailedLogins is how often a login may fail with the last primary's settings before those are taken for the cause.
 	maxFailedLogins = 3
-	// takeOverPatience bounds the time for which clients are kept out, since it may take one to end what is in the way.
+	// takeOverPatience is how long a primary tries before it says that it needs help.
 	takeOverPatience = 15 * time.Second
 )
 
@@ -44,22 +44,46 @@ type Debt struct {
 const (
 	paid int32 = iota
 	keepsClientsOut
-	overdue
+	// failing says that the cause is in this replica, so that another should lead.
+	failing
+	// obstructed says that it is in the catalog, as a prepared transaction's lock is. Only a superuser's session can end that.
+	obstructed
 )
 
-// Ready reports whether a primary may take clients. It does not wait.
-func (d *Debt) Ready() bool { return d.state.Load() != keepsClientsOut }
+// Ready reports whether a primary may take any client. It does not wait, and nor do Obstructed and Failure.
+func (d *Debt) Ready() bool {
+	state := d.state.Load()
+	return state == paid || state == obstructed
+}
 
-// Pay tries again what failed in TakeOver. If that takes too long, it leaves the rest to watchNote, with an alert.
+// Obstructed reports whether it may take only superusers.
+func (d *Debt) Obstructed() bool { return d.state.Load() == obstructed }
+
+// Failure says why it has long taken no client, or returns "".
+func (d *Debt) Failure() string {
+	if d.state.Load() != failing {
+		return ""
+	}
+	return "it can't take over what ALTER SYSTEM had set on the last primary: this replica's log has the cause"
+}
+
+// Pay tries again what failed in TakeOver, until that succeeds or ctx ends.
 func (d *Debt) Pay(ctx context.Context) {
 	k := d.keeper
-	ctx, cancel := context.WithTimeout(ctx, takeOverPatience)
-	defer cancel()
-	for !d.Ready() && sched.Rest(ctx, overridesEvery) {
-		_ = k.updateNote(ctx, k.opts.Session) // TakeOver has logged the cause
+	defer k.opts.Replica.Changed()
+	for began, pause := time.Now(), overridesEvery; d.state.Load() != paid && sched.Rest(ctx, pause); {
+		err := k.updateNote(ctx, k.opts.Session) // TakeOver has logged the cause
+		if time.Since(began) < takeOverPatience {
+			continue
+		}
+		next := failing
+		if pause = noteEvery; server.Blocked(err) || errors.Is(err, errNoteUnread) {
+			next = obstructed
+		}
+		if was := d.state.Load(); was != paid && was != next && d.state.CompareAndSwap(was, next) {
+			k.opts.Replica.Changed()
+		}
 	}
-	d.state.CompareAndSwap(keepsClientsOut, overdue)
-	k.opts.Replica.Changed()
 }
 
 // TakeOver gives a server that has just been promoted what ALTER SYSTEM had set on the last primary, at once or for its next start.
@@ -193,8 +217,8 @@ func (k *Keeper) reportLeftOut(names []string) {
 
 // LeftOut is a primary's alert that it could not take over some of the last one's settings, or nothing. The next ALTER SYSTEM ends it.
 func (k *Keeper) LeftOut() string {
-	if k.Debt.state.Load() == overdue {
-		return "what ALTER SYSTEM had set on the last primary is not in force here yet: this replica's log has the cause"
+	if k.Debt.Obstructed() {
+		return "what ALTER SYSTEM had set on the last primary is not in force here yet, so only superusers may log in: this replica's log has the cause"
 	}
 	names := k.leftOut.Load()
 	if names == nil {

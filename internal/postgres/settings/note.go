@@ -29,6 +29,8 @@ const (
 		"comment on tablespace pg_default is '%s'"
 )
 
+var errNoteUnread = errors.New("the shard's note of its settings can't be read")
+
 // Libraries has the versions of those that sort text. One is empty if the catalog has no collation to ask about.
 type Libraries struct {
 	C   string `json:"c,omitempty"`
@@ -114,7 +116,10 @@ func (k *Keeper) updateNote(ctx context.Context, session *server.Session) error 
 		return ctx.Err()
 	}
 	last, libraries, err := k.readNote(ctx, session)
-	if err == nil && k.owed != nil {
+	if err != nil {
+		return fmt.Errorf("%w: %w", errNoteUnread, err)
+	}
+	if k.owed != nil {
 		err = k.settle(ctx, last)
 	}
 	if err != nil {
