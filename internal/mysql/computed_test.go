@@ -84,6 +84,7 @@ func TestNoRouteLetsARowBeComputedWithSettingsThatFollowersLack(t *testing.T) {
 			sharp + "|" + unforeseen(third), sharp + "|" + third + strings.Repeat(" ", wire.MaxPacket),
 		},
 		"lc_time_names": {
+			"set lc_time_names = de_DE|show table status", "set lc_time_names = de_DE|use information_schema|select * from partitions",
 			"prepare w from " + quote(month) + "|set lc_time_names = de_DE|execute w",
 			"set lc_time_names = de_DE|" + zonelessBegin + "|set lc_time_names = en_US|" + month,
 		},
@@ -115,6 +116,8 @@ func TestSessionsWithTheirOwnZonesWriteRowsThatFollowersShare(t *testing.T) {
 	p := newPair(t)
 	must(t, p.primary.send(computedTables, "create table plain (id int primary key, at timestamp, n int check (n >= 0))",
 		"create table periods (id int primary key, at date, period text as (date_format(at, '%Y/%m')) stored)",
+		"create table flags (id int primary key, k char(1) check (k in ('Y', 'N')))",
+		"create procedure lax() begin set @m = @@sql_mode, sql_mode = ''; insert into flags values (1, 'Y'); set sql_mode = @m; end",
 		"create procedure moves() update paid set time_zone = 'a'"))
 	for _, commands := range []string{
 		inTokyo + "|" + zonelessBegin + "|" + payAtEight + "|update paid set time_zone = 'b' where time_zone = ''|call moves|commit",
@@ -127,6 +130,7 @@ func TestSessionsWithTheirOwnZonesWriteRowsThatFollowersShare(t *testing.T) {
 		"set lc_time_names = de_DE, div_precision_increment = 9|insert into periods (id, at) values (1, 20200301)",
 		"set sql_mode = ''; " + payAtEight + "; alter table paid enable keys; unlock tables; set sql_mode = default; " + payAtEight,
 		"insert into paid (time_zone) values ('/*+ set_var(time_zone = 1) */')",
+		"call lax",
 		"set @old = @@time_zone; set time_zone = '+00:00'; create table dumped like paid; " + payAtEight + "; set time_zone = @old",
 		inTokyo + "; create table n (id int primary key, at timestamp, n int check (n > 0)); insert into n values (1, now(), 1)",
 	} {
@@ -156,6 +160,22 @@ func TestSessionsWithTheirOwnZonesWriteRowsThatFollowersShare(t *testing.T) {
 	}
 	runIn(t, conn, "commit")
 	p.expectAlike()
+}
+
+func TestADeclaredLocaleRefusesOnlyWhatHasTheNamesOfTimes(t *testing.T) {
+	p := newPair(t)
+	p.primary.declare("lc_time_names=de_DE")
+	p.follower.declare("lc_time_names=de_DE")
+	const month = "insert into months (id, at) values (1, 20200301)"
+	must(t, p.primary.send("set lc_time_names = en_US", computedTables, month, "alter table months add day text as (dayname(at)) stored",
+		`create table events (id int primary key, at datetime as (from_unixtime(id / 1000)) stored,
+			period text as (date_format(at + interval 1 day, '%Y-%m')) stored)`))
+	must(t, p.primary.send("insert into events (id) values (5000)", "prepare s from 'table events'", "execute s"))
+	if err := p.primary.send("prepare s from " + quote(month)); server.Refusal(err) != 1592 {
+		t.Fatalf("it ended with %v", err)
+	}
+	p.settle()
+	p.follower.expect("select period from d.events", "1970-01")
 }
 
 func TestCommandsThatAreSentAtOnceAreJudgedInTurn(t *testing.T) {

@@ -202,6 +202,10 @@ func ask(ctx context.Context, catalog *server.Catalog, names []string) (found []
 		if part.Kind != server.View && part.Kind != server.Cascade {
 			d.own.sets, d.own.modes = setByBody(part.Text), modeOf(part.SQLMode)
 		}
+		// Many programs set sql_mode, and many tables check a CHAR column. So the flag counts only where the body names it.
+		if d.own.sets&padding != 0 {
+			d.own.sets, d.own.modes = d.own.sets&^padding, d.own.modes|modeOf("")|modeOf(strings.ToUpper(part.Text))
+		}
 		found = append(found, d)
 	}
 	for owner, t := range tables {

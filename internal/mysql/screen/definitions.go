@@ -57,7 +57,7 @@ func (t table) reads() (read settings) {
 			case part.Kind == server.Unsigned:
 				unsigned = true
 			case part.Kind == server.Padded:
-				read |= mode
+				read |= padding
 			default:
 				read |= readBy(part.Text)
 				for word := range wordsOf(part.Name + " " + part.Text) {
@@ -157,6 +157,8 @@ func spell(expression syntax.Phrase) string {
 	var text strings.Builder
 	for i, token := range expression {
 		switch next := expression.At(i + 1); {
+		case token.Kind == syntax.String:
+			text.WriteString("'" + strings.NewReplacer("'", "", `\`, "").Replace(token.Text) + "'")
 		case !token.IsName():
 			text.WriteString(token.Text)
 		case next.Is("(", "from") || next.Kind == syntax.String || expression.At(i-1).Is("as"):

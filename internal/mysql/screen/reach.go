@@ -118,15 +118,27 @@ func (r *reach) leadOf(d definition) lead {
 // effectOf returns that of SQL with some words. Writes says that it counts as a write whatever its verbs are.
 func (r *reach) effectOf(words iter.Seq[string], writes bool) effect {
 	var found lead
-	calls := false
+	var calls, shows, selects, status, catalog bool
 	for word := range words {
 		switch word {
 		case "insert", "update", "delete", "replace", "load":
 			writes = true
 		case "call":
 			calls = true
+		case "show":
+			shows = true
+		case "select", "table":
+			selects = true
+		case "status":
+			status = true
+		case "tables", "partitions", "statistics", "sys":
+			catalog = true
 		}
 		found = found.with(r.leads[word])
+	}
+	// For the statistics of tables, the server opens each partitioned one.
+	if selects && (catalog || shows && status) {
+		found.named.reads |= r.any.reads &^ carried
 	}
 	if writes {
 		found.named = found.named.with(found.written)

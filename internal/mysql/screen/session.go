@@ -19,8 +19,8 @@ type Session struct {
 	hasTurn  bool
 	// standing is changed only by the session's own methods, which may therefore read it with no lock.
 	standing *standing
-	// preparedSets has the settings that any text of a PREPARE of its may set.
-	preparedSets settings
+	// texts sums up all that it has given to PREPARE.
+	texts preparedTexts
 	// temporary has the names of its temporary tables, and prepared the texts that PREPARE has named and that concern the screen.
 	temporary map[string]bool
 	prepared  map[string]string

@@ -11,15 +11,17 @@ import (
 )
 
 // settings is a set of the variables that a table's expressions can read, with a bit for each of allSettings.
-type settings uint8
+type settings uint16
 
 const (
 	zone settings = 1 << iota
 	mode
 	// signs stands for the one flag of sql_mode that an opened table keeps.
 	signs
+	// padding stands for the one that bears on a CHAR column.
+	padding
 	// carried are those of which the log has one value for each transaction. They matter only to writes.
-	carried = zone | mode
+	carried = zone | mode | padding
 )
 
 const zoneVariable, modeVariable, signsFlag = "time_zone", "sql_mode", "NO_UNSIGNED_SUBTRACTION"
@@ -53,6 +55,7 @@ func allSettings() []setting {
 		{zoneVariable, "", times},
 		{modeVariable, "", times},
 		{modeVariable, "", "-"},
+		{modeVariable, "", ""},
 		{"div_precision_increment", "4", "/"},
 		{"default_week_format", "0", "week( (week"},
 		{"block_encryption_mode", "aes-128-ecb", "aes_"},
@@ -99,16 +102,37 @@ func unusualIn(client server.Client) (found settings) {
 	})
 }
 
-var (
-	quotedName = regexp.MustCompile("`[^`'()]*`")
-	// inNumbers matches the beginning of a call that writes a plain column's time with no name of a month or a day.
-	inNumbers = regexp.MustCompile(`(date_format|from_unixtime)\((\)|,\w*\\?'([^%']|%[^MWab'])*'\))`)
-)
+var quoted, nameOfTime = regexp.MustCompile("`[^`]*`|'[^']*'"), regexp.MustCompile("%[MWab]")
 
-// readBy returns those that some expressions may read through their operators. They are spelled as the server shows them.
+// readBy returns those that some expressions may read through their operators. They are spelled as information_schema shows them.
 func readBy(expressions string) settings {
-	code := inNumbers.ReplaceAllString(quotedName.ReplaceAllString(expressions, ""), "time")
+	code := expressions
+	// A string with an escape of its own may not end at the next quote.
+	if !strings.Contains(code, `\\`) {
+		code = quoted.ReplaceAllString(code, "")
+	}
+	for _, call := range []string{"date_format", "from_unixtime"} {
+		if calls := strings.Count(code, call+"("); calls > 0 && calls == callsInNumbers(expressions, call) {
+			code = strings.ReplaceAll(code, call+"(", "time(")
+		}
+	}
 	return settingsWhere(func(s setting) bool { return s.shownIn(code) })
+}
+
+// callsInNumbers counts those of a function that write a time with no name of a month or a day.
+func callsInNumbers(expressions, function string) (calls int) {
+	tokens := syntax.Phrase(slices.Collect(syntax.Dialect{}.Tokens(strings.NewReplacer(`\\`, `\`, `\'`, "'").Replace(expressions))))
+	for i, token := range tokens {
+		if !token.Is(function) {
+			continue
+		}
+		_, format, formats := tokens.From(i + 1).Bracketed().Cut(",")
+		// The name of a character set may come before it.
+		if text := format.At(len(format) - 1); !formats || len(format) <= 2 && text.Kind == syntax.String && !nameOfTime.MatchString(text.Text) {
+			calls++
+		}
+	}
+	return calls
 }
 
 func (s setting) shownIn(code string) bool {

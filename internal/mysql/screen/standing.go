@@ -33,7 +33,7 @@ func (st *standing) vouch(read settings, client server.Client) error {
 		doubted |= zone
 	}
 	if st.modes&^modeOf(client.Own[modeVariable]) != 0 {
-		doubted |= mode | signs
+		doubted |= settingNamed(modeVariable)
 	}
 	const reads = "it may reach a generated column, an index or a check that reads "
 	switch unusual := read & unusualIn(client); {
@@ -110,20 +110,16 @@ func (w *walk) judgeSettings(text string, dialect syntax.Dialect) error {
 	}
 	next, forgets := *w.standing, mentionsSetting(text)
 	next.doubted |= hintedIn(text, dialect)
-	prepared := w.preparedSets
-	for _, text := range w.preparing {
-		if prepared |= setBy(text, dialect) | reach.effectOf(wordsOf(text), false).sets; strings.Contains(text, Unknown) {
-			prepared |= reach.any.sets
-		}
-	}
+	texts := w.texts.with(w.preparing, dialect)
 	// A dump begins by setting a zone, which raises no doubt if the session turns out to have that already.
 	var zones []string
 	wrote, branched := next.begun, false
 	for _, statement := range w.statements {
-		verb, e := statement.At(0), w.effectOf(statement, reach, prepared)
+		verb, e := statement.At(0), w.effectOf(statement, reach, texts)
 		if branched = branched || verb.Is("call", "execute"); len(statement) > 0 && (!verb.Is("set", "use", "unlock") || e.modes != 0) {
 			wrote = branched || !defines(statement)
 		}
+		texts.called = texts.called || verb.Is("call") && e.executes
 		next.doubted, next.modes, forgets = next.doubted|e.sets, next.modes|e.modes, forgets || e.sets != 0 || e.executes
 		for target, expression := range statement.Assignments() {
 			named := settingNamed(target.SessionVariable())
@@ -153,7 +149,7 @@ func (w *walk) judgeSettings(text string, dialect syntax.Dialect) error {
 	if next.client = w.standing.client; forgets {
 		next.client = nil
 	}
-	w.screen.locked(func() { *w.standing, w.preparedSets = next, prepared })
+	w.screen.locked(func() { *w.standing, w.texts = next, texts })
 	return nil
 }
 
@@ -161,7 +157,7 @@ func (w *walk) judgeSettings(text string, dialect syntax.Dialect) error {
 // The log has the mode of a transaction's first write, so that may be set before any.
 func unharmedBy(expression syntax.Phrase, wrote bool) (unharmed settings) {
 	if !wrote {
-		unharmed = mode
+		unharmed = mode | padding
 	}
 	if len(expression) == 1 && expression[0].Kind != syntax.Variable && !strings.Contains(strings.ToUpper(expression[0].Text), signsFlag) {
 		unharmed |= signs
@@ -169,16 +165,18 @@ func unharmedBy(expression syntax.Phrase, wrote bool) (unharmed settings) {
 	return unharmed
 }
 
-// effectOf is also given the settings that the session's prepared texts may set.
-func (w *walk) effectOf(statement syntax.Phrase, reach *reach, prepared settings) effect {
+func (w *walk) effectOf(statement syntax.Phrase, reach *reach, texts preparedTexts) effect {
 	verb := statement.At(0)
 	if verb.Is("drop", "use", "deallocate") {
 		return effect{}
 	}
 	b, _ := buildOf(statement)
 	e := reach.effectOf(keysIn(statement), b.query != nil)
-	if e.executes || verb.Is("prepare", "execute", Unknown) {
-		e = e.with(effect{reads: reach.any.reads, sets: prepared, executes: true})
+	switch {
+	case e.executes || verb.Is(Unknown):
+		e = e.with(texts.effect(reach)).with(effect{reads: reach.any.reads})
+	case verb.Is("prepare", "execute"):
+		e = e.with(texts.effect(reach))
 	}
 	return w.matters(e)
 }
@@ -200,7 +198,7 @@ func (s *Screen) CheckRows(id uint32, contents binlog.Contents, timed func(func(
 		read |= s.atlas.readsOf(change.Table.Name)
 	}
 	// What was set only after the transaction had read it says nothing of the rows.
-	if read &^= st.vouched & (st.doubted | mode | signs); read == 0 {
+	if read &^= st.vouched & (st.doubted | settingNamed(modeVariable)); read == 0 {
 		return st.zone, nil
 	}
 	if st.client == nil {

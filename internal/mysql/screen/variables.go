@@ -48,6 +48,8 @@ func unusual(client server.Client) (names []string) {
 			global = "0" // No other variable that only sessions have is read by DDL.
 		case name == "innodb_strict_mode" && canonical(value) == "1":
 			continue // What a strict session accepts, any applier does.
+		case name == "lc_time_names" && value == settingNamed(name).first().usual:
+			continue // An applier has that for a statement which names no other, whatever is declared.
 		case !shared, name == zoneVariable && (client.Zoneless || !strings.EqualFold(value, hostZone)):
 			continue
 		}

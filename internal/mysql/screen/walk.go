@@ -127,7 +127,8 @@ func (w *walk) statement(statement syntax.Phrase, in *scope) error {
 		}
 	}
 	w.redefines = w.redefines || verb.Is("create", "alter", "drop") && !rest.At(0).Is("temporary") && in.callers == nil
-	if !definesProgram(statement) {
+	// What a procedure sets is counted with its CALL.
+	if !definesProgram(statement) && (in.callers == nil || !verb.Is("set")) {
 		if w.statements = append(w.statements, statement); defines(statement) {
 			w.definitions = append(w.definitions, []syntax.Phrase{statement})
 		}
