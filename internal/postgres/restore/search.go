@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"cellmend/api"
 	"cellmend/internal/postgres/pgbackrest"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/shard"
@@ -38,34 +39,43 @@ func (r *recovery) findMoment(ctx context.Context, backup pgbackrest.Backup) (*w
 	default:
 		err = r.checkUnbroken(ctx, moment)
 	}
-	return moment, cmp.Or(err, r.checkOwnLine(moment), r.checkLastBreak(moment), r.checkNoDrop(moment))
+	return moment, cmp.Or(err, r.checkOwnLine(moment), r.checkBreaks(moment), r.checkNoDrop(moment))
 }
 
 // checkOwnLine refuses a search that has gone on into writes which the shard has given up, only since the archive lacks the shard's own.
 func (r *recovery) checkOwnLine(moment *wal.Moment) error {
 	parting := r.descent.parting(r.opts.Replica.Line())
-	if ended := r.cluster.Lineage.historyAt(r.point, r.life).bound != math.MaxUint32; ended || moment.End <= parting && moment.Later < parting {
+	if ended := r.cluster.Lineage.historyAt(r.point, r.life).bound != math.MaxUint32; ended || endsBefore(moment, parting) {
 		return nil
 	}
 	return errGivenUp(parting)
 }
 
-// checkLastBreak is the same for a replica that has no line of its own. A point after the last promotion or waiver must be on the side which that took.
-func (r *recovery) checkLastBreak(moment *wal.Moment) error {
-	if len(r.breaks) == 0 || r.life.bound != math.MaxUint32 {
+// checkBreaks is the same for a replica that has no line of its own. A point after a promotion or a waiver must be on the side which that took.
+func (r *recovery) checkBreaks(moment *wal.Moment) error {
+	if r.life.bound != math.MaxUint32 {
 		return nil
 	}
-	last := r.breaks[len(r.breaks)-1:]
-	if at := last[0].GetUnixMs(); !r.point.Latest() && (at == 0 || r.instant().UnixMilli() < at) {
-		return nil
+	// A break gives up any earlier one that was further on.
+	kept := wal.LSN(math.MaxUint64)
+	for _, b := range slices.Backward(r.breaks) {
+		parting, at := wal.LSN(b.GetHigh()), b.GetUnixMs()
+		before := r.point.Latest() || at != 0 && at <= r.instant().UnixMilli()
+		if !before || parting == 0 || parting > kept || b.GetTerm() < Last(r.cluster.Lineage.Restores).Term {
+			continue
+		}
+		taken := slices.ContainsFunc(r.descent[1:], func(opened Branch) bool {
+			return shard.BrokeBetween([]*api.Break{b}, uint64(opened.Begin), uint64(opened.Begin))
+		})
+		if kept = wal.LSN(b.GetLow()); !taken && !endsBefore(moment, parting) {
+			return errGivenUp(parting)
+		}
 	}
-	parting := wal.LSN(last[0].GetHigh())
-	taken := slices.ContainsFunc(r.descent[1:], func(b Branch) bool { return shard.BrokeBetween(last, uint64(b.Begin), uint64(b.Begin)) })
-	if taken || moment.End <= parting || parting == 0 || last[0].GetTerm() < Last(r.cluster.Lineage.Restores).Term {
-		return nil
-	}
-	return errGivenUp(parting)
+	return nil
 }
+
+// endsBefore reports whether a search has relied on no record from an address on.
+func endsBefore(moment *wal.Moment, at wal.LSN) bool { return moment.End <= at && moment.Later < at }
 
 func errGivenUp(after wal.LSN) error {
 	return fmt.Errorf("after %s the archive has only writes that the shard has given up, and none of its own: mend the archive, or give an earlier time", after)

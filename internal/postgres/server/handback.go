@@ -56,7 +56,9 @@ func (l *Launcher) PromoteAlone(ctx context.Context, data string, last uint32, f
 	}
 	if err == nil {
 		// A recovery from an archive ends where the WAL does, and looks in pg_wal for each file that the command does not give it.
-		histories := "case %f in *.history) test ! -e pg_wal/%f && (" + fetch + "\n) || exit 1;; *) exit 1;; esac"
+		// The archive may have been lost with the primary, so it is not waited for long.
+		limited := "timeout -s KILL 20 sh -c '" + strings.ReplaceAll(fetch, "'", `'\''`) + "'"
+		histories := "case %f in *.history) test ! -e pg_wal/%f && " + limited + " || exit 1;; *) exit 1;; esac"
 		err = l.runAlone(ctx, data, "", "restore_command="+histories, fmt.Sprint("recovery_target_timeline=", last), "hot_standby=off")
 	}
 	// The server removes the signal once it has its new timeline.
