@@ -38,6 +38,8 @@ A tester, a model, found four faults in the first version:
 - A cancelled `DROP DATABASE` leaves pages unwritten, for which `release` refused the replica. A database that the catalog does not list is now forgotten.
 - Data from a backup had no tallies. Each start now learns from `pg_xact` the statuses of transactions that had ended before its checkpoint, which also serves adopted and upgraded data.
 
+A damaged primary was now deposed so soon that `cellmend backup` followed the failover and said nothing of the damage. It now fails, with the cause from the history.
+
 ## What can't be closed
 
 - The server reads a page without asking the guard. If that comes before the guard's next reading, a client gets the old page, and a primary that changes it logs it whole, for every follower. Only a check within the server could prevent that.
@@ -52,8 +54,11 @@ The buffers of `pg_xact` and `pg_multixact` are not read, so under a running ser
 ## Cost
 
 The guard keeps 8 bytes for each page that the log has changed, which is 1 MB for each GB. Extents of over 8 MiB are stored less often, which keeps that much more log. Changed files are read with about 2% of a core.
-A promotion takes up to 5 s longer.
+A promotion takes up to 5 s longer. On four crowded cores and tmpfs, four runs of `cellmend switchover` went from 0.2 s to 0.4 s on an empty shard, and from 0.24–0.45 s to 0.4–1.4 s after a load of 256 MiB.
+Write throughput was not measured.
 
 ## Test
+
+PostgreSQL's own regression scripts ran for eight minutes on each of versions 15 and 18, amid other load, checkpoints, crashes, copies and moves, and no replica was called damaged. That run missed the fault with SP-GiST.
 
 `oldpages_test.go`, and the cases `postgres-old-page-is-promoted`, `postgres-old-commit-log-is-promoted`, `postgres-old-visibility-map-revives-rows`, `postgres-zeroed-page-is-promoted` and `postgres-shortened-file-is-promoted`.

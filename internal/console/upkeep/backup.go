@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,15 +92,19 @@ func final(err error) bool {
 }
 
 // askPrimary repeats a request until its answer passes a test. It follows the shard through failovers.
+// A request for a backup fails all the same if a primary that it reached was deposed for its damaged files.
 func (j *Job) askPrimary(ctx context.Context, name string, request *api.BackupRequest, done func(*api.BackupReport) bool) error {
 	var primary *api.Member
+	var firstTerm, lastTerm uint64
 	work, first := j.follower(), request.GetId() != 0
-	return j.await(ctx, func() error {
+	err := j.await(ctx, func() error {
 		if primary == nil {
 			report, err := j.Client.Shard(ctx, name)
 			if primary = shard.Primary(report.GetInspection().GetRecord()); err != nil || primary == nil {
 				return waitFor("a primary of %s: see `cellmend explain %[1]s`", name)
 			}
+			lastTerm = report.GetInspection().GetRecord().GetTerm()
+			firstTerm = cmp.Or(firstTerm, lastTerm)
 		}
 		id := primary.GetId()
 		report, err := j.Client.Backup(ctx, name, primary, request, first)
@@ -118,6 +123,21 @@ func (j *Job) askPrimary(ctx context.Context, name string, request *api.BackupRe
 		}
 		return work.wait(id, report.GetWork())
 	})
+	if err != nil || request.GetId() == 0 || lastTerm == firstTerm {
+		return err
+	}
+	history, _ := j.Client.History(ctx, &api.HistoryRequest{About: name, NewTermsOnly: true}) // the backup is sound either way
+	return deposedForDamage(history, firstTerm)
+}
+
+// deposedForDamage returns an error if the primary of a term, or of a later one, was replaced because its files are damaged.
+func deposedForDamage(history *api.History, term uint64) error {
+	for _, change := range history.GetRepairs() {
+		if change.GetToken().GetTerm() > term && change.GetFault() == "primary-unusable" && strings.Contains(change.GetDetail(), "damaged") {
+			return fmt.Errorf("%s gave no backup, and was deposed: %s. Its successor has taken one", change.GetOldPrimary(), change.GetDetail())
+		}
+	}
+	return nil
 }
 
 // TakeBackups returns once each shard has a backup that began after the call, or has failed. A shard that failed has none in the result.
