@@ -93,6 +93,8 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Clients' certificates](client-certificates.md)
 - [Naming shards in monitoring, and keeping them alike](shards-alike.md)
 - [Replicas for reports](replicas-for-reports.md)
+- [One list of a shard's breaks](breaks.md)
+- [Confining PostgreSQL servers](confined-servers.md)
 
 ## PostgreSQL: speed and scale
 
@@ -113,6 +115,8 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [MySQL](mysql.md)
 - [From a preview of MySQL to a fleet](mysql-finishing.md)
 - [Which statements a MySQL shard accepts](mysql-screen.md)
+- [Settings that MySQL's rows read](mysql-settings-that-rows-read.md)
+- [How MySQL replicas compare their tables](mysql-claims.md)
 
 ## simdb
 
@@ -167,6 +171,8 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [The third outside check of version 0.4](outside-checks-0.4-third.md)
 - [The gateway against a plain server](gateway-against-a-plain-server.md)
 - [Checks of `ef7a8928`, and of the fixes after it](outside-checks-after-ef7a8928.md)
+- [Checks of `7632ddfc`, and of the fixes after it](outside-checks-after-7632ddfc.md)
+- [What became of the known losses and wrong answers](known-losses-and-wrong-answers.md)
 
 ## Bugs
 

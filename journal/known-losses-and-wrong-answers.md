@@ -25,3 +25,18 @@ This table has each one's outcome. "On a plain server" means a run on PostgreSQL
 | all | A machine is reverted with its memory, as all that heard its later state is lost. | [No fix is possible](bugs/memory-revert-loses-write.md) | Every survivor is as it would be after a mere pause, when the shard must fail over. |
 | simdb | A key that an older release took at another shard's port can be read only with `LOCALGET`. | No safe fix; [no more can be written](bugs/replica-takes-other-shards-key.md) once the shard's record says how keys are divided | Its own shard may since have set or deleted that key, and the two logs share no order. To serve or move the stray value could therefore undo an acknowledged write. The value is kept, and `LOCALSCAN` finds it. |
 | PostgreSQL | With `sslmode=disable`, a gateway ignores the shard in a host's name. | [No fix is possible](gateway-against-a-plain-server.md) | Only the TLS handshake has that name, so the client's bytes are those of one that names its shard by the database. |
+| PostgreSQL | A page, a commit log or a map goes back, is zeroed or is cut short, and the replica leads. | [Fixed, but for a window](bugs/postgres-old-page-is-promoted.md) | A server can use a page before the next reading. `pg_commit_ts` was not attempted. |
+| PostgreSQL | A restore by hand ends early; a group's restore splits a transaction. | [Not fixed](bugs/limits-of-promotions-and-restores.md) | An argument, with no trial. |
+| MySQL | Old pages are written in place, or a disk loses a synced write. | [Narrowed](bugs/mysql-old-page.md) | Only the last 16,384 changed pages are known. |
+| MySQL | DDL gives followers other values, and nothing compares them. | [Fixed](mysql-claims.md) | The comparison found one more gap in the screen. |
+| MySQL | An empty `XA PREPARE` vanishes. | [Fixed, but for text that a query computes](bugs/mysql-empty-prepared-transaction.md) | |
+| MySQL | A deposed primary gives a wrong count of rows. | [Fixed](bugs/mysql-deposed-primary-counts-rows.md) | |
+| MySQL | An uncommitted `AUTO_INCREMENT` value comes twice. | [Fixed for planned moves only](bugs/mysql-number-comes-twice.md) | |
+| MySQL | The guard's own login goes round the log; followers' reads have no bound by default; `SHOW BINARY LOGS` misleads. | Not attempted | |
+| all | A fleet comes to use two global stores, or two sites are promoted. | [Fixed, but for stores opened in the same second](bugs/restored-store-splits-fleet.md) | |
+| all | A lost region's writes are overwritten after eight promotions. | [Fixed](bugs/ninth-promotion-overwrites-lost-writes.md) | A unit test only. |
+| all | A store that has gone back is noticed only as a best effort. | [No fix is possible](bugs/restore-with-a-higher-revision-goes-unnoticed.md) | |
+| all | A cut-off region goes on acknowledging writes; a far site's lag is as of the last heartbeat. | [Not fixed](bugs/limits-of-promotions-and-restores.md) | An argument, with no trial. |
+| all | Reports of health that are false for some seconds, and dead gateways that go unreported. | Not attempted | |
+
+The holes in security are in [what a stolen key or host reaches](bugs/what-a-stolen-key-or-host-reaches.md) and [confining servers](confined-servers.md).
