@@ -39,7 +39,7 @@ func (k *backupKeeper) compareLogins(report *api.Preparation) {
 	}
 	prepared := maps.Clone(result.Logins)
 	maps.DeleteFunc(prepared, func(role server.RoleKey, _ server.RoleLogin) bool { return k.e.objects.Password(role.Name()) != "" })
-	revoked, spared := restore.CompareLogins(prepared, k.revoked().Over(present))
+	revoked, spared := restore.CompareLogins(prepared, k.revoked().Over(present, prepared))
 	k.preparer.NoteRevoked(result, revoked, report)
 	report.RevokedLogins, report.ReturningLogins, report.LoginsCompared = roleNames(revoked.Roles()), roleNames(spared), true
 }

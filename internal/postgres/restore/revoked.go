@@ -12,10 +12,12 @@ import (
 type Revoked map[server.RoleKey]server.LoginChange
 
 // Over returns a server's logins as they are once the changes have been made.
-func (r Revoked) Over(logins server.Logins) server.Logins {
+// One that the last restore took away counts only if the data that is being restored has that very login.
+func (r Revoked) Over(logins, restored server.Logins) server.Logins {
 	logins = maps.Clone(logins)
 	for role, change := range r {
-		if logins[role].Version == change.From {
+		undone := restored[role].Version == change.To.Version && bytes.Equal(restored[role].Hash, change.To.Hash)
+		if logins[role].Version == change.From && (change.From != 0 || undone) {
 			logins[role] = change.To
 		}
 	}

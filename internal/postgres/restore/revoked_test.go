@@ -20,7 +20,7 @@ func TestARestoreLeavesSomeSuperuserItsLogin(t *testing.T) {
 	if string(revoked["root"].To.Hash) != "new" || spared != nil {
 		t.Errorf("with a new password, it revokes %v and spares %v", revoked, spared)
 	}
-	if again, _ := CompareLogins(restored, revoked.Over(restored)); len(again) != 2 {
+	if again, _ := CompareLogins(restored, revoked.Over(restored, restored)); len(again) != 2 {
 		t.Errorf("a second restore, before any primary has made the changes, revokes only %v", again)
 	}
 }
@@ -35,7 +35,11 @@ func TestOnlyARevocationOrAnExpiryIsCarriedOver(t *testing.T) {
 	if !slices.Equal(revoked.Roles(), []server.RoleKey{"timed"}) || revoked["timed"].To.Until == "" {
 		t.Errorf("the restore changes %v", revoked)
 	}
-	if undone, _ := CompareLogins(late, revoked.Over(early)); undone.Roles() != nil {
+	if undone, _ := CompareLogins(late, revoked.Over(early, late)); undone.Roles() != nil {
 		t.Errorf("its undo changes %v", undone)
+	}
+	remade := server.Logins{"old name": login("a", ""), "newer": login("d", "")}
+	if second, _ := CompareLogins(remade, revoked.Over(server.Logins{}, remade)); len(second.Roles()) != 2 || second["newer"].To.Allowed() {
+		t.Errorf("both roles were dropped since, and a second restore changes %v", second)
 	}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // The layout of bufpage.h.
-const checksumAt, flagsAt, lowerAt, upperAt, specialAt, validFlags = 8, 10, 12, 14, 16, 0x0007
+const checksumAt, flagsAt, lowerAt, upperAt, specialAt, itemsAt, validFlags = 8, 10, 12, 14, 16, 24, 0x0007
 
 // IsZeros reports whether a page is all zeros. The server takes such a page for one that has yet to be used.
 func IsZeros(page []byte) bool { return [PageSize]byte(page) == [PageSize]byte{} }
@@ -19,7 +19,8 @@ func IsZeros(page []byte) bool { return [PageSize]byte(page) == [PageSize]byte{}
 func HasChange(page []byte, stamp wal.Stamp) bool {
 	special := binary.LittleEndian.Uint16(page[specialAt:])
 	changed, ofIndex := PageLSN(page), 0 < special && special < PageSize
-	return stamp == 0 || changed > stamp.At() || changed == 0 && ofIndex || changed <= 1 && stamp.Loose()
+	empty := binary.LittleEndian.Uint16(page[lowerAt:]) == itemsAt
+	return stamp == 0 || changed > stamp.At() || changed == 0 && ofIndex && empty || changed <= 1 && stamp.Loose()
 }
 
 // Valid reports whether a page that is in use has the header and the checksum that the server would accept for that block.

@@ -17,8 +17,12 @@ func TestOnlyAnIndexMayEmptyAPageWithoutLoggingThat(t *testing.T) {
 		page := make([]byte, PageSize)
 		binary.LittleEndian.PutUint32(page[4:], c.lsn)
 		binary.LittleEndian.PutUint16(page[specialAt:], c.special)
+		binary.LittleEndian.PutUint16(page[lowerAt:], 24)
 		if HasChange(page, stamp) != c.want {
 			t.Errorf("it is wrong about %+v", c)
+		}
+		if binary.LittleEndian.PutUint16(page[lowerAt:], 28); c.lsn == 0 && HasChange(page, stamp) {
+			t.Errorf("it accepts %+v with an item", c)
 		}
 	}
 }
