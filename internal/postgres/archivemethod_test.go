@@ -242,6 +242,9 @@ func TestWALGArchivesIntoNoFolderThatIsNotTheShards(t *testing.T) {
 	b.stop()
 	b.settings = into(unshared)
 	b.start()
+	if known := b.engine.look().archived.Folder; known != store.dir {
+		t.Fatalf("after its restart, the standby takes %q for the shard's folder", known)
+	}
 	must(t, a.do(a.engine.Yield))
 	b.catchUp(a)
 	b.lead(2)

@@ -154,6 +154,12 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 				return err
 			}
 		}
+		// The primary archives to a new place as soon as a write quorum has this chunk, so no restart may forget that place.
+		if v.Archived.PlacedAs(head.Archived) != v.Archived {
+			if err := e.amend(func(l *ledger) { l.Archived = l.Archived.PlacedAs(head.Archived) }); err != nil {
+				return err
+			}
+		}
 		if changed := (newsroom{e}).inspect(v.SegmentSize, records, from); changed != 0 {
 			e.access.NoteChange(changed)
 		}

@@ -33,6 +33,18 @@ type Mark struct {
 // Kept reports whether the shard has an archive.
 func (m Mark) Kept() bool { return m != Mark{} }
 
+// PlacedAs returns the mark with a newer one's word on where the archive is, and with no more of its progress than it must have.
+func (m Mark) PlacedAs(newer Mark) Mark {
+	if !newer.Kept() || m.Folder == newer.Folder && m.Repository == newer.Repository {
+		return m
+	}
+	if !m.Kept() {
+		m = Mark{Segment: newer.Segment, Timeline: newer.Timeline, Forks: newer.Forks, Checked: newer.Checked, Spared: newer.Spared}
+	}
+	m.Folder, m.Repository = newer.Folder, newer.Repository
+	return m
+}
+
 // Bound lowers an address to before the first that the archive may lack, since that segment's check needs the end of the one before.
 func (m Mark) Bound(at wal.LSN) wal.LSN {
 	if m.Kept() {
