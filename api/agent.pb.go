@@ -127,7 +127,9 @@ type Fault struct {
 	Agent string `protobuf:"bytes,11,opt,name=agent,proto3" json:"agent,omitempty"`
 	Cell  string `protobuf:"bytes,12,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Present while the replica takes a whole copy.
-	Copy          *CopyProgress `protobuf:"bytes,31,opt,name=copy,proto3" json:"copy,omitempty"`
+	Copy *CopyProgress `protobuf:"bytes,31,opt,name=copy,proto3" json:"copy,omitempty"`
+	// For a shard-wide fault: how long ago the agent last asked the replicas, and at least 1. An older agent gives 0.
+	EvidenceAgeMs uint32 `protobuf:"varint,32,opt,name=evidence_age_ms,json=evidenceAgeMs,proto3" json:"evidence_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +255,13 @@ func (x *Fault) GetCopy() *CopyProgress {
 	return nil
 }
 
+func (x *Fault) GetEvidenceAgeMs() uint32 {
+	if x != nil {
+		return x.EvidenceAgeMs
+	}
+	return 0
+}
+
 // Sighting is the latest that an agent has heard of a replica.
 type Sighting struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -266,7 +275,9 @@ type Sighting struct {
 	// From a follower: the age of the oldest entry that it is known to have yet to apply.
 	LagMs uint32 `protobuf:"varint,40,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// Another agent of its cell watches it too, and comes first.
-	Second        bool `protobuf:"varint,41,opt,name=second,proto3" json:"second,omitempty"`
+	Second bool `protobuf:"varint,41,opt,name=second,proto3" json:"second,omitempty"`
+	// It does not answer, and its shard still has a place for it, though that may be outside the cohort.
+	Wanted        bool `protobuf:"varint,42,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +357,13 @@ func (x *Sighting) GetLagMs() uint32 {
 func (x *Sighting) GetSecond() bool {
 	if x != nil {
 		return x.Second
+	}
+	return false
+}
+
+func (x *Sighting) GetWanted() bool {
+	if x != nil {
+		return x.Wanted
 	}
 	return false
 }
@@ -957,7 +975,7 @@ var File_agent_proto protoreflect.FileDescriptor
 const file_agent_proto_rawDesc = "" +
 	"\n" +
 	"\vagent.proto\x12\vcellmend.v1\x1a\n" +
-	"copy.proto\x1a\vfleet.proto\x1a\rmachine.proto\x1a\rreplica.proto\x1a\vshard.proto\"\x84\x03\n" +
+	"copy.proto\x1a\vfleet.proto\x1a\rmachine.proto\x1a\rreplica.proto\x1a\vshard.proto\"\xac\x03\n" +
 	"\x05Fault\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x05scope\x18\x02 \x01(\x0e2\x12.cellmend.v1.ScopeR\x05scope\x12\x14\n" +
@@ -972,7 +990,8 @@ const file_agent_proto_rawDesc = "" +
 	" \x01(\bR\x05stuck\x12\x14\n" +
 	"\x05agent\x18\v \x01(\tR\x05agent\x12\x12\n" +
 	"\x04cell\x18\f \x01(\tR\x04cell\x12-\n" +
-	"\x04copy\x18\x1f \x01(\v2\x19.cellmend.v1.CopyProgressR\x04copy\"\xe2\x01\n" +
+	"\x04copy\x18\x1f \x01(\v2\x19.cellmend.v1.CopyProgressR\x04copy\x12&\n" +
+	"\x0fevidence_age_ms\x18  \x01(\rR\revidenceAgeMs\"\xfa\x01\n" +
 	"\bSighting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12+\n" +
@@ -980,7 +999,8 @@ const file_agent_proto_rawDesc = "" +
 	"\vunreachable\x18\x04 \x01(\tR\vunreachable\x12\x15\n" +
 	"\x06age_ms\x18\x05 \x01(\rR\x05ageMs\x12\x15\n" +
 	"\x06lag_ms\x18( \x01(\rR\x05lagMs\x12\x16\n" +
-	"\x06second\x18) \x01(\bR\x06second\"u\n" +
+	"\x06second\x18) \x01(\bR\x06second\x12\x16\n" +
+	"\x06wanted\x18* \x01(\bR\x06wanted\"u\n" +
 	"\vStoreHealth\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\"\n" +

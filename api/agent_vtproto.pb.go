@@ -37,6 +37,7 @@ func (m *Fault) CloneVT() *Fault {
 	r.Agent = m.Agent
 	r.Cell = m.Cell
 	r.Copy = m.Copy.CloneVT()
+	r.EvidenceAgeMs = m.EvidenceAgeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -60,6 +61,7 @@ func (m *Sighting) CloneVT() *Sighting {
 	r.AgeMs = m.AgeMs
 	r.LagMs = m.LagMs
 	r.Second = m.Second
+	r.Wanted = m.Wanted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -330,6 +332,9 @@ func (this *Fault) EqualVT(that *Fault) bool {
 	if !this.Copy.EqualVT(that.Copy) {
 		return false
 	}
+	if this.EvidenceAgeMs != that.EvidenceAgeMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -365,6 +370,9 @@ func (this *Sighting) EqualVT(that *Sighting) bool {
 		return false
 	}
 	if this.Second != that.Second {
+		return false
+	}
+	if this.Wanted != that.Wanted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -753,6 +761,13 @@ func (m *Fault) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EvidenceAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvidenceAgeMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Copy != nil {
 		size, err := m.Copy.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -876,6 +891,18 @@ func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Wanted {
+		i--
+		if m.Wanted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Second {
 		i--
@@ -1583,6 +1610,9 @@ func (m *Fault) SizeVT() (n int) {
 		l = m.Copy.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.EvidenceAgeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EvidenceAgeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1616,6 +1646,9 @@ func (m *Sighting) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagMs))
 	}
 	if m.Second {
+		n += 3
+	}
+	if m.Wanted {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2236,6 +2269,25 @@ func (m *Fault) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvidenceAgeMs", wireType)
+			}
+			m.EvidenceAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EvidenceAgeMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2481,6 +2533,26 @@ func (m *Sighting) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Second = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Wanted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Wanted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

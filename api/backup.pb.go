@@ -611,7 +611,12 @@ type RestoreStepRequest struct {
 	Id    uint64        `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
 	Point *RestorePoint `protobuf:"bytes,4,opt,name=point,proto3" json:"point,omitempty"`
 	// It names the repository. A replica that has lost its disk has none of its own.
-	Declaration   *Declaration `protobuf:"bytes,5,opt,name=declaration,proto3" json:"declaration,omitempty"`
+	Declaration *Declaration `protobuf:"bytes,5,opt,name=declaration,proto3" json:"declaration,omitempty"`
+	// The waivers that only the history of repairs shows, since an older agent's record forgets them.
+	Waivers []*PastWaiver `protobuf:"bytes,6,rep,name=waivers,proto3" json:"waivers,omitempty"`
+	// Where the record's list of breaks is whole. A term before that may have been a waiver's, unless it is among the ordinary ones.
+	Watched       *Watched `protobuf:"bytes,7,opt,name=watched,proto3" json:"watched,omitempty"`
+	OrdinaryTerms []uint64 `protobuf:"varint,8,rep,packed,name=ordinary_terms,json=ordinaryTerms,proto3" json:"ordinary_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,6 +686,80 @@ func (x *RestoreStepRequest) GetDeclaration() *Declaration {
 	return nil
 }
 
+func (x *RestoreStepRequest) GetWaivers() []*PastWaiver {
+	if x != nil {
+		return x.Waivers
+	}
+	return nil
+}
+
+func (x *RestoreStepRequest) GetWatched() *Watched {
+	if x != nil {
+		return x.Watched
+	}
+	return nil
+}
+
+func (x *RestoreStepRequest) GetOrdinaryTerms() []uint64 {
+	if x != nil {
+		return x.OrdinaryTerms
+	}
+	return nil
+}
+
+// PastWaiver is a term that a waiver began, and when, by its agent's clock.
+type PastWaiver struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	UnixMs        int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastWaiver) Reset() {
+	*x = PastWaiver{}
+	mi := &file_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastWaiver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastWaiver) ProtoMessage() {}
+
+func (x *PastWaiver) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastWaiver.ProtoReflect.Descriptor instead.
+func (*PastWaiver) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PastWaiver) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *PastWaiver) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 // Preparation says how a step stands. With neither work nor a failure, it is done.
 type Preparation struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -703,7 +782,7 @@ type Preparation struct {
 
 func (x *Preparation) Reset() {
 	*x = Preparation{}
-	mi := &file_backup_proto_msgTypes[8]
+	mi := &file_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +794,7 @@ func (x *Preparation) String() string {
 func (*Preparation) ProtoMessage() {}
 
 func (x *Preparation) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[8]
+	mi := &file_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +807,7 @@ func (x *Preparation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preparation.ProtoReflect.Descriptor instead.
 func (*Preparation) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{8}
+	return file_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Preparation) GetWork() *BackupWork {
@@ -804,7 +883,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_backup_proto_msgTypes[9]
+	mi := &file_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +895,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[9]
+	mi := &file_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +908,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{9}
+	return file_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Prepared) GetPoint() *RestorePoint {
@@ -882,7 +961,7 @@ type InstallRequest struct {
 
 func (x *InstallRequest) Reset() {
 	*x = InstallRequest{}
-	mi := &file_backup_proto_msgTypes[10]
+	mi := &file_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +973,7 @@ func (x *InstallRequest) String() string {
 func (*InstallRequest) ProtoMessage() {}
 
 func (x *InstallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[10]
+	mi := &file_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +986,7 @@ func (x *InstallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallRequest.ProtoReflect.Descriptor instead.
 func (*InstallRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{10}
+	return file_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InstallRequest) GetChange() *Change {
@@ -948,7 +1027,7 @@ type OutlineRequest struct {
 
 func (x *OutlineRequest) Reset() {
 	*x = OutlineRequest{}
-	mi := &file_backup_proto_msgTypes[11]
+	mi := &file_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1039,7 @@ func (x *OutlineRequest) String() string {
 func (*OutlineRequest) ProtoMessage() {}
 
 func (x *OutlineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[11]
+	mi := &file_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1052,7 @@ func (x *OutlineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutlineRequest.ProtoReflect.Descriptor instead.
 func (*OutlineRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{11}
+	return file_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OutlineRequest) GetTarget() *Identity {
@@ -996,7 +1075,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_backup_proto_msgTypes[12]
+	mi := &file_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1087,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[12]
+	mi := &file_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1100,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{12}
+	return file_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outline) GetTerms() []byte {
@@ -1082,13 +1161,20 @@ const file_backup_proto_rawDesc = "" +
 	"\abackups\x18\x01 \x03(\v2\x13.cellmend.v1.BackupR\abackups\x12+\n" +
 	"\x04work\x18\x02 \x01(\v2\x17.cellmend.v1.BackupWorkR\x04work\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12\x16\n" +
-	"\x06listed\x18\x04 \x01(\bR\x06listed\"\xee\x01\n" +
+	"\x06listed\x18\x04 \x01(\bR\x06listed\"\xf8\x02\n" +
 	"\x12RestoreStepRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12,\n" +
 	"\x04step\x18\x02 \x01(\x0e2\x18.cellmend.v1.RestoreStepR\x04step\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12/\n" +
 	"\x05point\x18\x04 \x01(\v2\x19.cellmend.v1.RestorePointR\x05point\x12:\n" +
-	"\vdeclaration\x18\x05 \x01(\v2\x18.cellmend.v1.DeclarationR\vdeclaration\"\xc4\x02\n" +
+	"\vdeclaration\x18\x05 \x01(\v2\x18.cellmend.v1.DeclarationR\vdeclaration\x121\n" +
+	"\awaivers\x18\x06 \x03(\v2\x17.cellmend.v1.PastWaiverR\awaivers\x12.\n" +
+	"\awatched\x18\a \x01(\v2\x14.cellmend.v1.WatchedR\awatched\x12%\n" +
+	"\x0eordinary_terms\x18\b \x03(\x04R\rordinaryTerms\"9\n" +
+	"\n" +
+	"PastWaiver\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"\xc4\x02\n" +
 	"\vPreparation\x12+\n" +
 	"\x04work\x18\x01 \x01(\v2\x17.cellmend.v1.BackupWorkR\x04work\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x121\n" +
@@ -1135,7 +1221,7 @@ func file_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_backup_proto_goTypes = []any{
 	(RestoreStep)(0),           // 0: cellmend.v1.RestoreStep
 	(*Backups)(nil),            // 1: cellmend.v1.Backups
@@ -1146,36 +1232,40 @@ var file_backup_proto_goTypes = []any{
 	(*BackupRequest)(nil),      // 6: cellmend.v1.BackupRequest
 	(*BackupReport)(nil),       // 7: cellmend.v1.BackupReport
 	(*RestoreStepRequest)(nil), // 8: cellmend.v1.RestoreStepRequest
-	(*Preparation)(nil),        // 9: cellmend.v1.Preparation
-	(*Prepared)(nil),           // 10: cellmend.v1.Prepared
-	(*InstallRequest)(nil),     // 11: cellmend.v1.InstallRequest
-	(*OutlineRequest)(nil),     // 12: cellmend.v1.OutlineRequest
-	(*Outline)(nil),            // 13: cellmend.v1.Outline
-	(*Identity)(nil),           // 14: cellmend.v1.Identity
-	(*Declaration)(nil),        // 15: cellmend.v1.Declaration
-	(*Change)(nil),             // 16: cellmend.v1.Change
+	(*PastWaiver)(nil),         // 9: cellmend.v1.PastWaiver
+	(*Preparation)(nil),        // 10: cellmend.v1.Preparation
+	(*Prepared)(nil),           // 11: cellmend.v1.Prepared
+	(*InstallRequest)(nil),     // 12: cellmend.v1.InstallRequest
+	(*OutlineRequest)(nil),     // 13: cellmend.v1.OutlineRequest
+	(*Outline)(nil),            // 14: cellmend.v1.Outline
+	(*Identity)(nil),           // 15: cellmend.v1.Identity
+	(*Declaration)(nil),        // 16: cellmend.v1.Declaration
+	(*Watched)(nil),            // 17: cellmend.v1.Watched
+	(*Change)(nil),             // 18: cellmend.v1.Change
 }
 var file_backup_proto_depIdxs = []int32{
 	2,  // 0: cellmend.v1.Backups.restored:type_name -> cellmend.v1.Restored
 	3,  // 1: cellmend.v1.Restored.point:type_name -> cellmend.v1.RestorePoint
-	14, // 2: cellmend.v1.BackupRequest.target:type_name -> cellmend.v1.Identity
+	15, // 2: cellmend.v1.BackupRequest.target:type_name -> cellmend.v1.Identity
 	4,  // 3: cellmend.v1.BackupReport.backups:type_name -> cellmend.v1.Backup
 	5,  // 4: cellmend.v1.BackupReport.work:type_name -> cellmend.v1.BackupWork
-	14, // 5: cellmend.v1.RestoreStepRequest.target:type_name -> cellmend.v1.Identity
+	15, // 5: cellmend.v1.RestoreStepRequest.target:type_name -> cellmend.v1.Identity
 	0,  // 6: cellmend.v1.RestoreStepRequest.step:type_name -> cellmend.v1.RestoreStep
 	3,  // 7: cellmend.v1.RestoreStepRequest.point:type_name -> cellmend.v1.RestorePoint
-	15, // 8: cellmend.v1.RestoreStepRequest.declaration:type_name -> cellmend.v1.Declaration
-	5,  // 9: cellmend.v1.Preparation.work:type_name -> cellmend.v1.BackupWork
-	10, // 10: cellmend.v1.Preparation.prepared:type_name -> cellmend.v1.Prepared
-	3,  // 11: cellmend.v1.Prepared.point:type_name -> cellmend.v1.RestorePoint
-	16, // 12: cellmend.v1.InstallRequest.change:type_name -> cellmend.v1.Change
-	10, // 13: cellmend.v1.InstallRequest.prepared:type_name -> cellmend.v1.Prepared
-	14, // 14: cellmend.v1.OutlineRequest.target:type_name -> cellmend.v1.Identity
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 8: cellmend.v1.RestoreStepRequest.declaration:type_name -> cellmend.v1.Declaration
+	9,  // 9: cellmend.v1.RestoreStepRequest.waivers:type_name -> cellmend.v1.PastWaiver
+	17, // 10: cellmend.v1.RestoreStepRequest.watched:type_name -> cellmend.v1.Watched
+	5,  // 11: cellmend.v1.Preparation.work:type_name -> cellmend.v1.BackupWork
+	11, // 12: cellmend.v1.Preparation.prepared:type_name -> cellmend.v1.Prepared
+	3,  // 13: cellmend.v1.Prepared.point:type_name -> cellmend.v1.RestorePoint
+	18, // 14: cellmend.v1.InstallRequest.change:type_name -> cellmend.v1.Change
+	11, // 15: cellmend.v1.InstallRequest.prepared:type_name -> cellmend.v1.Prepared
+	15, // 16: cellmend.v1.OutlineRequest.target:type_name -> cellmend.v1.Identity
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -1191,7 +1281,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -391,7 +391,11 @@ type Glance struct {
 	DatabaseVersion string `protobuf:"bytes,41,opt,name=database_version,json=databaseVersion,proto3" json:"database_version,omitempty"`
 	PrimaryShutOut  bool   `protobuf:"varint,42,opt,name=primary_shut_out,json=primaryShutOut,proto3" json:"primary_shut_out,omitempty"`
 	// Present if it is at a far site.
-	FarLag        *FarLag `protobuf:"bytes,50,opt,name=far_lag,json=farLag,proto3" json:"far_lag,omitempty"`
+	FarLag *FarLag `protobuf:"bytes,50,opt,name=far_lag,json=farLag,proto3" json:"far_lag,omitempty"`
+	// As in its Sighting.
+	Wanted bool `protobuf:"varint,51,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	// Its last contact with its primary, or with its write quorum, is too old to show that the shard takes writes.
+	ContactOld    bool `protobuf:"varint,52,opt,name=contact_old,json=contactOld,proto3" json:"contact_old,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +528,20 @@ func (x *Glance) GetFarLag() *FarLag {
 	return nil
 }
 
+func (x *Glance) GetWanted() bool {
+	if x != nil {
+		return x.Wanted
+	}
+	return false
+}
+
+func (x *Glance) GetContactOld() bool {
+	if x != nil {
+		return x.ContactOld
+	}
+	return false
+}
+
 // FarLag is how far replicas at a far site are behind their primaries, as their Vitals have it.
 type FarLag struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -531,8 +549,10 @@ type FarLag struct {
 	// The sum of what they lack.
 	Bytes uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// The longest lag, and the replica that has it.
-	Micros        uint64 `protobuf:"varint,3,opt,name=micros,proto3" json:"micros,omitempty"`
-	Furthest      string `protobuf:"bytes,4,opt,name=furthest,proto3" json:"furthest,omitempty"`
+	Micros   uint64 `protobuf:"varint,3,opt,name=micros,proto3" json:"micros,omitempty"`
+	Furthest string `protobuf:"bytes,4,opt,name=furthest,proto3" json:"furthest,omitempty"`
+	// The replicas whose lag is not known, whether or not they answer. With any, bytes and micros are the least that they can be.
+	Unknown       uint32 `protobuf:"varint,5,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +615,13 @@ func (x *FarLag) GetFurthest() string {
 	return ""
 }
 
+func (x *FarLag) GetUnknown() uint32 {
+	if x != nil {
+		return x.Unknown
+	}
+	return 0
+}
+
 // Digest is a Survey cut down likewise.
 type Digest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -614,9 +641,11 @@ type Digest struct {
 	Hosts []*Host `protobuf:"bytes,10,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	// The members of the global store and of the cell's, if they were asked for, by
 	// address: true for one that is in touch with a leader. One that has yet to answer is left out.
-	StoreMembers  map[string]bool `protobuf:"bytes,11,rep,name=store_members,json=storeMembers,proto3" json:"store_members,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	StoreCuts     []*StoreCut     `protobuf:"bytes,12,rep,name=store_cuts,json=storeCuts,proto3" json:"store_cuts,omitempty"`
-	Machines      []*Machine      `protobuf:"bytes,30,rep,name=machines,proto3" json:"machines,omitempty"`
+	StoreMembers map[string]bool `protobuf:"bytes,11,rep,name=store_members,json=storeMembers,proto3" json:"store_members,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	StoreCuts    []*StoreCut     `protobuf:"bytes,12,rep,name=store_cuts,json=storeCuts,proto3" json:"store_cuts,omitempty"`
+	Machines     []*Machine      `protobuf:"bytes,30,rep,name=machines,proto3" json:"machines,omitempty"`
+	// The wall clock by which the faults are dated. An older agent gives 0.
+	NowUnixMs     int64 `protobuf:"varint,40,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,6 +769,13 @@ func (x *Digest) GetMachines() []*Machine {
 		return x.Machines
 	}
 	return nil
+}
+
+func (x *Digest) GetNowUnixMs() int64 {
+	if x != nil {
+		return x.NowUnixMs
+	}
+	return 0
 }
 
 // StoreCut says that a store's member, which is up, has no link from another.
@@ -874,7 +910,11 @@ type PackedDigest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Digest []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The newest that the agent knows, so that a missed one spreads.
-	Holds         []*Hold `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`
+	Holds []*Hold `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`
+	// With a recalled digest: how long ago it came, and at least 1. An older agent gives 0.
+	AgeMs uint64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// Absent if only one shard was asked for.
+	Gateways      []*GatewayNews `protobuf:"bytes,4,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +963,128 @@ func (x *PackedDigest) GetHolds() []*Hold {
 	return nil
 }
 
+func (x *PackedDigest) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *PackedDigest) GetGateways() []*GatewayNews {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+// GatewayNews is the last word that an agent has of a gateway.
+type GatewayNews struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its last beat or its farewell. For a listed gateway, only its name and address.
+	Beat *GatewayBeat `protobuf:"bytes,1,opt,name=beat,proto3" json:"beat,omitempty"`
+	// The configuration lists it, and the word is that it answered a try.
+	Listed        bool   `protobuf:"varint,2,opt,name=listed,proto3" json:"listed,omitempty"`
+	AgeMs         uint64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayNews) Reset() {
+	*x = GatewayNews{}
+	mi := &file_console_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayNews) ProtoMessage() {}
+
+func (x *GatewayNews) ProtoReflect() protoreflect.Message {
+	mi := &file_console_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayNews.ProtoReflect.Descriptor instead.
+func (*GatewayNews) Descriptor() ([]byte, []int) {
+	return file_console_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GatewayNews) GetBeat() *GatewayBeat {
+	if x != nil {
+		return x.Beat
+	}
+	return nil
+}
+
+func (x *GatewayNews) GetListed() bool {
+	if x != nil {
+		return x.Listed
+	}
+	return false
+}
+
+func (x *GatewayNews) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+// StoredGateways is what an agent leaves in its cell's store for its next run.
+type StoredGateways struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gateways      []*GatewayNews         `protobuf:"bytes,1,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredGateways) Reset() {
+	*x = StoredGateways{}
+	mi := &file_console_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredGateways) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredGateways) ProtoMessage() {}
+
+func (x *StoredGateways) ProtoReflect() protoreflect.Message {
+	mi := &file_console_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredGateways.ProtoReflect.Descriptor instead.
+func (*StoredGateways) Descriptor() ([]byte, []int) {
+	return file_console_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StoredGateways) GetGateways() []*GatewayNews {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
 // OverviewRequest is answered with an Overview.
 type OverviewRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -933,7 +1095,7 @@ type OverviewRequest struct {
 
 func (x *OverviewRequest) Reset() {
 	*x = OverviewRequest{}
-	mi := &file_console_proto_msgTypes[8]
+	mi := &file_console_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1107,7 @@ func (x *OverviewRequest) String() string {
 func (*OverviewRequest) ProtoMessage() {}
 
 func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[8]
+	mi := &file_console_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1120,7 @@ func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverviewRequest.ProtoReflect.Descriptor instead.
 func (*OverviewRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{8}
+	return file_console_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OverviewRequest) GetWithShards() bool {
@@ -986,7 +1148,7 @@ type ShardLine struct {
 
 func (x *ShardLine) Reset() {
 	*x = ShardLine{}
-	mi := &file_console_proto_msgTypes[9]
+	mi := &file_console_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1160,7 @@ func (x *ShardLine) String() string {
 func (*ShardLine) ProtoMessage() {}
 
 func (x *ShardLine) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[9]
+	mi := &file_console_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1173,7 @@ func (x *ShardLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLine.ProtoReflect.Descriptor instead.
 func (*ShardLine) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{9}
+	return file_console_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardLine) GetName() string {
@@ -1070,7 +1232,7 @@ type ShardCounts struct {
 
 func (x *ShardCounts) Reset() {
 	*x = ShardCounts{}
-	mi := &file_console_proto_msgTypes[10]
+	mi := &file_console_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1244,7 @@ func (x *ShardCounts) String() string {
 func (*ShardCounts) ProtoMessage() {}
 
 func (x *ShardCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[10]
+	mi := &file_console_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1257,7 @@ func (x *ShardCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCounts.ProtoReflect.Descriptor instead.
 func (*ShardCounts) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{10}
+	return file_console_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardCounts) GetTotal() uint32 {
@@ -1149,7 +1311,7 @@ type AgentLine struct {
 
 func (x *AgentLine) Reset() {
 	*x = AgentLine{}
-	mi := &file_console_proto_msgTypes[11]
+	mi := &file_console_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1323,7 @@ func (x *AgentLine) String() string {
 func (*AgentLine) ProtoMessage() {}
 
 func (x *AgentLine) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[11]
+	mi := &file_console_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1336,7 @@ func (x *AgentLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentLine.ProtoReflect.Descriptor instead.
 func (*AgentLine) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{11}
+	return file_console_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AgentLine) GetName() string {
@@ -1227,14 +1389,16 @@ type CellLine struct {
 	// Absent unless an agent vouched for a far site's replica in it just now.
 	FarLag *FarLag `protobuf:"bytes,50,opt,name=far_lag,json=farLag,proto3" json:"far_lag,omitempty"`
 	// The verdict on each of its machines. Empty if none of its agents answered just now.
-	Machines      []*Machine `protobuf:"bytes,30,rep,name=machines,proto3" json:"machines,omitempty"`
+	Machines []*Machine `protobuf:"bytes,30,rep,name=machines,proto3" json:"machines,omitempty"`
+	// None of its agents is known to have listed its replicas, so there may be observers that no count takes in.
+	Incomplete    bool `protobuf:"varint,31,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellLine) Reset() {
 	*x = CellLine{}
-	mi := &file_console_proto_msgTypes[12]
+	mi := &file_console_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1410,7 @@ func (x *CellLine) String() string {
 func (*CellLine) ProtoMessage() {}
 
 func (x *CellLine) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[12]
+	mi := &file_console_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1423,7 @@ func (x *CellLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellLine.ProtoReflect.Descriptor instead.
 func (*CellLine) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{12}
+	return file_console_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CellLine) GetName() string {
@@ -1353,6 +1517,13 @@ func (x *CellLine) GetMachines() []*Machine {
 	return nil
 }
 
+func (x *CellLine) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
+}
+
 // StoreLine is one store in an Overview.
 type StoreLine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1377,7 +1548,7 @@ type StoreLine struct {
 
 func (x *StoreLine) Reset() {
 	*x = StoreLine{}
-	mi := &file_console_proto_msgTypes[13]
+	mi := &file_console_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1560,7 @@ func (x *StoreLine) String() string {
 func (*StoreLine) ProtoMessage() {}
 
 func (x *StoreLine) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[13]
+	mi := &file_console_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1573,7 @@ func (x *StoreLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLine.ProtoReflect.Descriptor instead.
 func (*StoreLine) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{13}
+	return file_console_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoreLine) GetName() string {
@@ -1479,7 +1650,7 @@ type Failovers struct {
 
 func (x *Failovers) Reset() {
 	*x = Failovers{}
-	mi := &file_console_proto_msgTypes[14]
+	mi := &file_console_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1662,7 @@ func (x *Failovers) String() string {
 func (*Failovers) ProtoMessage() {}
 
 func (x *Failovers) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[14]
+	mi := &file_console_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1675,7 @@ func (x *Failovers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failovers.ProtoReflect.Descriptor instead.
 func (*Failovers) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{14}
+	return file_console_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Failovers) GetOutlook() Outlook {
@@ -1535,7 +1706,7 @@ type BuildLine struct {
 
 func (x *BuildLine) Reset() {
 	*x = BuildLine{}
-	mi := &file_console_proto_msgTypes[15]
+	mi := &file_console_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1718,7 @@ func (x *BuildLine) String() string {
 func (*BuildLine) ProtoMessage() {}
 
 func (x *BuildLine) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[15]
+	mi := &file_console_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1731,7 @@ func (x *BuildLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildLine.ProtoReflect.Descriptor instead.
 func (*BuildLine) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{15}
+	return file_console_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BuildLine) GetBuild() string {
@@ -1609,7 +1780,7 @@ type GroupLine struct {
 
 func (x *GroupLine) Reset() {
 	*x = GroupLine{}
-	mi := &file_console_proto_msgTypes[16]
+	mi := &file_console_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1792,7 @@ func (x *GroupLine) String() string {
 func (*GroupLine) ProtoMessage() {}
 
 func (x *GroupLine) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[16]
+	mi := &file_console_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1805,7 @@ func (x *GroupLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLine.ProtoReflect.Descriptor instead.
 func (*GroupLine) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{16}
+	return file_console_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GroupLine) GetName() string {
@@ -1704,7 +1875,7 @@ type GroupBackups struct {
 
 func (x *GroupBackups) Reset() {
 	*x = GroupBackups{}
-	mi := &file_console_proto_msgTypes[17]
+	mi := &file_console_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1887,7 @@ func (x *GroupBackups) String() string {
 func (*GroupBackups) ProtoMessage() {}
 
 func (x *GroupBackups) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[17]
+	mi := &file_console_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1900,7 @@ func (x *GroupBackups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupBackups.ProtoReflect.Descriptor instead.
 func (*GroupBackups) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{17}
+	return file_console_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GroupBackups) GetShards() uint32 {
@@ -1788,7 +1959,7 @@ type OpenFault struct {
 
 func (x *OpenFault) Reset() {
 	*x = OpenFault{}
-	mi := &file_console_proto_msgTypes[18]
+	mi := &file_console_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1971,7 @@ func (x *OpenFault) String() string {
 func (*OpenFault) ProtoMessage() {}
 
 func (x *OpenFault) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[18]
+	mi := &file_console_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1984,7 @@ func (x *OpenFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenFault.ProtoReflect.Descriptor instead.
 func (*OpenFault) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{18}
+	return file_console_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OpenFault) GetFault() *Fault {
@@ -1855,7 +2026,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_console_proto_msgTypes[19]
+	mi := &file_console_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +2038,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[19]
+	mi := &file_console_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2051,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{19}
+	return file_console_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Explanation) GetRule() string {
@@ -1942,7 +2113,7 @@ type Overview struct {
 	UnseenCells []string `protobuf:"bytes,14,rep,name=unseen_cells,json=unseenCells,proto3" json:"unseen_cells,omitempty"`
 	// The replicas with a declared setting that takes effect at their next start.
 	AwaitingRestart uint32 `protobuf:"varint,20,opt,name=awaiting_restart,json=awaitingRestart,proto3" json:"awaiting_restart,omitempty"`
-	// As the agent that answered finds them.
+	// By the newest word that any agent has of each.
 	Gateways      []*GatewayLine `protobuf:"bytes,50,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1950,7 +2121,7 @@ type Overview struct {
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_console_proto_msgTypes[20]
+	mi := &file_console_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2133,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[20]
+	mi := &file_console_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2146,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{20}
+	return file_console_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Overview) GetFleet() string {
@@ -2098,7 +2269,7 @@ type GatewayLine struct {
 	Addr  string                 `protobuf:"bytes,3,opt,name=addr,proto3" json:"addr,omitempty"`
 	// The kind of engine whose clients it serves.
 	Engine string `protobuf:"bytes,4,opt,name=engine,proto3" json:"engine,omitempty"`
-	// Unknown until it has first been asked.
+	// Unknown while there is no recent word either way.
 	Reach Reach `protobuf:"varint,5,opt,name=reach,proto3,enum=cellmend.v1.Reach" json:"reach,omitempty"`
 	// When it was first found down, and why.
 	SinceUnixMs   int64  `protobuf:"varint,6,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
@@ -2109,7 +2280,7 @@ type GatewayLine struct {
 
 func (x *GatewayLine) Reset() {
 	*x = GatewayLine{}
-	mi := &file_console_proto_msgTypes[21]
+	mi := &file_console_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2292,7 @@ func (x *GatewayLine) String() string {
 func (*GatewayLine) ProtoMessage() {}
 
 func (x *GatewayLine) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[21]
+	mi := &file_console_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2305,7 @@ func (x *GatewayLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayLine.ProtoReflect.Descriptor instead.
 func (*GatewayLine) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{21}
+	return file_console_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GatewayLine) GetName() string {
@@ -2199,7 +2370,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_console_proto_msgTypes[22]
+	mi := &file_console_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2382,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[22]
+	mi := &file_console_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2395,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{22}
+	return file_console_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardRequest) GetName() string {
@@ -2268,13 +2439,15 @@ type ShardReport struct {
 	Outage string `protobuf:"bytes,14,opt,name=outage,proto3" json:"outage,omitempty"`
 	// With with_registered: the cells whose stores did not answer, and which may have replicas that the report lacks.
 	UnlistedCells []string `protobuf:"bytes,15,rep,name=unlisted_cells,json=unlistedCells,proto3" json:"unlisted_cells,omitempty"`
+	// Those of the inspection, and then those that an agent only remembers.
+	Replicas      []*ReplicaLine `protobuf:"bytes,16,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_console_proto_msgTypes[23]
+	mi := &file_console_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2459,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[23]
+	mi := &file_console_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2472,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{23}
+	return file_console_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardReport) GetShard() string {
@@ -2407,6 +2580,109 @@ func (x *ShardReport) GetUnlistedCells() []string {
 	return nil
 }
 
+func (x *ShardReport) GetReplicas() []*ReplicaLine {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+// ReplicaLine is one replica in a ShardReport.
+type ReplicaLine struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica string                 `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Cell    string                 `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	Host    string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	// "primary", "follower", "observer", or "replaced" for one that is gone and has no place in the shard. Empty with no record.
+	Role string `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`
+	// How far its applied index is behind the end of its primary's log. Without lag_known, this is the least that it can be.
+	Lag      uint64 `protobuf:"varint,5,opt,name=lag,proto3" json:"lag,omitempty"`
+	LagKnown bool   `protobuf:"varint,6,opt,name=lag_known,json=lagKnown,proto3" json:"lag_known,omitempty"`
+	// Present if it is at a far site.
+	FarLag        *FarLag `protobuf:"bytes,7,opt,name=far_lag,json=farLag,proto3" json:"far_lag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaLine) Reset() {
+	*x = ReplicaLine{}
+	mi := &file_console_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaLine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaLine) ProtoMessage() {}
+
+func (x *ReplicaLine) ProtoReflect() protoreflect.Message {
+	mi := &file_console_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaLine.ProtoReflect.Descriptor instead.
+func (*ReplicaLine) Descriptor() ([]byte, []int) {
+	return file_console_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ReplicaLine) GetReplica() string {
+	if x != nil {
+		return x.Replica
+	}
+	return ""
+}
+
+func (x *ReplicaLine) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *ReplicaLine) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *ReplicaLine) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *ReplicaLine) GetLag() uint64 {
+	if x != nil {
+		return x.Lag
+	}
+	return 0
+}
+
+func (x *ReplicaLine) GetLagKnown() bool {
+	if x != nil {
+		return x.LagKnown
+	}
+	return false
+}
+
+func (x *ReplicaLine) GetFarLag() *FarLag {
+	if x != nil {
+		return x.FarLag
+	}
+	return nil
+}
+
 // LossRequest is answered with a Loss.
 type LossRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2418,7 +2694,7 @@ type LossRequest struct {
 
 func (x *LossRequest) Reset() {
 	*x = LossRequest{}
-	mi := &file_console_proto_msgTypes[24]
+	mi := &file_console_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2706,7 @@ func (x *LossRequest) String() string {
 func (*LossRequest) ProtoMessage() {}
 
 func (x *LossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[24]
+	mi := &file_console_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2719,7 @@ func (x *LossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRequest.ProtoReflect.Descriptor instead.
 func (*LossRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{24}
+	return file_console_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LossRequest) GetScope() string {
@@ -2464,7 +2740,7 @@ type Casualty struct {
 
 func (x *Casualty) Reset() {
 	*x = Casualty{}
-	mi := &file_console_proto_msgTypes[25]
+	mi := &file_console_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2752,7 @@ func (x *Casualty) String() string {
 func (*Casualty) ProtoMessage() {}
 
 func (x *Casualty) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[25]
+	mi := &file_console_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2765,7 @@ func (x *Casualty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Casualty.ProtoReflect.Descriptor instead.
 func (*Casualty) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{25}
+	return file_console_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Casualty) GetName() string {
@@ -2528,7 +2804,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_console_proto_msgTypes[26]
+	mi := &file_console_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2816,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[26]
+	mi := &file_console_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2829,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{26}
+	return file_console_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Loss) GetScope() string {
@@ -2642,7 +2918,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_console_proto_msgTypes[27]
+	mi := &file_console_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2930,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[27]
+	mi := &file_console_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2943,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{27}
+	return file_console_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HistoryRequest) GetAbout() string {
@@ -2738,7 +3014,7 @@ type CellHistoryRequest struct {
 
 func (x *CellHistoryRequest) Reset() {
 	*x = CellHistoryRequest{}
-	mi := &file_console_proto_msgTypes[28]
+	mi := &file_console_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +3026,7 @@ func (x *CellHistoryRequest) String() string {
 func (*CellHistoryRequest) ProtoMessage() {}
 
 func (x *CellHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[28]
+	mi := &file_console_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +3039,7 @@ func (x *CellHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CellHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{28}
+	return file_console_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CellHistoryRequest) GetFleet() string {
@@ -2787,14 +3063,16 @@ type History struct {
 	// Cells whose store could not be read, so that entries may be missing.
 	IncompleteCells []string `protobuf:"bytes,2,rep,name=incomplete_cells,json=incompleteCells,proto3" json:"incomplete_cells,omitempty"`
 	// Older entries matched too.
-	Truncated     bool `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Truncated bool `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// The slowest wall clock among the agents that answered, by which a new entry may be dated. An older agent gives 0.
+	SlowestClockUnixNs int64 `protobuf:"varint,4,opt,name=slowest_clock_unix_ns,json=slowestClockUnixNs,proto3" json:"slowest_clock_unix_ns,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_console_proto_msgTypes[29]
+	mi := &file_console_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +3084,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[29]
+	mi := &file_console_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +3097,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{29}
+	return file_console_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *History) GetRepairs() []*Repair {
@@ -2843,6 +3121,13 @@ func (x *History) GetTruncated() bool {
 	return false
 }
 
+func (x *History) GetSlowestClockUnixNs() int64 {
+	if x != nil {
+		return x.SlowestClockUnixNs
+	}
+	return 0
+}
+
 // Asker heads every command that changes something.
 type Asker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2856,7 +3141,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_console_proto_msgTypes[30]
+	mi := &file_console_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +3153,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[30]
+	mi := &file_console_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +3166,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{30}
+	return file_console_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Asker) GetUser() string {
@@ -2913,7 +3198,7 @@ type SwitchoverRequest struct {
 
 func (x *SwitchoverRequest) Reset() {
 	*x = SwitchoverRequest{}
-	mi := &file_console_proto_msgTypes[31]
+	mi := &file_console_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3210,7 @@ func (x *SwitchoverRequest) String() string {
 func (*SwitchoverRequest) ProtoMessage() {}
 
 func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[31]
+	mi := &file_console_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3223,7 @@ func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchoverRequest.ProtoReflect.Descriptor instead.
 func (*SwitchoverRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{31}
+	return file_console_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SwitchoverRequest) GetAsker() *Asker {
@@ -2984,7 +3269,7 @@ type Waiver struct {
 
 func (x *Waiver) Reset() {
 	*x = Waiver{}
-	mi := &file_console_proto_msgTypes[32]
+	mi := &file_console_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3281,7 @@ func (x *Waiver) String() string {
 func (*Waiver) ProtoMessage() {}
 
 func (x *Waiver) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[32]
+	mi := &file_console_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3294,7 @@ func (x *Waiver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiver.ProtoReflect.Descriptor instead.
 func (*Waiver) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{32}
+	return file_console_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Waiver) GetTerm() uint64 {
@@ -3052,7 +3337,7 @@ type FailoverRequest struct {
 
 func (x *FailoverRequest) Reset() {
 	*x = FailoverRequest{}
-	mi := &file_console_proto_msgTypes[33]
+	mi := &file_console_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3349,7 @@ func (x *FailoverRequest) String() string {
 func (*FailoverRequest) ProtoMessage() {}
 
 func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[33]
+	mi := &file_console_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3362,7 @@ func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverRequest.ProtoReflect.Descriptor instead.
 func (*FailoverRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{33}
+	return file_console_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FailoverRequest) GetAsker() *Asker {
@@ -3112,7 +3397,7 @@ type ReplaceRequest struct {
 
 func (x *ReplaceRequest) Reset() {
 	*x = ReplaceRequest{}
-	mi := &file_console_proto_msgTypes[34]
+	mi := &file_console_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3409,7 @@ func (x *ReplaceRequest) String() string {
 func (*ReplaceRequest) ProtoMessage() {}
 
 func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[34]
+	mi := &file_console_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3422,7 @@ func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{34}
+	return file_console_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReplaceRequest) GetAsker() *Asker {
@@ -3176,7 +3461,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_console_proto_msgTypes[35]
+	mi := &file_console_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3473,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[35]
+	mi := &file_console_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3486,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{35}
+	return file_console_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HoldRequest) GetAsker() *Asker {
@@ -3279,7 +3564,7 @@ type ObeyRequest struct {
 
 func (x *ObeyRequest) Reset() {
 	*x = ObeyRequest{}
-	mi := &file_console_proto_msgTypes[36]
+	mi := &file_console_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3576,7 @@ func (x *ObeyRequest) String() string {
 func (*ObeyRequest) ProtoMessage() {}
 
 func (x *ObeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[36]
+	mi := &file_console_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3589,7 @@ func (x *ObeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObeyRequest.ProtoReflect.Descriptor instead.
 func (*ObeyRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{36}
+	return file_console_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ObeyRequest) GetFleet() string {
@@ -3332,7 +3617,7 @@ type HoldOverRequest struct {
 
 func (x *HoldOverRequest) Reset() {
 	*x = HoldOverRequest{}
-	mi := &file_console_proto_msgTypes[37]
+	mi := &file_console_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3629,7 @@ func (x *HoldOverRequest) String() string {
 func (*HoldOverRequest) ProtoMessage() {}
 
 func (x *HoldOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[37]
+	mi := &file_console_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3642,7 @@ func (x *HoldOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldOverRequest.ProtoReflect.Descriptor instead.
 func (*HoldOverRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{37}
+	return file_console_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HoldOverRequest) GetFleet() string {
@@ -3386,7 +3671,7 @@ type HoldOver struct {
 
 func (x *HoldOver) Reset() {
 	*x = HoldOver{}
-	mi := &file_console_proto_msgTypes[38]
+	mi := &file_console_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3683,7 @@ func (x *HoldOver) String() string {
 func (*HoldOver) ProtoMessage() {}
 
 func (x *HoldOver) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[38]
+	mi := &file_console_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3696,7 @@ func (x *HoldOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldOver.ProtoReflect.Descriptor instead.
 func (*HoldOver) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{38}
+	return file_console_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HoldOver) GetOver() bool {
@@ -3449,7 +3734,7 @@ type HoldOutcome struct {
 
 func (x *HoldOutcome) Reset() {
 	*x = HoldOutcome{}
-	mi := &file_console_proto_msgTypes[39]
+	mi := &file_console_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3461,7 +3746,7 @@ func (x *HoldOutcome) String() string {
 func (*HoldOutcome) ProtoMessage() {}
 
 func (x *HoldOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[39]
+	mi := &file_console_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3474,7 +3759,7 @@ func (x *HoldOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldOutcome.ProtoReflect.Descriptor instead.
 func (*HoldOutcome) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{39}
+	return file_console_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HoldOutcome) GetHold() *Hold {
@@ -3538,7 +3823,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_console_proto_msgTypes[40]
+	mi := &file_console_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3835,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[40]
+	mi := &file_console_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3848,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{40}
+	return file_console_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DrainRequest) GetScope() string {
@@ -3595,7 +3880,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_console_proto_msgTypes[41]
+	mi := &file_console_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3607,7 +3892,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[41]
+	mi := &file_console_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3620,7 +3905,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{41}
+	return file_console_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Drain) GetShards() []string {
@@ -3662,7 +3947,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_console_proto_msgTypes[42]
+	mi := &file_console_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3674,7 +3959,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[42]
+	mi := &file_console_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3687,7 +3972,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{42}
+	return file_console_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Notice) GetFleet() string {
@@ -3718,7 +4003,7 @@ type NoteRequest struct {
 
 func (x *NoteRequest) Reset() {
 	*x = NoteRequest{}
-	mi := &file_console_proto_msgTypes[43]
+	mi := &file_console_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3730,7 +4015,7 @@ func (x *NoteRequest) String() string {
 func (*NoteRequest) ProtoMessage() {}
 
 func (x *NoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[43]
+	mi := &file_console_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3743,7 +4028,7 @@ func (x *NoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteRequest.ProtoReflect.Descriptor instead.
 func (*NoteRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{43}
+	return file_console_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *NoteRequest) GetAsker() *Asker {
@@ -3778,7 +4063,7 @@ var File_console_proto protoreflect.FileDescriptor
 
 const file_console_proto_rawDesc = "" +
 	"\n" +
-	"\rconsole.proto\x12\vcellmend.v1\x1a\vagent.proto\x1a\fbackup.proto\x1a\x11declaration.proto\x1a\vfleet.proto\x1a\rmachine.proto\x1a\rreplica.proto\x1a\vshard.proto\"$\n" +
+	"\rconsole.proto\x12\vcellmend.v1\x1a\vagent.proto\x1a\fbackup.proto\x1a\x11declaration.proto\x1a\vfleet.proto\x1a\rmachine.proto\x1a\rreplica.proto\x1a\vroute.proto\x1a\vshard.proto\"$\n" +
 	"\fHelloRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\"\x95\x01\n" +
 	"\x05Hello\x12\x14\n" +
@@ -3786,7 +4071,7 @@ const file_console_proto_rawDesc = "" +
 	"\x0fglobal_store_up\x18\x02 \x01(\bR\rglobalStoreUp\x12\"\n" +
 	"\rcell_store_up\x18\x03 \x01(\bR\vcellStoreUp\x12\x14\n" +
 	"\x05build\x18\x04 \x01(\tR\x05build\x12\x14\n" +
-	"\x05level\x18\x05 \x01(\rR\x05level\"\xf3\x03\n" +
+	"\x05level\x18\x05 \x01(\rR\x05level\"\xac\x04\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\tR\areplica\x12\x12\n" +
@@ -3801,12 +4086,16 @@ const file_console_proto_rawDesc = "" +
 	"\x06lag_ms\x18( \x01(\rR\x05lagMs\x12)\n" +
 	"\x10database_version\x18) \x01(\tR\x0fdatabaseVersion\x12(\n" +
 	"\x10primary_shut_out\x18* \x01(\bR\x0eprimaryShutOut\x12,\n" +
-	"\afar_lag\x182 \x01(\v2\x13.cellmend.v1.FarLagR\x06farLag\"n\n" +
+	"\afar_lag\x182 \x01(\v2\x13.cellmend.v1.FarLagR\x06farLag\x12\x16\n" +
+	"\x06wanted\x183 \x01(\bR\x06wanted\x12\x1f\n" +
+	"\vcontact_old\x184 \x01(\bR\n" +
+	"contactOld\"\x88\x01\n" +
 	"\x06FarLag\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
 	"\x06micros\x18\x03 \x01(\x04R\x06micros\x12\x1a\n" +
-	"\bfurthest\x18\x04 \x01(\tR\bfurthest\"\x8f\x05\n" +
+	"\bfurthest\x18\x04 \x01(\tR\bfurthest\x12\x18\n" +
+	"\aunknown\x18\x05 \x01(\rR\aunknown\"\xaf\x05\n" +
 	"\x06Digest\x12;\n" +
 	"\fglobal_store\x18\x01 \x01(\v2\x18.cellmend.v1.StoreHealthR\vglobalStore\x127\n" +
 	"\n" +
@@ -3824,7 +4113,8 @@ const file_console_proto_rawDesc = "" +
 	"\rstore_members\x18\v \x03(\v2%.cellmend.v1.Digest.StoreMembersEntryR\fstoreMembers\x124\n" +
 	"\n" +
 	"store_cuts\x18\f \x03(\v2\x15.cellmend.v1.StoreCutR\tstoreCuts\x120\n" +
-	"\bmachines\x18\x1e \x03(\v2\x14.cellmend.v1.MachineR\bmachines\x1a?\n" +
+	"\bmachines\x18\x1e \x03(\v2\x14.cellmend.v1.MachineR\bmachines\x12\x1e\n" +
+	"\vnow_unix_ms\x18( \x01(\x03R\tnowUnixMs\x1a?\n" +
 	"\x11StoreMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"4\n" +
@@ -3835,10 +4125,18 @@ const file_console_proto_rawDesc = "" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12,\n" +
 	"\x12with_store_members\x18\x03 \x01(\bR\x10withStoreMembers\x12\x16\n" +
-	"\x06recall\x18\x04 \x01(\tR\x06recall\"O\n" +
+	"\x06recall\x18\x04 \x01(\tR\x06recall\"\x9c\x01\n" +
 	"\fPackedDigest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12'\n" +
-	"\x05holds\x18\x02 \x03(\v2\x11.cellmend.v1.HoldR\x05holds\"2\n" +
+	"\x05holds\x18\x02 \x03(\v2\x11.cellmend.v1.HoldR\x05holds\x12\x15\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\x124\n" +
+	"\bgateways\x18\x04 \x03(\v2\x18.cellmend.v1.GatewayNewsR\bgateways\"j\n" +
+	"\vGatewayNews\x12,\n" +
+	"\x04beat\x18\x01 \x01(\v2\x18.cellmend.v1.GatewayBeatR\x04beat\x12\x16\n" +
+	"\x06listed\x18\x02 \x01(\bR\x06listed\x12\x15\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"F\n" +
+	"\x0eStoredGateways\x124\n" +
+	"\bgateways\x18\x01 \x03(\v2\x18.cellmend.v1.GatewayNewsR\bgateways\"2\n" +
 	"\x0fOverviewRequest\x12\x1f\n" +
 	"\vwith_shards\x18\x01 \x01(\bR\n" +
 	"withShards\"\xaa\x01\n" +
@@ -3859,7 +4157,7 @@ const file_console_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vunreachable\x18\x02 \x01(\tR\vunreachable\x12\x12\n" +
 	"\x04http\x18\x03 \x01(\tR\x04http\x12\x14\n" +
-	"\x05build\x18\x04 \x01(\tR\x05build\"\xc4\x03\n" +
+	"\x05build\x18\x04 \x01(\tR\x05build\"\xe4\x03\n" +
 	"\bCellLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x06agents\x18\x02 \x03(\v2\x16.cellmend.v1.AgentLineR\x06agents\x12\x14\n" +
@@ -3876,7 +4174,10 @@ const file_console_proto_rawDesc = "" +
 	" \x01(\rR\x0funknownReplicas\x12\x14\n" +
 	"\x05hosts\x18\v \x03(\tR\x05hosts\x12,\n" +
 	"\afar_lag\x182 \x01(\v2\x13.cellmend.v1.FarLagR\x06farLag\x120\n" +
-	"\bmachines\x18\x1e \x03(\v2\x14.cellmend.v1.MachineR\bmachines\"\xad\x02\n" +
+	"\bmachines\x18\x1e \x03(\v2\x14.cellmend.v1.MachineR\bmachines\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x1f \x01(\bR\n" +
+	"incomplete\"\xad\x02\n" +
 	"\tStoreLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x05reach\x18\x02 \x01(\x0e2\x12.cellmend.v1.ReachR\x05reach\x12\x18\n" +
@@ -3948,7 +4249,7 @@ const file_console_proto_rawDesc = "" +
 	"\aproblem\x18\a \x01(\tR\aproblem\"K\n" +
 	"\fShardRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
-	"\x0fwith_registered\x18\x02 \x01(\bR\x0ewithRegistered\"\xc2\x04\n" +
+	"\x0fwith_registered\x18\x02 \x01(\bR\x0ewithRegistered\"\xf8\x04\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\tR\areplica\x12\x14\n" +
@@ -3969,7 +4270,16 @@ const file_console_proto_rawDesc = "" +
 	"conditions\x12\x18\n" +
 	"\aexposed\x18\r \x01(\bR\aexposed\x12\x16\n" +
 	"\x06outage\x18\x0e \x01(\tR\x06outage\x12%\n" +
-	"\x0eunlisted_cells\x18\x0f \x03(\tR\runlistedCells\"#\n" +
+	"\x0eunlisted_cells\x18\x0f \x03(\tR\runlistedCells\x124\n" +
+	"\breplicas\x18\x10 \x03(\v2\x18.cellmend.v1.ReplicaLineR\breplicas\"\xc0\x01\n" +
+	"\vReplicaLine\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\tR\areplica\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x12\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\x12\x12\n" +
+	"\x04role\x18\x04 \x01(\tR\x04role\x12\x10\n" +
+	"\x03lag\x18\x05 \x01(\x04R\x03lag\x12\x1b\n" +
+	"\tlag_known\x18\x06 \x01(\bR\blagKnown\x12,\n" +
+	"\afar_lag\x18\a \x01(\v2\x13.cellmend.v1.FarLagR\x06farLag\"#\n" +
 	"\vLossRequest\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\"0\n" +
 	"\bCasualty\x12\x12\n" +
@@ -3998,11 +4308,12 @@ const file_console_proto_rawDesc = "" +
 	"\x0enew_terms_only\x18\b \x01(\bR\fnewTermsOnly\"_\n" +
 	"\x12CellHistoryRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x123\n" +
-	"\x06filter\x18\x02 \x01(\v2\x1b.cellmend.v1.HistoryRequestR\x06filter\"\x81\x01\n" +
+	"\x06filter\x18\x02 \x01(\v2\x1b.cellmend.v1.HistoryRequestR\x06filter\"\xb4\x01\n" +
 	"\aHistory\x12-\n" +
 	"\arepairs\x18\x01 \x03(\v2\x13.cellmend.v1.RepairR\arepairs\x12)\n" +
 	"\x10incomplete_cells\x18\x02 \x03(\tR\x0fincompleteCells\x12\x1c\n" +
-	"\ttruncated\x18\x03 \x01(\bR\ttruncated\":\n" +
+	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x121\n" +
+	"\x15slowest_clock_unix_ns\x18\x04 \x01(\x03R\x12slowestClockUnixNs\":\n" +
 	"\x05Asker\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -4106,7 +4417,7 @@ func file_console_proto_rawDescGZIP() []byte {
 }
 
 var file_console_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_console_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_console_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_console_proto_goTypes = []any{
 	(Condition)(0),             // 0: cellmend.v1.Condition
 	(Health)(0),                // 1: cellmend.v1.Health
@@ -4120,129 +4431,138 @@ var file_console_proto_goTypes = []any{
 	(*StoreCut)(nil),           // 9: cellmend.v1.StoreCut
 	(*DigestRequest)(nil),      // 10: cellmend.v1.DigestRequest
 	(*PackedDigest)(nil),       // 11: cellmend.v1.PackedDigest
-	(*OverviewRequest)(nil),    // 12: cellmend.v1.OverviewRequest
-	(*ShardLine)(nil),          // 13: cellmend.v1.ShardLine
-	(*ShardCounts)(nil),        // 14: cellmend.v1.ShardCounts
-	(*AgentLine)(nil),          // 15: cellmend.v1.AgentLine
-	(*CellLine)(nil),           // 16: cellmend.v1.CellLine
-	(*StoreLine)(nil),          // 17: cellmend.v1.StoreLine
-	(*Failovers)(nil),          // 18: cellmend.v1.Failovers
-	(*BuildLine)(nil),          // 19: cellmend.v1.BuildLine
-	(*GroupLine)(nil),          // 20: cellmend.v1.GroupLine
-	(*GroupBackups)(nil),       // 21: cellmend.v1.GroupBackups
-	(*OpenFault)(nil),          // 22: cellmend.v1.OpenFault
-	(*Explanation)(nil),        // 23: cellmend.v1.Explanation
-	(*Overview)(nil),           // 24: cellmend.v1.Overview
-	(*GatewayLine)(nil),        // 25: cellmend.v1.GatewayLine
-	(*ShardRequest)(nil),       // 26: cellmend.v1.ShardRequest
-	(*ShardReport)(nil),        // 27: cellmend.v1.ShardReport
-	(*LossRequest)(nil),        // 28: cellmend.v1.LossRequest
-	(*Casualty)(nil),           // 29: cellmend.v1.Casualty
-	(*Loss)(nil),               // 30: cellmend.v1.Loss
-	(*HistoryRequest)(nil),     // 31: cellmend.v1.HistoryRequest
-	(*CellHistoryRequest)(nil), // 32: cellmend.v1.CellHistoryRequest
-	(*History)(nil),            // 33: cellmend.v1.History
-	(*Asker)(nil),              // 34: cellmend.v1.Asker
-	(*SwitchoverRequest)(nil),  // 35: cellmend.v1.SwitchoverRequest
-	(*Waiver)(nil),             // 36: cellmend.v1.Waiver
-	(*FailoverRequest)(nil),    // 37: cellmend.v1.FailoverRequest
-	(*ReplaceRequest)(nil),     // 38: cellmend.v1.ReplaceRequest
-	(*HoldRequest)(nil),        // 39: cellmend.v1.HoldRequest
-	(*ObeyRequest)(nil),        // 40: cellmend.v1.ObeyRequest
-	(*HoldOverRequest)(nil),    // 41: cellmend.v1.HoldOverRequest
-	(*HoldOver)(nil),           // 42: cellmend.v1.HoldOver
-	(*HoldOutcome)(nil),        // 43: cellmend.v1.HoldOutcome
-	(*DrainRequest)(nil),       // 44: cellmend.v1.DrainRequest
-	(*Drain)(nil),              // 45: cellmend.v1.Drain
-	(*Notice)(nil),             // 46: cellmend.v1.Notice
-	(*NoteRequest)(nil),        // 47: cellmend.v1.NoteRequest
-	nil,                        // 48: cellmend.v1.Digest.StoreMembersEntry
-	(*Status)(nil),             // 49: cellmend.v1.Status
-	(*Declared)(nil),           // 50: cellmend.v1.Declared
-	(*Backups)(nil),            // 51: cellmend.v1.Backups
-	(*StoreHealth)(nil),        // 52: cellmend.v1.StoreHealth
-	(*Fault)(nil),              // 53: cellmend.v1.Fault
-	(*Sighting)(nil),           // 54: cellmend.v1.Sighting
-	(*Host)(nil),               // 55: cellmend.v1.Host
-	(*Machine)(nil),            // 56: cellmend.v1.Machine
-	(*Hold)(nil),               // 57: cellmend.v1.Hold
-	(Mode)(0),                  // 58: cellmend.v1.Mode
-	(*Policy)(nil),             // 59: cellmend.v1.Policy
-	(*Inspection)(nil),         // 60: cellmend.v1.Inspection
-	(*Repair)(nil),             // 61: cellmend.v1.Repair
-	(*Position)(nil),           // 62: cellmend.v1.Position
-	(*Member)(nil),             // 63: cellmend.v1.Member
-	(HoldKind)(0),              // 64: cellmend.v1.HoldKind
+	(*GatewayNews)(nil),        // 12: cellmend.v1.GatewayNews
+	(*StoredGateways)(nil),     // 13: cellmend.v1.StoredGateways
+	(*OverviewRequest)(nil),    // 14: cellmend.v1.OverviewRequest
+	(*ShardLine)(nil),          // 15: cellmend.v1.ShardLine
+	(*ShardCounts)(nil),        // 16: cellmend.v1.ShardCounts
+	(*AgentLine)(nil),          // 17: cellmend.v1.AgentLine
+	(*CellLine)(nil),           // 18: cellmend.v1.CellLine
+	(*StoreLine)(nil),          // 19: cellmend.v1.StoreLine
+	(*Failovers)(nil),          // 20: cellmend.v1.Failovers
+	(*BuildLine)(nil),          // 21: cellmend.v1.BuildLine
+	(*GroupLine)(nil),          // 22: cellmend.v1.GroupLine
+	(*GroupBackups)(nil),       // 23: cellmend.v1.GroupBackups
+	(*OpenFault)(nil),          // 24: cellmend.v1.OpenFault
+	(*Explanation)(nil),        // 25: cellmend.v1.Explanation
+	(*Overview)(nil),           // 26: cellmend.v1.Overview
+	(*GatewayLine)(nil),        // 27: cellmend.v1.GatewayLine
+	(*ShardRequest)(nil),       // 28: cellmend.v1.ShardRequest
+	(*ShardReport)(nil),        // 29: cellmend.v1.ShardReport
+	(*ReplicaLine)(nil),        // 30: cellmend.v1.ReplicaLine
+	(*LossRequest)(nil),        // 31: cellmend.v1.LossRequest
+	(*Casualty)(nil),           // 32: cellmend.v1.Casualty
+	(*Loss)(nil),               // 33: cellmend.v1.Loss
+	(*HistoryRequest)(nil),     // 34: cellmend.v1.HistoryRequest
+	(*CellHistoryRequest)(nil), // 35: cellmend.v1.CellHistoryRequest
+	(*History)(nil),            // 36: cellmend.v1.History
+	(*Asker)(nil),              // 37: cellmend.v1.Asker
+	(*SwitchoverRequest)(nil),  // 38: cellmend.v1.SwitchoverRequest
+	(*Waiver)(nil),             // 39: cellmend.v1.Waiver
+	(*FailoverRequest)(nil),    // 40: cellmend.v1.FailoverRequest
+	(*ReplaceRequest)(nil),     // 41: cellmend.v1.ReplaceRequest
+	(*HoldRequest)(nil),        // 42: cellmend.v1.HoldRequest
+	(*ObeyRequest)(nil),        // 43: cellmend.v1.ObeyRequest
+	(*HoldOverRequest)(nil),    // 44: cellmend.v1.HoldOverRequest
+	(*HoldOver)(nil),           // 45: cellmend.v1.HoldOver
+	(*HoldOutcome)(nil),        // 46: cellmend.v1.HoldOutcome
+	(*DrainRequest)(nil),       // 47: cellmend.v1.DrainRequest
+	(*Drain)(nil),              // 48: cellmend.v1.Drain
+	(*Notice)(nil),             // 49: cellmend.v1.Notice
+	(*NoteRequest)(nil),        // 50: cellmend.v1.NoteRequest
+	nil,                        // 51: cellmend.v1.Digest.StoreMembersEntry
+	(*Status)(nil),             // 52: cellmend.v1.Status
+	(*Declared)(nil),           // 53: cellmend.v1.Declared
+	(*Backups)(nil),            // 54: cellmend.v1.Backups
+	(*StoreHealth)(nil),        // 55: cellmend.v1.StoreHealth
+	(*Fault)(nil),              // 56: cellmend.v1.Fault
+	(*Sighting)(nil),           // 57: cellmend.v1.Sighting
+	(*Host)(nil),               // 58: cellmend.v1.Host
+	(*Machine)(nil),            // 59: cellmend.v1.Machine
+	(*Hold)(nil),               // 60: cellmend.v1.Hold
+	(*GatewayBeat)(nil),        // 61: cellmend.v1.GatewayBeat
+	(Mode)(0),                  // 62: cellmend.v1.Mode
+	(*Policy)(nil),             // 63: cellmend.v1.Policy
+	(*Inspection)(nil),         // 64: cellmend.v1.Inspection
+	(*Repair)(nil),             // 65: cellmend.v1.Repair
+	(*Position)(nil),           // 66: cellmend.v1.Position
+	(*Member)(nil),             // 67: cellmend.v1.Member
+	(HoldKind)(0),              // 68: cellmend.v1.HoldKind
 }
 var file_console_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Glance.condition:type_name -> cellmend.v1.Condition
-	49, // 1: cellmend.v1.Glance.status:type_name -> cellmend.v1.Status
-	50, // 2: cellmend.v1.Glance.declared:type_name -> cellmend.v1.Declared
-	51, // 3: cellmend.v1.Glance.backups:type_name -> cellmend.v1.Backups
+	52, // 1: cellmend.v1.Glance.status:type_name -> cellmend.v1.Status
+	53, // 2: cellmend.v1.Glance.declared:type_name -> cellmend.v1.Declared
+	54, // 3: cellmend.v1.Glance.backups:type_name -> cellmend.v1.Backups
 	7,  // 4: cellmend.v1.Glance.far_lag:type_name -> cellmend.v1.FarLag
-	52, // 5: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
-	52, // 6: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
+	55, // 5: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
+	55, // 6: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
 	6,  // 7: cellmend.v1.Digest.replicas:type_name -> cellmend.v1.Glance
-	53, // 8: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
-	54, // 9: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
-	55, // 10: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
-	48, // 11: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
+	56, // 8: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
+	57, // 9: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
+	58, // 10: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
+	51, // 11: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
 	9,  // 12: cellmend.v1.Digest.store_cuts:type_name -> cellmend.v1.StoreCut
-	56, // 13: cellmend.v1.Digest.machines:type_name -> cellmend.v1.Machine
-	57, // 14: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
-	1,  // 15: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
-	15, // 16: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
-	7,  // 17: cellmend.v1.CellLine.far_lag:type_name -> cellmend.v1.FarLag
-	56, // 18: cellmend.v1.CellLine.machines:type_name -> cellmend.v1.Machine
-	2,  // 19: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
-	3,  // 20: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
-	58, // 21: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
-	59, // 22: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
-	21, // 23: cellmend.v1.GroupLine.backups:type_name -> cellmend.v1.GroupBackups
-	53, // 24: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
-	23, // 25: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
-	14, // 26: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
-	16, // 27: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
-	17, // 28: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
-	20, // 29: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
-	22, // 30: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
-	57, // 31: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
-	13, // 32: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
-	18, // 33: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
-	19, // 34: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
-	25, // 35: cellmend.v1.Overview.gateways:type_name -> cellmend.v1.GatewayLine
-	2,  // 36: cellmend.v1.GatewayLine.reach:type_name -> cellmend.v1.Reach
-	1,  // 37: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
-	60, // 38: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
-	22, // 39: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
-	57, // 40: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
-	52, // 41: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
-	6,  // 42: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
-	29, // 43: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
-	29, // 44: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
-	29, // 45: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
-	29, // 46: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
-	31, // 47: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
-	61, // 48: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
-	34, // 49: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
-	62, // 50: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
-	63, // 51: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
-	34, // 52: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
-	36, // 53: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
-	34, // 54: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
-	34, // 55: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
-	64, // 56: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
-	57, // 57: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
-	57, // 58: cellmend.v1.HoldOverRequest.hold:type_name -> cellmend.v1.Hold
-	57, // 59: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
-	22, // 60: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
-	61, // 61: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
-	34, // 62: cellmend.v1.NoteRequest.asker:type_name -> cellmend.v1.Asker
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	59, // 13: cellmend.v1.Digest.machines:type_name -> cellmend.v1.Machine
+	60, // 14: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
+	12, // 15: cellmend.v1.PackedDigest.gateways:type_name -> cellmend.v1.GatewayNews
+	61, // 16: cellmend.v1.GatewayNews.beat:type_name -> cellmend.v1.GatewayBeat
+	12, // 17: cellmend.v1.StoredGateways.gateways:type_name -> cellmend.v1.GatewayNews
+	1,  // 18: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
+	17, // 19: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
+	7,  // 20: cellmend.v1.CellLine.far_lag:type_name -> cellmend.v1.FarLag
+	59, // 21: cellmend.v1.CellLine.machines:type_name -> cellmend.v1.Machine
+	2,  // 22: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
+	3,  // 23: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
+	62, // 24: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
+	63, // 25: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
+	23, // 26: cellmend.v1.GroupLine.backups:type_name -> cellmend.v1.GroupBackups
+	56, // 27: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
+	25, // 28: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
+	16, // 29: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
+	18, // 30: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
+	19, // 31: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
+	22, // 32: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
+	24, // 33: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
+	60, // 34: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
+	15, // 35: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
+	20, // 36: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
+	21, // 37: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
+	27, // 38: cellmend.v1.Overview.gateways:type_name -> cellmend.v1.GatewayLine
+	2,  // 39: cellmend.v1.GatewayLine.reach:type_name -> cellmend.v1.Reach
+	1,  // 40: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
+	64, // 41: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
+	24, // 42: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
+	60, // 43: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
+	55, // 44: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
+	6,  // 45: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
+	30, // 46: cellmend.v1.ShardReport.replicas:type_name -> cellmend.v1.ReplicaLine
+	7,  // 47: cellmend.v1.ReplicaLine.far_lag:type_name -> cellmend.v1.FarLag
+	32, // 48: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
+	32, // 49: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
+	32, // 50: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
+	32, // 51: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
+	34, // 52: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
+	65, // 53: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
+	37, // 54: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
+	66, // 55: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
+	67, // 56: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
+	37, // 57: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
+	39, // 58: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
+	37, // 59: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
+	37, // 60: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
+	68, // 61: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
+	60, // 62: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
+	60, // 63: cellmend.v1.HoldOverRequest.hold:type_name -> cellmend.v1.Hold
+	60, // 64: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
+	24, // 65: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
+	65, // 66: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
+	37, // 67: cellmend.v1.NoteRequest.asker:type_name -> cellmend.v1.Asker
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_console_proto_init() }
@@ -4256,15 +4576,16 @@ func file_console_proto_init() {
 	file_fleet_proto_init()
 	file_machine_proto_init()
 	file_replica_proto_init()
+	file_route_proto_init()
 	file_shard_proto_init()
-	file_console_proto_msgTypes[35].OneofWrappers = []any{}
+	file_console_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_console_proto_rawDesc), len(file_console_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   45,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

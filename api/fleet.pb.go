@@ -209,8 +209,12 @@ type Spec struct {
 	HostsChecked bool `protobuf:"varint,50,opt,name=hosts_checked,json=hostsChecked,proto3" json:"hosts_checked,omitempty"`
 	// The SCRAM verifier of the fleet's password, with this shard's own salt. It is needed only until the shard has a record.
 	FirstVerifier string `protobuf:"bytes,85,opt,name=first_verifier,json=firstVerifier,proto3" json:"first_verifier,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The replicas that left the cohort before the shard had a record. Any may have adopted data, so the first term change asks them.
+	Outsiders []*Member `protobuf:"bytes,86,rep,name=outsiders,proto3" json:"outsiders,omitempty"`
+	// The latest observers that an apply has retired, oldest first.
+	RetiredObservers []*RetiredObserver `protobuf:"bytes,90,rep,name=retired_observers,json=retiredObservers,proto3" json:"retired_observers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -381,6 +385,20 @@ func (x *Spec) GetFirstVerifier() string {
 		return x.FirstVerifier
 	}
 	return ""
+}
+
+func (x *Spec) GetOutsiders() []*Member {
+	if x != nil {
+		return x.Outsiders
+	}
+	return nil
+}
+
+func (x *Spec) GetRetiredObservers() []*RetiredObserver {
+	if x != nil {
+		return x.RetiredObservers
+	}
+	return nil
 }
 
 // Registration is a replica as its host lists it in the cell store.
@@ -1152,7 +1170,7 @@ var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\vfleet.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\x1a\fsigned.proto\"\xcf\x05\n" +
+	"\vfleet.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\x1a\fsigned.proto\"\xcd\x06\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1a\n" +
@@ -1176,7 +1194,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05trial\x18\x1f \x01(\v2\x18.cellmend.v1.DeclarationR\x05trial\x12\x1b\n" +
 	"\torigin_id\x18( \x01(\x06R\boriginId\x12#\n" +
 	"\rhosts_checked\x182 \x01(\bR\fhostsChecked\x12%\n" +
-	"\x0efirst_verifier\x18U \x01(\tR\rfirstVerifier\"\x92\x02\n" +
+	"\x0efirst_verifier\x18U \x01(\tR\rfirstVerifier\x121\n" +
+	"\toutsiders\x18V \x03(\v2\x13.cellmend.v1.MemberR\toutsiders\x12I\n" +
+	"\x11retired_observers\x18Z \x03(\v2\x1c.cellmend.v1.RetiredObserverR\x10retiredObservers\"\x92\x02\n" +
 	"\fRegistration\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x16\n" +
@@ -1287,8 +1307,9 @@ var file_fleet_proto_goTypes = []any{
 	(*Member)(nil),               // 12: cellmend.v1.Member
 	(*Policy)(nil),               // 13: cellmend.v1.Policy
 	(*Declaration)(nil),          // 14: cellmend.v1.Declaration
-	(*Signed)(nil),               // 15: cellmend.v1.Signed
-	(*Token)(nil),                // 16: cellmend.v1.Token
+	(*RetiredObserver)(nil),      // 15: cellmend.v1.RetiredObserver
+	(*Signed)(nil),               // 16: cellmend.v1.Signed
+	(*Token)(nil),                // 17: cellmend.v1.Token
 }
 var file_fleet_proto_depIdxs = []int32{
 	12, // 0: cellmend.v1.Spec.cohort:type_name -> cellmend.v1.Member
@@ -1296,19 +1317,21 @@ var file_fleet_proto_depIdxs = []int32{
 	0,  // 2: cellmend.v1.Spec.mode:type_name -> cellmend.v1.Mode
 	14, // 3: cellmend.v1.Spec.declaration:type_name -> cellmend.v1.Declaration
 	14, // 4: cellmend.v1.Spec.trial:type_name -> cellmend.v1.Declaration
-	12, // 5: cellmend.v1.Registration.member:type_name -> cellmend.v1.Member
-	15, // 6: cellmend.v1.Registration.placement:type_name -> cellmend.v1.Signed
-	4,  // 7: cellmend.v1.ReplicaPlacement.replica:type_name -> cellmend.v1.Registration
-	15, // 8: cellmend.v1.ShowPlacementRequest.placement:type_name -> cellmend.v1.Signed
-	1,  // 9: cellmend.v1.Hold.kind:type_name -> cellmend.v1.HoldKind
-	2,  // 10: cellmend.v1.Repair.scope:type_name -> cellmend.v1.Scope
-	16, // 11: cellmend.v1.Repair.token:type_name -> cellmend.v1.Token
-	10, // 12: cellmend.v1.Repair.steps:type_name -> cellmend.v1.Step
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 5: cellmend.v1.Spec.outsiders:type_name -> cellmend.v1.Member
+	15, // 6: cellmend.v1.Spec.retired_observers:type_name -> cellmend.v1.RetiredObserver
+	12, // 7: cellmend.v1.Registration.member:type_name -> cellmend.v1.Member
+	16, // 8: cellmend.v1.Registration.placement:type_name -> cellmend.v1.Signed
+	4,  // 9: cellmend.v1.ReplicaPlacement.replica:type_name -> cellmend.v1.Registration
+	16, // 10: cellmend.v1.ShowPlacementRequest.placement:type_name -> cellmend.v1.Signed
+	1,  // 11: cellmend.v1.Hold.kind:type_name -> cellmend.v1.HoldKind
+	2,  // 12: cellmend.v1.Repair.scope:type_name -> cellmend.v1.Scope
+	17, // 13: cellmend.v1.Repair.token:type_name -> cellmend.v1.Token
+	10, // 14: cellmend.v1.Repair.steps:type_name -> cellmend.v1.Step
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }

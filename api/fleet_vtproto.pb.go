@@ -59,6 +59,20 @@ func (m *Spec) CloneVT() *Spec {
 		copy(tmpContainer, rhs)
 		r.NeverPromote = tmpContainer
 	}
+	if rhs := m.Outsiders; rhs != nil {
+		tmpContainer := make([]*Member, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Outsiders = tmpContainer
+	}
+	if rhs := m.RetiredObservers; rhs != nil {
+		tmpContainer := make([]*RetiredObserver, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RetiredObservers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -354,6 +368,40 @@ func (this *Spec) EqualVT(that *Spec) bool {
 	}
 	if this.FirstVerifier != that.FirstVerifier {
 		return false
+	}
+	if len(this.Outsiders) != len(that.Outsiders) {
+		return false
+	}
+	for i, vx := range this.Outsiders {
+		vy := that.Outsiders[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Member{}
+			}
+			if q == nil {
+				q = &Member{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.RetiredObservers) != len(that.RetiredObservers) {
+		return false
+	}
+	for i, vx := range this.RetiredObservers {
+		vy := that.RetiredObservers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RetiredObserver{}
+			}
+			if q == nil {
+				q = &RetiredObserver{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -707,6 +755,34 @@ func (m *Spec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RetiredObservers) > 0 {
+		for iNdEx := len(m.RetiredObservers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RetiredObservers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
+	if len(m.Outsiders) > 0 {
+		for iNdEx := len(m.Outsiders) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Outsiders[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if len(m.FirstVerifier) > 0 {
 		i -= len(m.FirstVerifier)
@@ -1620,6 +1696,18 @@ func (m *Spec) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Outsiders) > 0 {
+		for _, e := range m.Outsiders {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RetiredObservers) > 0 {
+		for _, e := range m.RetiredObservers {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2464,6 +2552,74 @@ func (m *Spec) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.FirstVerifier = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 86:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outsiders", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Outsiders = append(m.Outsiders, &Member{})
+			if err := m.Outsiders[len(m.Outsiders)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredObservers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RetiredObservers = append(m.RetiredObservers, &RetiredObserver{})
+			if err := m.RetiredObservers[len(m.RetiredObservers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

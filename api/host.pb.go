@@ -252,8 +252,10 @@ func (x *WithdrawRequest) GetOriginId() uint64 {
 
 // ProcessRequest is answered with a Process.
 type ProcessRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	// The host is also to look for adopted data.
+	WantsAdoption bool `protobuf:"varint,3,opt,name=wants_adoption,json=wantsAdoption,proto3" json:"wants_adoption,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +297,13 @@ func (x *ProcessRequest) GetTarget() *Identity {
 	return nil
 }
 
+func (x *ProcessRequest) GetWantsAdoption() bool {
+	if x != nil {
+		return x.WantsAdoption
+	}
+	return false
+}
+
 // Process is what a host knows of one of its replicas.
 type Process struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -314,7 +323,9 @@ type Process struct {
 	// What the kernel has counted for it, if it is running. Only a ProcessRequest is told.
 	ProcessorUse *ProcessorUse `protobuf:"bytes,7,opt,name=processor_use,json=processorUse,proto3" json:"processor_use,omitempty"`
 	// A start of it is in the host's queue, or under way. In the answer to a StartRequest, it says that nothing has been changed yet.
-	Queued        bool `protobuf:"varint,10,opt,name=queued,proto3" json:"queued,omitempty"`
+	Queued bool `protobuf:"varint,10,opt,name=queued,proto3" json:"queued,omitempty"`
+	// The directory in which `adopt` has left data or its plan for the replica, if there is one and the request wants it.
+	Adoption      string `protobuf:"bytes,11,opt,name=adoption,proto3" json:"adoption,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +414,13 @@ func (x *Process) GetQueued() bool {
 		return x.Queued
 	}
 	return false
+}
+
+func (x *Process) GetAdoption() string {
+	if x != nil {
+		return x.Adoption
+	}
+	return ""
 }
 
 // ProcessorUse tells a process that waits for a processor from one that hangs.
@@ -749,9 +767,10 @@ const file_host_proto_rawDesc = "" +
 	"\tplacement\x18\x02 \x01(\v2\x13.cellmend.v1.SignedR\tplacement\"]\n" +
 	"\x0fWithdrawRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x1b\n" +
-	"\torigin_id\x18\x02 \x01(\x06R\boriginId\"E\n" +
+	"\torigin_id\x18\x02 \x01(\x06R\boriginId\"l\n" +
 	"\x0eProcessRequest\x12-\n" +
-	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06targetJ\x04\b\x02\x10\x03\"\x98\x02\n" +
+	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12%\n" +
+	"\x0ewants_adoption\x18\x03 \x01(\bR\rwantsAdoptionJ\x04\b\x02\x10\x03\"\xb4\x02\n" +
 	"\aProcess\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\bR\arunning\x12.\n" +
 	"\apromise\x18\x02 \x01(\v2\x14.cellmend.v1.PromiseR\apromise\x12\x1b\n" +
@@ -761,7 +780,8 @@ const file_host_proto_rawDesc = "" +
 	"\x04exit\x18\x06 \x01(\tR\x04exit\x12>\n" +
 	"\rprocessor_use\x18\a \x01(\v2\x19.cellmend.v1.ProcessorUseR\fprocessorUse\x12\x16\n" +
 	"\x06queued\x18\n" +
-	" \x01(\bR\x06queuedJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	" \x01(\bR\x06queued\x12\x1a\n" +
+	"\badoption\x18\v \x01(\tR\badoptionJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\x84\x01\n" +
 	"\fProcessorUse\x12\x1b\n" +
 	"\tran_nanos\x18\x01 \x01(\x04R\branNanos\x12!\n" +

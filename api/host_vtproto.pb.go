@@ -82,6 +82,7 @@ func (m *ProcessRequest) CloneVT() *ProcessRequest {
 	}
 	r := new(ProcessRequest)
 	r.Target = m.Target.CloneVT()
+	r.WantsAdoption = m.WantsAdoption
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -106,6 +107,7 @@ func (m *Process) CloneVT() *Process {
 	r.Exit = m.Exit
 	r.ProcessorUse = m.ProcessorUse.CloneVT()
 	r.Queued = m.Queued
+	r.Adoption = m.Adoption
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -294,6 +296,9 @@ func (this *ProcessRequest) EqualVT(that *ProcessRequest) bool {
 	if !this.Target.EqualVT(that.Target) {
 		return false
 	}
+	if this.WantsAdoption != that.WantsAdoption {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -332,6 +337,9 @@ func (this *Process) EqualVT(that *Process) bool {
 		return false
 	}
 	if this.Queued != that.Queued {
+		return false
+	}
+	if this.Adoption != that.Adoption {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -669,6 +677,16 @@ func (m *ProcessRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WantsAdoption {
+		i--
+		if m.WantsAdoption {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Target != nil {
 		size, err := m.Target.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -711,6 +729,13 @@ func (m *Process) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Adoption) > 0 {
+		i -= len(m.Adoption)
+		copy(dAtA[i:], m.Adoption)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Adoption)))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.Queued {
 		i--
@@ -1140,6 +1165,9 @@ func (m *ProcessRequest) SizeVT() (n int) {
 		l = m.Target.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WantsAdoption {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1177,6 +1205,10 @@ func (m *Process) SizeVT() (n int) {
 	}
 	if m.Queued {
 		n += 2
+	}
+	l = len(m.Adoption)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1726,6 +1758,26 @@ func (m *ProcessRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantsAdoption", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WantsAdoption = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1991,6 +2043,38 @@ func (m *Process) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Queued = bool(v != 0)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Adoption", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Adoption = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -449,9 +449,13 @@ type Vitals struct {
 	// How long ago its log was last known to have every acknowledged write, or 0 if this run has never known that.
 	CompleteMicros uint64 `protobuf:"varint,70,opt,name=complete_micros,json=completeMicros,proto3" json:"complete_micros,omitempty"`
 	// This run has never been level with a primary that had a write quorum, so lag_micros is only the least that it can be.
-	LagUnknown    bool `protobuf:"varint,71,opt,name=lag_unknown,json=lagUnknown,proto3" json:"lag_unknown,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LagUnknown bool `protobuf:"varint,71,opt,name=lag_unknown,json=lagUnknown,proto3" json:"lag_unknown,omitempty"`
+	// How long ago a follower last heard from its primary, or a primary from a whole write quorum.
+	UnheardMs uint32 `protobuf:"varint,72,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"`
+	// How long ago it was given its record, or 0 if that was before this run. No wall clock goes into it.
+	RecordAgeMicros uint64 `protobuf:"varint,90,opt,name=record_age_micros,json=recordAgeMicros,proto3" json:"record_age_micros,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Vitals) Reset() {
@@ -573,6 +577,20 @@ func (x *Vitals) GetLagUnknown() bool {
 		return x.LagUnknown
 	}
 	return false
+}
+
+func (x *Vitals) GetUnheardMs() uint32 {
+	if x != nil {
+		return x.UnheardMs
+	}
+	return 0
+}
+
+func (x *Vitals) GetRecordAgeMicros() uint64 {
+	if x != nil {
+		return x.RecordAgeMicros
+	}
+	return 0
 }
 
 // Follower is a replica as the primary that it follows sees it.
@@ -2380,7 +2398,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x04Link\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12*\n" +
 	"\x11round_trip_micros\x18\x02 \x01(\rR\x0froundTripMicros\x12\x1b\n" +
-	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\xc5\x03\n" +
+	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\x90\x04\n" +
 	"\x06Vitals\x12\x1f\n" +
 	"\vsync_micros\x18\x01 \x01(\rR\n" +
 	"syncMicros\x12#\n" +
@@ -2397,7 +2415,10 @@ const file_replica_proto_rawDesc = "" +
 	"\x17quiet_round_trip_micros\x185 \x01(\rR\x14quietRoundTripMicros\x12'\n" +
 	"\x0fcomplete_micros\x18F \x01(\x04R\x0ecompleteMicros\x12\x1f\n" +
 	"\vlag_unknown\x18G \x01(\bR\n" +
-	"lagUnknown\"M\n" +
+	"lagUnknown\x12\x1d\n" +
+	"\n" +
+	"unheard_ms\x18H \x01(\rR\tunheardMs\x12*\n" +
+	"\x11record_age_micros\x18Z \x01(\x04R\x0frecordAgeMicros\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfe\x14\n" +

@@ -82,6 +82,8 @@ func (m *Vitals) CloneVT() *Vitals {
 	r.QuietRoundTripMicros = m.QuietRoundTripMicros
 	r.CompleteMicros = m.CompleteMicros
 	r.LagUnknown = m.LagUnknown
+	r.UnheardMs = m.UnheardMs
+	r.RecordAgeMicros = m.RecordAgeMicros
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -641,6 +643,12 @@ func (this *Vitals) EqualVT(that *Vitals) bool {
 		return false
 	}
 	if this.LagUnknown != that.LagUnknown {
+		return false
+	}
+	if this.UnheardMs != that.UnheardMs {
+		return false
+	}
+	if this.RecordAgeMicros != that.RecordAgeMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1571,6 +1579,20 @@ func (m *Vitals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecordAgeMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordAgeMicros))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.UnheardMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnheardMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.LagUnknown {
 		i--
@@ -3536,6 +3558,12 @@ func (m *Vitals) SizeVT() (n int) {
 	if m.LagUnknown {
 		n += 3
 	}
+	if m.UnheardMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnheardMs))
+	}
+	if m.RecordAgeMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecordAgeMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4814,6 +4842,44 @@ func (m *Vitals) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LagUnknown = bool(v != 0)
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnheardMs", wireType)
+			}
+			m.UnheardMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnheardMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordAgeMicros", wireType)
+			}
+			m.RecordAgeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordAgeMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

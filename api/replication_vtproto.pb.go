@@ -192,6 +192,7 @@ func (m *FetchRequest) CloneVT() *FetchRequest {
 	r.RecalledBench = m.RecalledBench
 	r.Unapplied = m.Unapplied
 	r.RoomUntil = m.RoomUntil
+	r.Capacity = m.Capacity
 	r.Continues = m.Continues
 	r.Depth = m.Depth
 	r.Feeding = m.Feeding.CloneVT()
@@ -802,6 +803,9 @@ func (this *FetchRequest) EqualVT(that *FetchRequest) bool {
 		return false
 	}
 	if this.RoomUntil != that.RoomUntil {
+		return false
+	}
+	if this.Capacity != that.Capacity {
 		return false
 	}
 	if this.Continues != that.Continues {
@@ -1792,6 +1796,13 @@ func (m *FetchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.Capacity != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Capacity))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.RoomUntil != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoomUntil))
@@ -3222,6 +3233,9 @@ func (m *FetchRequest) SizeVT() (n int) {
 	}
 	if m.RoomUntil != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoomUntil))
+	}
+	if m.Capacity != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Capacity))
 	}
 	if m.Continues != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Continues))
@@ -5204,6 +5218,25 @@ func (m *FetchRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RoomUntil |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Capacity", wireType)
+			}
+			m.Capacity = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Capacity |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -645,9 +645,13 @@ type Record struct {
 	// The shard's restores, promotions and waivers, oldest first. Read them through package shard.
 	Breaks []*Break `protobuf:"bytes,73,rep,name=breaks,proto3" json:"breaks,omitempty"`
 	// The replica with an adopted primary's data, if no replica is known to have led yet. No other leads before it has.
-	Founder       string `protobuf:"bytes,72,opt,name=founder,proto3" json:"founder,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Founder string `protobuf:"bytes,72,opt,name=founder,proto3" json:"founder,omitempty"`
+	// The terms of which the breaks leave out no waiver. Read it through package shard.
+	Watched *Watched `protobuf:"bytes,74,opt,name=watched,proto3" json:"watched,omitempty"`
+	// Each record inherits them, or takes them from the spec.
+	RetiredObservers []*RetiredObserver `protobuf:"bytes,90,rep,name=retired_observers,json=retiredObservers,proto3" json:"retired_observers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -813,6 +817,135 @@ func (x *Record) GetFounder() string {
 	return ""
 }
 
+func (x *Record) GetWatched() *Watched {
+	if x != nil {
+		return x.Watched
+	}
+	return nil
+}
+
+func (x *Record) GetRetiredObservers() []*RetiredObserver {
+	if x != nil {
+		return x.RetiredObservers
+	}
+	return nil
+}
+
+// Watched is a run of terms that were all committed by agents which keep it. An older agent passes it on unchanged.
+type Watched struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last  uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// When the first was committed, by its agent's clock.
+	FirstUnixMs   int64 `protobuf:"varint,3,opt,name=first_unix_ms,json=firstUnixMs,proto3" json:"first_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watched) Reset() {
+	*x = Watched{}
+	mi := &file_shard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watched) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watched) ProtoMessage() {}
+
+func (x *Watched) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watched.ProtoReflect.Descriptor instead.
+func (*Watched) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Watched) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Watched) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Watched) GetFirstUnixMs() int64 {
+	if x != nil {
+		return x.FirstUnixMs
+	}
+	return 0
+}
+
+// RetiredObserver voids a replica's placements for earlier generations, once the shard's record has this one.
+type RetiredObserver struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetiredObserver) Reset() {
+	*x = RetiredObserver{}
+	mi := &file_shard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetiredObserver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetiredObserver) ProtoMessage() {}
+
+func (x *RetiredObserver) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetiredObserver.ProtoReflect.Descriptor instead.
+func (*RetiredObserver) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RetiredObserver) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RetiredObserver) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // Site is the region that an operator has promoted. Its replicas are the whole cohort.
 type Site struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -826,7 +959,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +971,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +984,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Site) GetRegion() *Region {
@@ -888,7 +1021,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +1033,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1046,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{8}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -947,7 +1080,7 @@ type Break struct {
 
 func (x *Break) Reset() {
 	*x = Break{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1092,7 @@ func (x *Break) String() string {
 func (*Break) ProtoMessage() {}
 
 func (x *Break) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1105,7 @@ func (x *Break) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Break.ProtoReflect.Descriptor instead.
 func (*Break) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Break) GetTerm() uint64 {
@@ -1021,7 +1154,7 @@ type Heir struct {
 
 func (x *Heir) Reset() {
 	*x = Heir{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1166,7 @@ func (x *Heir) String() string {
 func (*Heir) ProtoMessage() {}
 
 func (x *Heir) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1179,7 @@ func (x *Heir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heir.ProtoReflect.Descriptor instead.
 func (*Heir) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Heir) GetReplica() string {
@@ -1076,7 +1209,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1221,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1234,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Token) GetTerm() uint64 {
@@ -1136,7 +1269,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1281,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1294,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -1195,7 +1328,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1340,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1353,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Change) GetTarget() *Identity {
@@ -1272,7 +1405,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1417,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1430,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Promise) GetIdentity() *Identity {
@@ -1339,7 +1472,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1484,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1497,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Refusal) GetCode() Code {
@@ -1390,7 +1523,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1535,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1548,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 var File_shard_proto protoreflect.FileDescriptor
@@ -1454,7 +1587,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12\x16\n" +
 	"\x06engine\x18\x04 \x01(\tR\x06engine\x12\x12\n" +
 	"\x04slot\x18\x05 \x01(\rR\x04slot\x12\x14\n" +
-	"\x05slots\x18\x06 \x01(\rR\x05slots\"\x92\x05\n" +
+	"\x05slots\x18\x06 \x01(\rR\x05slots\"\x8d\x06\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -1477,7 +1610,18 @@ const file_shard_proto_rawDesc = "" +
 	"\x04site\x182 \x01(\v2\x11.cellmend.v1.SiteR\x04site\x12'\n" +
 	"\x05forks\x183 \x03(\v2\x11.cellmend.v1.ForkR\x05forks\x12*\n" +
 	"\x06breaks\x18I \x03(\v2\x12.cellmend.v1.BreakR\x06breaks\x12\x18\n" +
-	"\afounder\x18H \x01(\tR\afounderJ\x04\bF\x10G\"\x92\x01\n" +
+	"\afounder\x18H \x01(\tR\afounder\x12.\n" +
+	"\awatched\x18J \x01(\v2\x14.cellmend.v1.WatchedR\awatched\x12I\n" +
+	"\x11retired_observers\x18Z \x03(\v2\x1c.cellmend.v1.RetiredObserverR\x10retiredObserversJ\x04\bF\x10G\"W\n" +
+	"\aWatched\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\x12\"\n" +
+	"\rfirst_unix_ms\x18\x03 \x01(\x03R\vfirstUnixMs\"A\n" +
+	"\x0fRetiredObserver\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"\x92\x01\n" +
 	"\x04Site\x12+\n" +
 	"\x06region\x18\x01 \x01(\v2\x13.cellmend.v1.RegionR\x06region\x12'\n" +
 	"\x04home\x18\x02 \x03(\v2\x13.cellmend.v1.MemberR\x04home\x124\n" +
@@ -1554,29 +1698,31 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_shard_proto_goTypes = []any{
-	(Durability)(0),     // 0: cellmend.v1.Durability
-	(Reads)(0),          // 1: cellmend.v1.Reads
-	(Code)(0),           // 2: cellmend.v1.Code
-	(*Identity)(nil),    // 3: cellmend.v1.Identity
-	(*Member)(nil),      // 4: cellmend.v1.Member
-	(*Policy)(nil),      // 5: cellmend.v1.Policy
-	(*Region)(nil),      // 6: cellmend.v1.Region
-	(*Boot)(nil),        // 7: cellmend.v1.Boot
-	(*Origin)(nil),      // 8: cellmend.v1.Origin
-	(*Record)(nil),      // 9: cellmend.v1.Record
-	(*Site)(nil),        // 10: cellmend.v1.Site
-	(*Fork)(nil),        // 11: cellmend.v1.Fork
-	(*Break)(nil),       // 12: cellmend.v1.Break
-	(*Heir)(nil),        // 13: cellmend.v1.Heir
-	(*Token)(nil),       // 14: cellmend.v1.Token
-	(*Position)(nil),    // 15: cellmend.v1.Position
-	(*Change)(nil),      // 16: cellmend.v1.Change
-	(*Promise)(nil),     // 17: cellmend.v1.Promise
-	(*Refusal)(nil),     // 18: cellmend.v1.Refusal
-	(*Empty)(nil),       // 19: cellmend.v1.Empty
-	(*Declaration)(nil), // 20: cellmend.v1.Declaration
+	(Durability)(0),         // 0: cellmend.v1.Durability
+	(Reads)(0),              // 1: cellmend.v1.Reads
+	(Code)(0),               // 2: cellmend.v1.Code
+	(*Identity)(nil),        // 3: cellmend.v1.Identity
+	(*Member)(nil),          // 4: cellmend.v1.Member
+	(*Policy)(nil),          // 5: cellmend.v1.Policy
+	(*Region)(nil),          // 6: cellmend.v1.Region
+	(*Boot)(nil),            // 7: cellmend.v1.Boot
+	(*Origin)(nil),          // 8: cellmend.v1.Origin
+	(*Record)(nil),          // 9: cellmend.v1.Record
+	(*Watched)(nil),         // 10: cellmend.v1.Watched
+	(*RetiredObserver)(nil), // 11: cellmend.v1.RetiredObserver
+	(*Site)(nil),            // 12: cellmend.v1.Site
+	(*Fork)(nil),            // 13: cellmend.v1.Fork
+	(*Break)(nil),           // 14: cellmend.v1.Break
+	(*Heir)(nil),            // 15: cellmend.v1.Heir
+	(*Token)(nil),           // 16: cellmend.v1.Token
+	(*Position)(nil),        // 17: cellmend.v1.Position
+	(*Change)(nil),          // 18: cellmend.v1.Change
+	(*Promise)(nil),         // 19: cellmend.v1.Promise
+	(*Refusal)(nil),         // 20: cellmend.v1.Refusal
+	(*Empty)(nil),           // 21: cellmend.v1.Empty
+	(*Declaration)(nil),     // 22: cellmend.v1.Declaration
 }
 var file_shard_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Policy.durability:type_name -> cellmend.v1.Durability
@@ -1586,27 +1732,29 @@ var file_shard_proto_depIdxs = []int32{
 	5,  // 4: cellmend.v1.Record.policy:type_name -> cellmend.v1.Policy
 	7,  // 5: cellmend.v1.Record.synced:type_name -> cellmend.v1.Boot
 	8,  // 6: cellmend.v1.Record.origin:type_name -> cellmend.v1.Origin
-	13, // 7: cellmend.v1.Record.heirs:type_name -> cellmend.v1.Heir
-	10, // 8: cellmend.v1.Record.site:type_name -> cellmend.v1.Site
-	11, // 9: cellmend.v1.Record.forks:type_name -> cellmend.v1.Fork
-	12, // 10: cellmend.v1.Record.breaks:type_name -> cellmend.v1.Break
-	6,  // 11: cellmend.v1.Site.region:type_name -> cellmend.v1.Region
-	4,  // 12: cellmend.v1.Site.home:type_name -> cellmend.v1.Member
-	5,  // 13: cellmend.v1.Site.home_policy:type_name -> cellmend.v1.Policy
-	15, // 14: cellmend.v1.Fork.from:type_name -> cellmend.v1.Position
-	3,  // 15: cellmend.v1.Change.target:type_name -> cellmend.v1.Identity
-	14, // 16: cellmend.v1.Change.token:type_name -> cellmend.v1.Token
-	9,  // 17: cellmend.v1.Change.record:type_name -> cellmend.v1.Record
-	20, // 18: cellmend.v1.Change.declaration:type_name -> cellmend.v1.Declaration
-	3,  // 19: cellmend.v1.Promise.identity:type_name -> cellmend.v1.Identity
-	14, // 20: cellmend.v1.Promise.token:type_name -> cellmend.v1.Token
-	9,  // 21: cellmend.v1.Promise.record:type_name -> cellmend.v1.Record
-	2,  // 22: cellmend.v1.Refusal.code:type_name -> cellmend.v1.Code
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	15, // 7: cellmend.v1.Record.heirs:type_name -> cellmend.v1.Heir
+	12, // 8: cellmend.v1.Record.site:type_name -> cellmend.v1.Site
+	13, // 9: cellmend.v1.Record.forks:type_name -> cellmend.v1.Fork
+	14, // 10: cellmend.v1.Record.breaks:type_name -> cellmend.v1.Break
+	10, // 11: cellmend.v1.Record.watched:type_name -> cellmend.v1.Watched
+	11, // 12: cellmend.v1.Record.retired_observers:type_name -> cellmend.v1.RetiredObserver
+	6,  // 13: cellmend.v1.Site.region:type_name -> cellmend.v1.Region
+	4,  // 14: cellmend.v1.Site.home:type_name -> cellmend.v1.Member
+	5,  // 15: cellmend.v1.Site.home_policy:type_name -> cellmend.v1.Policy
+	17, // 16: cellmend.v1.Fork.from:type_name -> cellmend.v1.Position
+	3,  // 17: cellmend.v1.Change.target:type_name -> cellmend.v1.Identity
+	16, // 18: cellmend.v1.Change.token:type_name -> cellmend.v1.Token
+	9,  // 19: cellmend.v1.Change.record:type_name -> cellmend.v1.Record
+	22, // 20: cellmend.v1.Change.declaration:type_name -> cellmend.v1.Declaration
+	3,  // 21: cellmend.v1.Promise.identity:type_name -> cellmend.v1.Identity
+	16, // 22: cellmend.v1.Promise.token:type_name -> cellmend.v1.Token
+	9,  // 23: cellmend.v1.Promise.record:type_name -> cellmend.v1.Record
+	2,  // 24: cellmend.v1.Refusal.code:type_name -> cellmend.v1.Code
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -1621,7 +1769,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

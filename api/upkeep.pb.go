@@ -233,7 +233,11 @@ type PlacedReplica struct {
 	// It has a fault that only its replacement cures, so its shard wants a replica in its place.
 	AwaitsReplacement bool `protobuf:"varint,8,opt,name=awaits_replacement,json=awaitsReplacement,proto3" json:"awaits_replacement,omitempty"`
 	// The version of its program, if that is known.
-	Build         string `protobuf:"bytes,9,opt,name=build,proto3" json:"build,omitempty"`
+	Build string `protobuf:"bytes,9,opt,name=build,proto3" json:"build,omitempty"`
+	// It is gone, and its shard has no place for it. It stays listed until its host returns.
+	Replaced bool `protobuf:"varint,10,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// Its shard has a restraint, but that is a hold on another of its replicas, so agents may change this one.
+	Unrestrained  bool `protobuf:"varint,11,opt,name=unrestrained,proto3" json:"unrestrained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +333,20 @@ func (x *PlacedReplica) GetBuild() string {
 		return x.Build
 	}
 	return ""
+}
+
+func (x *PlacedReplica) GetReplaced() bool {
+	if x != nil {
+		return x.Replaced
+	}
+	return false
+}
+
+func (x *PlacedReplica) GetUnrestrained() bool {
+	if x != nil {
+		return x.Unrestrained
+	}
+	return false
 }
 
 // PlacedHost is one host in a Placement.
@@ -683,7 +701,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x1a.cellmend.v1.PlacedReplicaR\breplicas\x12\x1c\n" +
 	"\trestraint\x18\x05 \x01(\tR\trestraint\x12\x18\n" +
 	"\aremoved\x18\x06 \x01(\bR\aremoved\x12\x14\n" +
-	"\x05group\x18, \x01(\tR\x05group\"\x9b\x02\n" +
+	"\x05group\x18, \x01(\tR\x05group\"\xdb\x02\n" +
 	"\rPlacedReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x16\n" +
@@ -694,7 +712,10 @@ const file_upkeep_proto_rawDesc = "" +
 	"\tslow_disk\x18\x06 \x01(\bR\bslowDisk\x121\n" +
 	"\bdeclared\x18\a \x01(\v2\x15.cellmend.v1.DeclaredR\bdeclared\x12-\n" +
 	"\x12awaits_replacement\x18\b \x01(\bR\x11awaitsReplacement\x12\x14\n" +
-	"\x05build\x18\t \x01(\tR\x05build\"\x96\x01\n" +
+	"\x05build\x18\t \x01(\tR\x05build\x12\x1a\n" +
+	"\breplaced\x18\n" +
+	" \x01(\bR\breplaced\x12\"\n" +
+	"\funrestrained\x18\v \x01(\bR\funrestrained\"\x96\x01\n" +
 	"\n" +
 	"PlacedHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

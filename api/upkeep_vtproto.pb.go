@@ -114,6 +114,8 @@ func (m *PlacedReplica) CloneVT() *PlacedReplica {
 	r.Declared = m.Declared.CloneVT()
 	r.AwaitsReplacement = m.AwaitsReplacement
 	r.Build = m.Build
+	r.Replaced = m.Replaced
+	r.Unrestrained = m.Unrestrained
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -380,6 +382,12 @@ func (this *PlacedReplica) EqualVT(that *PlacedReplica) bool {
 		return false
 	}
 	if this.Build != that.Build {
+		return false
+	}
+	if this.Replaced != that.Replaced {
+		return false
+	}
+	if this.Unrestrained != that.Unrestrained {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -744,6 +752,26 @@ func (m *PlacedReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unrestrained {
+		i--
+		if m.Unrestrained {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.Replaced {
+		i--
+		if m.Replaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Build) > 0 {
 		i -= len(m.Build)
@@ -1255,6 +1283,12 @@ func (m *PlacedReplica) SizeVT() (n int) {
 	l = len(m.Build)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Replaced {
+		n += 2
+	}
+	if m.Unrestrained {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2093,6 +2127,46 @@ func (m *PlacedReplica) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Build = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Replaced = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unrestrained", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unrestrained = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,6 +36,9 @@ type finder struct {
 	agent atomic.Int64
 	// told is when an agent last brought every route up to date, or nil.
 	told atomic.Pointer[time.Time]
+	// watchAnswers counts the answers to watches, those with no news too, of agents that are in touch with the global store.
+	// Any other agent may never hear of a failover.
+	watchAnswers atomic.Int64
 	// silentPlaces are for shards whose primary is silent while an agent is being followed, and lostPlaces for all others.
 	silentPlaces, lostPlaces *semaphore.Weighted
 	complaints               complaints

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// followedAgents is how many agents are followed at once, so that one that is frozen or cut off delays no news.
+	// followedAgents is how many agents a Client follows at once, so that one that is frozen or cut off delays no news.
 	followedAgents = 3
 	// followWait is how long an agent holds the question while it has no news.
 	followWait = 2 * time.Second
@@ -27,12 +27,16 @@ func (f *finder) following() bool {
 	return told != nil && time.Since(*told) < 2*followWait
 }
 
-// follow watches the agents until ctx ends. It tells lost of each that stops answering.
+// follow watches a few agents at a time until ctx ends. It tells lost of each that stops answering.
 func (f *finder) follow(ctx context.Context, lost func(agent string, err error)) {
+	f.followAtOnce(ctx, followedAgents, lost)
+}
+
+func (f *finder) followAtOnce(ctx context.Context, watches int, lost func(agent string, err error)) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	agents := f.options.Agents
-	for i, share := range slices.Collect(slices.Chunk(agents, (len(agents)+followedAgents-1)/followedAgents)) {
+	for i, share := range slices.Collect(slices.Chunk(agents, (len(agents)+watches-1)/watches)) {
 		pause := sparePause
 		if i == 0 {
 			pause = followPause
@@ -53,6 +57,9 @@ func (f *finder) watch(ctx context.Context, agents []Agent, usualPause time.Dura
 		}
 		err := f.api.CallContext(ctx, agents[i].endpoint(), request, &answer, followWait+agentTimeout)
 		if err == nil {
+			if !answer.GetStale() {
+				f.watchAnswers.Add(1)
+			}
 			cursors[i] = answer.GetCursor()
 			if f.learnAll(answer.GetRoutes()); cursors[i].GetListed() == "" && !answer.GetStale() {
 				f.noteTold()

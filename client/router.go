@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"cellmend/api"
 	"cellmend/internal/config"
+	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 )
 
@@ -25,6 +28,8 @@ type Router struct {
 
 	mu     sync.Mutex
 	shards map[string]*Location
+	// inUse has the shards that Locate has found.
+	inUse map[string]bool
 }
 
 // Location is where a shard is in one term.
@@ -44,7 +49,7 @@ func NewRouter(options Options, changed func(*api.Record)) (*Router, error) {
 	if len(options.Agents) == 0 {
 		return nil, errors.New("the options need an agent")
 	}
-	r := &Router{changed: changed, shards: map[string]*Location{}}
+	r := &Router{changed: changed, shards: map[string]*Location{}, inUse: map[string]bool{}}
 	var err error
 	r.finder, err = newFinder(options, func(news *api.Route) { r.learn(news.GetRecord()) })
 	return r, err
@@ -73,7 +78,42 @@ func (r *Router) Stale() bool { return r.stale.Load() }
 
 // Follow keeps the Router up to date until ctx ends. It tells lost of each agent that stops answering.
 func (r *Router) Follow(ctx context.Context, lost func(agent string, err error)) {
-	r.finder.follow(ctx, lost)
+	var polling sync.WaitGroup
+	defer polling.Wait()
+	polling.Go(func() { r.pollWhileNoAgentAnswers(ctx) })
+	// A Client searches when a request goes unanswered. A Router's user can't tell a hung primary from a long statement,
+	// so it has only this news, and any agent may be the one that is left to give it.
+	r.finder.followAtOnce(ctx, len(r.finder.options.Agents), lost)
+}
+
+// pollWhileNoAgentAnswers asks the replicas of the shards in use for newer records, a few shards at a time, since agents that
+// this program can't reach may still be at work. An agent that is cut off counts as silent. It takes no place from the searches,
+// for which clients are waiting.
+func (r *Router) pollWhileNoAgentAnswers(ctx context.Context) {
+	f, heard := r.finder, time.Now()
+	var answers int64
+	var due []string
+	for sched.Rest(ctx, locateWait) {
+		if now := f.watchAnswers.Load(); now != answers {
+			answers, heard = now, time.Now()
+		}
+		if time.Since(heard) < followWait+locateWait {
+			continue
+		}
+		if len(due) == 0 {
+			r.mu.Lock()
+			due = slices.Sorted(maps.Keys(r.inUse))
+			r.mu.Unlock()
+		}
+		batch := min(len(due), mostLostSearches)
+		for _, name := range due[:batch] {
+			record := r.known(name).Record
+			for _, member := range record.GetCohort() {
+				f.running.Go(func() { f.askReplica(ctx, member, search{record: record}) })
+			}
+		}
+		due = due[batch:]
+	}
 }
 
 func (r *Router) learn(record *api.Record) {
@@ -110,6 +150,9 @@ func (r *Router) Locate(ctx context.Context, name string) (*Location, error) {
 	case at != nil && shard.Removed(at.Record):
 		return nil, ErrNoShard
 	case at != nil:
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.inUse[name] = true
 		return at, nil
 	case err != nil:
 		return nil, err

@@ -1,7 +1,10 @@
 package client
 
 import (
+	"context"
+	"sync"
 	"testing"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/pki/pkitest"
@@ -58,4 +61,54 @@ func TestEveryPageOfTheRoutesIsRead(t *testing.T) {
 	if routes := must(router.List(t.Context())); len(routes) != 3 {
 		t.Errorf("got %v", routes)
 	}
+}
+
+// awaitSuperseded has a Router follow some agents, and fails unless it hears that the first term of a shard in use is over.
+func (f *silentFleet) awaitSuperseded(agents []Agent, lost func(agent string, err error)) {
+	router := must(NewRouter(Options{Fleet: "test", Certs: f.certs.Dir, Agents: agents}, nil))
+	defer router.Close()
+	router.learn(f.route("s", 1, f.old, f.next).GetRecord())
+	at := must(router.Locate(f.t.Context(), "s"))
+	var following sync.WaitGroup
+	defer following.Wait()
+	ctx, stop := context.WithTimeout(f.t.Context(), time.Minute)
+	defer stop()
+	following.Go(func() { router.Follow(ctx, lost) })
+	select {
+	case <-at.Superseded:
+	case <-ctx.Done():
+		f.t.Error("it never heard of the next term")
+	}
+}
+
+func TestARouterHearsFromAnyAgentWithoutFirstGivingUpOnAnother(t *testing.T) {
+	t.Parallel()
+	f := newSilentFleet(t, func(string) bool { return false })
+	agent := func(name string, news ...*api.Route) Agent {
+		return Agent{name, f.serve(name, name, transport.RoleAgent, func(mux *transport.Mux, _ *sched.Real) {
+			transport.Handle(mux, func(transport.Peer, *api.RouteChangesRequest) (*api.RouteChanges, error) {
+				return &api.RouteChanges{Routes: news}, nil
+			}, transport.RoleClient)
+		})}
+	}
+	// Until its call times out, an agent that hangs looks just like one that has no news.
+	agents := []Agent{agent("a1"), agent("a2"), agent("b1"), agent("b2"), agent("c1"), agent("c2", f.route("s", 2, f.next))}
+	f.awaitSuperseded(agents, func(string, error) {})
+}
+
+func TestARouterThatHearsFromNoAgentAsksTheReplicasOfShardsInUse(t *testing.T) {
+	t.Parallel()
+	f := newSilentFleet(t, func(string) bool { return true })
+	f.awaitSuperseded([]Agent{f.frozenAgent()}, func(string, error) {})
+}
+
+func TestARouterThatHearsOnlyFromAnAgentThatIsCutOffAsksTheReplicas(t *testing.T) {
+	t.Parallel()
+	f := newSilentFleet(t, func(string) bool { return true })
+	cutOff := Agent{"cut-off", f.serve("cut-off", "cut-off", transport.RoleAgent, func(mux *transport.Mux, _ *sched.Real) {
+		transport.Handle(mux, func(transport.Peer, *api.RouteChangesRequest) (*api.RouteChanges, error) {
+			return &api.RouteChanges{Stale: true}, nil
+		}, transport.RoleClient)
+	})}
+	f.awaitSuperseded([]Agent{cutOff}, func(string, error) {})
 }

@@ -115,6 +115,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [MySQL](mysql.md)
 - [From a preview of MySQL to a fleet](mysql-finishing.md)
 - [Which statements a MySQL shard accepts](mysql-screen.md)
+- [MySQL bugs that were looked at and left](mysql-what-stays-open.md)
 - [Settings that MySQL's rows read](mysql-settings-that-rows-read.md)
 - [How MySQL replicas compare their tables](mysql-claims.md)
 
@@ -138,6 +139,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [The time of a repair](repair-time.md)
 - [Where a failover's time went](failover-time.md)
 - [What the fixes of 0.3 cost in the drills](cost-of-fixes.md)
+- [What the fixes since 92c9a090 cost](cost-of-fixes-0.4.md)
 - [Does a long run stay flat?](footprint.md)
 - [The baseline controller](baseline.md)
 - [A thousand small machines](many-machines.md)
@@ -154,6 +156,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [A quicker CI](ci.md)
 - [Tests that changed for 0.3](changed-tests-0.3.md)
 - [Review of the tests that 0.4 changed](changed-tests-0.4.md)
+- [The tests that had been loosened](loosened-tests.md)
 - [A first reading of the shorter manual](newcomer-manual.md)
 - [A newcomer's walk through the code](newcomer-walk.md)
 
@@ -172,7 +175,11 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [The gateway against a plain server](gateway-against-a-plain-server.md)
 - [Checks of `ef7a8928`, and of the fixes after it](outside-checks-after-ef7a8928.md)
 - [Checks of `7632ddfc`, and of the fixes after it](outside-checks-after-7632ddfc.md)
-- [What became of the known losses and wrong answers](known-losses-and-wrong-answers.md)
+- [Checks of `8501e6a8`, and of the fixes after it](outside-checks-after-8501e6a8.md)
+- [Checks of `8f1f307b`, and of the fixes after it](outside-checks-after-8f1f307b.md)
+- [Checks of `ec22b1a9`, and of the fixes after it](outside-checks-after-ec22b1a9.md)
+- [The last check, of `55b806a9`](last-check-of-55b806a9.md)
+- [What became of the known bugs](known-losses-and-wrong-answers.md)
 
 ## Bugs
 

@@ -24,6 +24,18 @@ The changes were made together, so none has a time of its own. On PostgreSQL 18,
 - **Running the fleet tests or the simulation's side by side.** They would crowd the engine's tests, and a steady CI matters more than a minute.
 - **Building the programs once for all tests.** Each package that starts a lab still links them.
 
+## Lanes do not keep tests apart under a hypervisor
+
+CI of `ec22b1a9` failed in the PostgreSQL `upgrade` drill, beside two busy lanes. A host in another lane saw 59% of the processors' time withheld. The drill offers its load and faults by the clock, and from 0.3 it
+[needs about four real cores](bugs/login-storm-outlasts-its-cause.md). On two cores `8501e6a8`, whose CI had passed, failed just as `ec22b1a9` did: 159 and 290 of about 11,000 writes were acknowledged.
+A fix of the product was tried first, and failed, so the collapse of a starved fleet is still open.
+
+With the drills alone and the tests in two lanes, CI passed in 22 minutes while little was withheld. It failed in nine tests on `04b09055` while up to 70% was, with two cases running beside it for a time.
+Most timed out, and none was traced. Just afterwards, busy loops on 8, 16 and 32 cores lost 2%, 13% and 37% of their time.
+
+So there are no lanes now. The drills have the machine to themselves, and the tests then take turns on three eighths of it. No test's limit, timing, workload or seed has changed, and every step still runs.
+CI takes longer for it, and no longer tries the drills on starved cores, which it did only by accident.
+
 ## Tests that failed at times
 
 Each was traced: [three from before](bugs/tests-fail-on-crowded-processors.md), [a store member's join](bugs/joining-member-asks-a-stale-peer.md) and [a full standby](bugs/full-standby-refuses-readers.md).

@@ -19,3 +19,6 @@ A machine that allows no user namespaces runs its servers unconfined, with a lin
 It was first on for every user. A tester, a model, then found that `ssh` refuses root's included configuration, since an ordinary user's namespace can map no other owner.
 That would have stopped archives at an upgrade. libpq checks a key's owner in the same way. Copies that the user owns would mend the known files, but not all, and would go stale.
 So an ordinary user must ask for it, with `--confine`. Root's namespace maps every user, and is always used.
+
+That left the hole open on the packaged units, so the flag has gone again and every server is confined. The two directories that distributions include in `ssh`'s configuration are copied at each start.
+A whole directory is copied, so a package's update leaves it stale until the next start, and never refused. Other included files, and libpq's keys, need a step in the upgrade.

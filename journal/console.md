@@ -48,8 +48,8 @@ at random, so it now prefers an agent that reaches the global store.
 not wait a minute for one that is frozen. A greeting with a 1 s limit tells them apart.
 
 Holds are ordered by a version that starts from the wall clock. A hold from a fast clock, which no store took, would
-then outrank a later release. So each agent answers an order with the newest hold that it knows, and the command is
-given again above that (`TestAReleaseOverrulesAHoldFromAFastClockThatNoStoreHas`).
+then outrank a later release. So an agent first asks the others for the newest hold that they know, and gives its
+order above that (`TestAReleaseOverrulesAHoldFromAFastClockThatNoStoreHas`).
 
 A drain is judged as if the place were switched off, together with whatever is drained or unreachable already. Two
 drains that are each safe can take two of a shard's three replicas.

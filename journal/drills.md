@@ -239,4 +239,4 @@ All but `mysql-chaos` and `mysql-outage`, which [have their own runs](mysql-fini
 `mysql-fleet` first ran with no `mysqld` on its path, and passed with one. The first two of the three passed twice since, the second time on `fb6d217b`. Their failures were not traced.
 
 `thin-link` has failed two runs of three, both while its link dropped large packets. In the first, a slowdown had no measured end. In the second, on `fb6d217b`, a repair for `member-hung` was followed by a
-new term for a primary that had restarted. No promise broke. This is not fixed.
+new term for a primary that had restarted. No promise broke. It was [traced later](bugs/agent-on-a-bad-link-restarts-sound-members.md).

@@ -40,7 +40,10 @@ That last one delays a failover to a follower that has had no client.
 
 ## What it leaves
 
-- Text that a procedure computes from data can set a variable, write, and set it back before the commit.
+These no longer change a stored column that a follower [can be given](bugs/mysql-upgrade-gives-other-rows.md).
+
+- Text that a procedure computes from data can set a variable, write, and set it back before the commit. One attempt refused a write to a table with such an index or check, once its command had run text that began unforeseen.
+  It was undone. It missed a write that is computed too, and a tester, a model, showed that it refused ordinary migrations and procedures that build their text with `REPLACE()` or `SELECT ... INTO`.
 - A stored program has the `sql_mode` that it was made with. One that differs from its session's only in `NO_ZERO_DATE` or `NO_ZERO_IN_DATE` is let through, since that is common. An expression over a zero date may then differ.
 - A stored program can take `PAD_CHAR_TO_FULL_LENGTH` from a variable.
 - An opened table keeps its opener's `NO_UNSIGNED_SUBTRACTION`, and a trial stopped an applier that way. A session's own is refused. But where that mode is declared, a session without it is let through, since `mysqldump` is one.

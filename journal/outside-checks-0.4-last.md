@@ -33,14 +33,14 @@ All are of 287a6281 but the last, which is of 8cdae168 and has a later change to
 - **1012.** A follower's machine lost its disk, and 4 s later the primary's lost power. The primary came back unproven, and the shard waited for the lost follower to the end.
   The other follower had been restarted, and showed none of the shard's 425 acknowledged rows, so the recorder reported P5 and the rules that rest on it as broken.
   Its log and the primary's both ended at one position. In two repeats of those two faults, the shard stayed down, and `failover --accept-data-loss` then lost no write.
-  A control passed. **This is not fixed:** see `cases/open/follower-lost-before-its-primary`.
+  A control passed. [Its page](bugs/follower-lost-before-its-primary.md) says what became of it.
 - **1006.** For 8 s a primary was called healthy while a poller with a timeout of 1 s could not log in. Other new clients got in, about one in four after 1.5 s.
   That is how long the port holds a caller that seems to search. It is not fixed, and has no case.
 - **1004.** That poller could not log in to two replicas for 6 and 7 s, which were called healthy. This fits the holding of logins, but was not traced.
 - **1007.** This is the open find about gateways.
 - **1008.** The fleet was not seen healthy within 45 s of a move back, and a shard was called serving for 5.7 s in which no new client wrote.
   The fleet's cores were 97% busy, and the observers ran late 13 times. Neither was traced. The fleet was healthy at the end.
-- **1010.** The recorder compared digests at one index between a promoted site and the history that was given up. That is the rule's mistake, and it is still there.
+- **1010.** The recorder compared digests at one index between a promoted site and the history that was given up. That was the rule's mistake, which is [now mended](loosened-tests.md).
 
 The tests that open the stored data of 0.1, 0.2 and 0.3 passed on ca4ac3b0.
 

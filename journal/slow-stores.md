@@ -40,7 +40,9 @@ One run each, on 4 shared cores. Times are a killed primary's outage, at the med
 
 The three changes were not timed apart. `TestOneLostRequestHoldsUpNoOtherClaim` fails without the second.
 
-## What is left
+## What was left
+
+This has [since been fixed](bugs/global-store-with-slow-syncs.md).
 
 At 0.8 s locks are now taken, but their leases run out. I had guessed that a renewal needs no sync. But etcd's leader confirms that it leads whenever its
 loop has not ticked for 300 ms, and that loop is the one that syncs. A longer lease would cure it, but a moved store and a hold both wait for that lease.

@@ -647,10 +647,23 @@ def replicas_agree_at_the_end(r):
 
 @rule("SIM-7", "simdb")
 def one_index_has_one_digest(r):
-    seen = {}
-    for e in r.e["look"]:
-        if e.get("digest"):
-            yield seen.setdefault((e["s"], e["digest"][0]), e)["digest"] != e["digest"] and r.say(e, f"digest {e['digest']}")
+    """A promoted site uses the indexes of the lost writes again, but none that it was seen to have."""
+    looks = [dict(e, index=int(e["digest"][0])) for e in r.e["look"] if e.get("digest")]
+
+    def reached(fork):
+        return max((e["index"] for e in looks if e["s"] == fork["s"] and at_site(e) and e["t1"] < fork["t0"]), default=0)
+
+    forks = by([dict(fork, reached=reached(fork)) for fork in r.e["fork"]], "s")
+
+    def forked(old, new):
+        return old["term"] != new["term"] and any(
+            f["reached"] < old["index"] and old["t0"] < old_history_ends(f, old) and f["t0"] < new["t1"] for f in forks[old["s"]]
+        )
+
+    for alike in by(looks, "s", "index").values():
+        for n, e in enumerate(alike):
+            differs = any(o["digest"] != e["digest"] and not forked(o, e) and not forked(e, o) for o in alike[:n])
+            yield differs and r.say(e, f"digest {e['digest']}")
 
 
 @rule("P2 CORE-4")

@@ -186,6 +186,20 @@ def digests_differ(e):
     e["look"].append(dict(one, digest=one["digest"][:2] + ["other"]))
 
 
+@lie("one_index_has_one_digest", "look")
+def promotion_changes_what_the_site_had(e):
+    fork = middle(e["fork"], cause="region")
+    looks = [look for look in e["look"] if look["s"] == fork["s"] and look.get("digest") and check.at_site(look)]
+    had = [look for look in looks if look["t1"] < fork["t0"]][-1]
+    e["look"].append(dict(had, t0=fork["t1"], t1=fork["t1"], digest=had["digest"][:2] + ["other"]))
+
+
+@lie("one_index_has_one_digest", "look")
+def digests_differ_at_the_end(e):
+    last = [look for look in e["look"] if look.get("digest")][-1]
+    e["look"].append(dict(last, digest=last["digest"][:2] + ["other"]))
+
+
 @lie("tokens_never_fall", "trace")
 def old_token_accepted(e):
     accepted(e, FENCE)[-1]["token"]["term"] = 0

@@ -97,6 +97,16 @@ func giveToOwner(dir string) error {
 
 const plainAdvice = "Give it to the server's user with chown. Its root@localhost has admin's password, unless it was adopted with its own."
 
+// checkNothingIsLost refuses a primary whose disk has gone back in time, since its own files then agree with each other.
+func (m move) checkNothingIsLost(owner string) error {
+	end, err := handover.LogEnd(m.home, owner)
+	if err == nil && (m.LostData || end.Before(m.Reached) || end.Term < m.Record.GetTerm()) {
+		return fmt.Errorf("its log ends at %s, and may have lost acknowledged writes: "+
+			"start the replicas and end the hold, so that the shard repairs itself, or give --accept-data-loss", end)
+	}
+	return err
+}
+
 func releaseCommand() *cobra.Command {
 	var acceptLoss bool
 	release := func(cmd *cobra.Command, m move) (string, error) {
@@ -111,6 +121,11 @@ func releaseCommand() *cobra.Command {
 		if err != nil {
 			return "", err
 		}
+		if !acceptLoss && m.Abandoned == "" {
+			if err := m.checkNothingIsLost(ownerOf(launch)); err != nil {
+				return "", err
+			}
+		}
 		outcome := m.dir + " has a follower's data.\n"
 		if m.Abandoned != "" {
 			outcome = m.dir + " has the abandoned data: start a server on it at a port of its own.\n"
@@ -122,7 +137,7 @@ func releaseCommand() *cobra.Command {
 	}
 	cmd := moveCommand("release", "Make a plain data directory from a stopped primary, with its whole log applied", "/var/lib/mysql", release)
 	placed.AllowAbandoned(cmd)
-	cmd.Flags().BoolVar(&acceptLoss, "accept-data-loss", false, "release a follower, which may lack acknowledged writes")
+	cmd.Flags().BoolVar(&acceptLoss, "accept-data-loss", false, "release a follower or an old disk, which may lack acknowledged writes")
 	return cmd
 }
 

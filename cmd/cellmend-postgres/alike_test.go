@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,7 +18,8 @@ func TestShardsThatAreAlike(t *testing.T) {
 	t.Parallel()
 	d := startFleet(t).startGateway(t)
 	_ = t.Run("declared", d.testDeclaredObjects) && t.Run("exec", d.testExec) && t.Run("exec of text", d.testExecOfText) &&
-		t.Run("exec beside an index", d.testExecBesideAnIndex) && t.Run("interrupted exec", d.testExecInterrupted)
+		t.Run("exec beside an index", d.testExecBesideAnIndex) && t.Run("interrupted exec", d.testExecInterrupted) &&
+		t.Run("exec on a publisher", d.testExecOnAPublisher)
 }
 
 func expectWords(t *testing.T, said string, wanted ...string) {
@@ -171,4 +173,39 @@ func (d door) testExecBesideAnIndex(t *testing.T) {
 	running.Go(func() { expectWords(t, run(false, "--name", "third", "--again", "--command", partial), "cut short") })
 	awaitText(t, activity, "ClientRead|select pg_catalog.pg_try_advisory_lock")
 	execute(t, writer, "commit")
+}
+
+// The publisher's entry is copied by hand, to s0002 as by a subscription, and to s0003 as by a dump.
+func (d door) testExecOnAPublisher(t *testing.T) {
+	d.psql(t, "s0001.shop", "set client_min_messages = error; create publication everything for all tables")
+	script := []string{"--name", "published", "--command", "create table published ()"}
+	d.executor(t, "s0001")(true, script...)
+	entry := d.psql(t, "s0001.shop", "select quote_literal(scripts) from cellmend.scripts where name like 'published%'")
+	for _, name := range []string{"s0002.shop", "s0003.shop"} {
+		d.psql(t, name, "insert into cellmend.scripts select ("+entry+"::cellmend.scripts).*")
+	}
+	d.psql(t, "s0002.shop", "insert into pg_subscription_rel values (1, 'cellmend.scripts'::regclass, 'r')")
+	// A subscription that has been dropped leaves the same entry as a dump, though the script has not run.
+	expectWords(t, d.executor(t, "s0003")(false, script...), "'published in the shard s0001' may be the publisher's", "with the name 'published'")
+	d.psql(t, "s0003.shop", "insert into cellmend.scripts select 'published', digest, finished from cellmend.scripts where name like 'published%'")
+	expectWords(t, d.executor(t, "cohort-of-3")(true, script...), "s0001\tdone before", "s0002\tdone\tCREATE TABLE", "s0003\tdone before")
+	expectWords(t, d.executor(t, "s0002")(true, script...), "done before")
+	// These are the entries of an earlier release, of a publisher with the same name, and of such a one that subscribes too.
+	for i, suffix := range []string{"", " in the shard s0002", " in the shard s0002, database 5 of 7"} {
+		name := fmt.Sprint("doubted", i)
+		doubted := []string{"--name", name, "--command", "create table " + name + " ()"}
+		d.executor(t, "s0001")(true, doubted...)
+		digest := d.psql(t, "s0001.shop", "select digest from cellmend.scripts where name like '"+name+"%'")
+		d.psql(t, "s0002.shop", "insert into cellmend.scripts values ('"+name+suffix+"', '"+digest+"', now())")
+		expectWords(t, d.executor(t, "s0002")(false, doubted...), "may be the publisher's")
+		d.psql(t, "s0002.shop", "delete from cellmend.scripts where name = '"+name+suffix+"'")
+		expectWords(t, d.executor(t, "s0002")(true, doubted...), "done\tCREATE TABLE")
+	}
+	unrun := []string{"--name", "unrun", "--command", "create table unrun ()"}
+	d.psql(t, "s0003.shop", "insert into cellmend.scripts values ('unrun in the shard s0001', 'digest', now())")
+	expectWords(t, d.executor(t, "s0003")(false, unrun...), "with the name 'unrun'", "finished null", "--again")
+	d.psql(t, "s0003.shop", "insert into cellmend.scripts values ('unrun', 'digest', null)")
+	expectWords(t, d.executor(t, "s0003")(true, append(unrun, "--again")...), "done\tCREATE TABLE")
+	d.psql(t, "s0001.shop", "drop publication everything")
+	expectWords(t, d.executor(t, "s0001")(true, script...), "done before")
 }

@@ -241,11 +241,22 @@ func (d door) awaitServers(t *testing.T, name string) {
 }
 
 func (f *fleet) awaitHealth(t *testing.T) {
+	t.Helper()
+	ask := func(args ...string) []byte {
+		said, _ := f.Command(context.Background(), args...).Output()
+		return said
+	}
+	healthy := false
+	defer func() {
+		if !healthy {
+			t.Logf("%s\n%s", ask("faults"), ask("status"))
+		}
+	}()
 	eventually(t, func() error {
-		status, _ := f.Command(context.Background(), "status", "--json").Output()
-		if !bytes.Contains(status, fmt.Appendf(nil, `"healthy": %d,`, 2+f.added)) {
-			return fmt.Errorf("the fleet is not healthy: %s", status)
+		if !bytes.Contains(ask("status", "--json"), fmt.Appendf(nil, `"healthy": %d,`, 2+f.added)) {
+			return errors.New("the fleet is not healthy")
 		}
 		return nil
 	})
+	healthy = true
 }

@@ -44,6 +44,7 @@ func TestGateway(t *testing.T) {
 		{"access rules", door.testAccessRules},
 		{"introductions", door.testIntroductions},
 		{"failovers", door.testFailovers},
+		{"a login that is cut", door.testCutLogin},
 		{"silent standby", door.testSilentStandby},
 		{"promoted standby", door.testPromotedStandby},
 		{"stale standby", door.testStaleStandby},

@@ -29,7 +29,7 @@ func releaseCommand(programs *programsFlag) *cobra.Command {
 				return errors.New("--against and --accept-data-loss need --promote")
 			}
 			release.Programs, release.ReplicaDir, release.PGData, release.Replica, release.Record = r.programs, r.DataDir(), pgdata, r.Name, r.Record
-			release.Abandoned = r.Abandoned != ""
+			release.Abandoned, release.Reached, release.LostData = r.Abandoned != "", r.Reached, r.LostData
 			released, err := release.Run(cmd.Context())
 			if err != nil {
 				return err

@@ -31,8 +31,8 @@ func TestTheShardsOfOneHostShareNeitherSaltNorFiles(t *testing.T) {
 		t.Errorf("both superusers have the verifier %s", first)
 	}
 
-	if err := exec.CommandContext(t.Context(), "unshare", "-rm", "true").Run(); err != nil || os.Geteuid() != 0 {
-		t.Skip("only root's servers are confined by default, and only where namespaces are allowed: ", err)
+	if err := exec.CommandContext(t.Context(), "unshare", "-rm", "true").Run(); err != nil {
+		t.Skip("this machine allows no namespaces: ", err)
 	}
 	working := "/proc/" + d.psql(t, "s0002", "select split_part(pg_read_file('postmaster.pid'), chr(10), 1)") + "/cwd"
 	other, err := os.Readlink(working)

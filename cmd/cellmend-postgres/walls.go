@@ -21,7 +21,8 @@ func wallsOf(launch replica.Launch, hostDir string) (walls enclosure.Walls) {
 	files, _ := os.ReadDir(launch.Certs) // what is not listed stays hidden
 	for _, file := range files {
 		path := filepath.Join(launch.Certs, file.Name())
-		if !slices.Contains(holders, strings.TrimSuffix(file.Name(), filepath.Ext(path))) && path != pki.Paths(launch.Certs, "ca").Key {
+		secret := path == pki.Paths(launch.Certs, "ca").Key || slices.Contains(walls.Hidden, path)
+		if !secret && !slices.Contains(holders, strings.TrimSuffix(file.Name(), filepath.Ext(path))) {
 			walls.Shown = append(walls.Shown, path)
 		}
 	}
@@ -34,5 +35,7 @@ func wallsOf(launch replica.Launch, hostDir string) (walls enclosure.Walls) {
 	for _, layout := range (host.Layout{Data: hostDir}).WithNeighbours() {
 		walls.Hidden = append(walls.Hidden, layout.Private()...)
 	}
+	// An archive command may run ssh, which takes an included file only from root or its own user. Distributions include these.
+	walls.Copied = []string{"/etc/ssh/ssh_config.d", "/etc/crypto-policies/back-ends"}
 	return walls
 }

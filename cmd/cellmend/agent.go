@@ -126,7 +126,6 @@ func (p *agentProcess) run(ctx context.Context) error {
 	try := gateways.Handshake(credentials, mtls.TCPDialer(p.self.GetAddr()))
 	p.gateways = gateways.NewRoster(gateways.Options{Fleet: p.config.Fleet, List: p.listGateways, Try: try}, p.config.Gateways)
 	p.gateways.Register(mux)
-	p.metrics.WatchGateways(p.gateways.Lines)
 	if err := p.real.Enter(func() { p.assemble(stores, dialer.Network(p.real), credentials, mux) }); err != nil {
 		return err
 	}
@@ -134,6 +133,10 @@ func (p *agentProcess) run(ctx context.Context) error {
 	p.metrics.Watch(func() (reading *console.Reading) {
 		_ = p.real.Enter(func() { reading = p.console.Read() }) // a stopping agent has no reading
 		return reading
+	})
+	p.metrics.WatchGateways(func() (lines []*api.GatewayLine) {
+		_ = p.real.Enter(func() { lines = p.console.GatewayLines() }) // likewise
+		return lines
 	})
 	expiries := pki.NewExpiries(p.config, credentials, mtls.TCPDialer(p.self.GetAddr()))
 	p.metrics.WatchCertificates(expiries.ByRole)
@@ -148,7 +151,7 @@ func (p *agentProcess) run(ctx context.Context) error {
 	running.Go(func() error { p.gateways.Run(ctx); return nil })
 	<-ctx.Done()
 	_ = site.Close()
-	_ = p.real.Enter(p.session.Leave) // only Stop makes it fail
+	_ = p.real.Enter(func() { p.console.Leave(); p.session.Leave() }) // only Stop makes it fail
 	if err := running.Wait(); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
@@ -176,6 +179,7 @@ func (p *agentProcess) assemble(stores *etcd.Stores, network transport.Network, 
 	p.session = store.Join(store.Options{
 		Sched: s, Fleet: p.config.Fleet, Agent: p.self, Notary: notary, Log: p.log,
 		Global: p.metrics.Store(console.GlobalStore, stores.Global), Cells: cells, GlobalAt: p.config.Global.Addrs(),
+		Place:         store.PlaceOf(p.config.Regions(), p.self.GetCell()),
 		LoneCellStore: slices.ContainsFunc(p.config.Cells, func(c config.Cell) bool { return c.Name == p.self.GetCell() && len(c.Store.Members) == 1 }),
 	})
 	directory, cell, global := p.session.Directory(), p.session.Cell(), p.session.Global()
@@ -194,7 +198,7 @@ func (p *agentProcess) assemble(stores *etcd.Stores, network transport.Network, 
 	p.console = console.New(console.Options{
 		Sched: s, Net: network, Config: p.config, Self: p.self, Log: p.log,
 		Agent: repairer, Directory: directory, Cell: cell, Global: global, Stores: p.session.Admin(), ProbeMember: p.prober.Probe,
-		Sites: repairer.Sites(), Gateways: p.gateways.Lines,
+		Sites: repairer.Sites(), Gateways: p.gateways,
 		Notify: func(entry *api.Repair) {
 			p.metrics.Repaired(entry)
 			p.webhooks.Notify(entry)

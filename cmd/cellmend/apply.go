@@ -153,6 +153,9 @@ func awaitDeclared(ctx context.Context, job *upkeep.Job, applied *plan.Plan) err
 	if spread.Later > 0 {
 		job.Progress(fmt.Sprintf("%d replicas are held or do not answer, and will take their settings later.", spread.Later))
 	}
+	if n := len(spread.LaterShards); n > 0 {
+		job.Progress(fmt.Sprintf("%d of them are primaries, such as that of %s, so those shards MAY NOT BE AS DECLARED yet.", n, spread.LaterShards[0]))
+	}
 	if spread.AwaitRestart > 0 {
 		job.Progress(fmt.Sprintf("On %d replicas, a restart is needed for %s: run `cellmend roll`.", spread.AwaitRestart, strings.Join(spread.Settings, ", ")))
 	}

@@ -89,11 +89,18 @@ func (p *promotion) run(ctx context.Context, op *operation, args []string) error
 			return err
 		}
 	}
+	if err := run.Finish(ctx); err != nil {
+		return err
+	}
 	if err := op.show(survey, text.SiteOutcome(survey, api.SiteState_SITE_STATE_PROMOTED, "Promoted in "+args[0])); err != nil {
 		return err
 	}
 	if failed := operator.Unpromoted(survey); failed > 0 {
 		return fmt.Errorf("%d shards were not promoted: see to the reasons given, and run the command again", failed)
+	}
+	if down := operator.Unfinished(survey); len(down) > 0 {
+		return fmt.Errorf("%d promoted shards take no writes yet, such as %s: %s. See `cellmend explain %[2]s`, and run the command again",
+			len(down), down[0].GetShard(), text.Clean(down[0].GetReason()))
 	}
 	return nil
 }

@@ -78,7 +78,7 @@ func (f *restoreFlags) run(ctx context.Context, op *operation, job *upkeep.Job, 
 	if point.StopsAtGap = f.stopAtGap; f.stopAtGap && !point.Latest() {
 		return errors.New("--stop-at-gap goes only with --to latest")
 	}
-	return f.restore(ctx, op, &upkeep.Restoring{Job: job, Point: point, Again: f.again, Lost: f.lost}, name, shards)
+	return f.restore(ctx, op, &upkeep.Restoring{Job: job, Point: point, Again: f.again, Lost: f.lost, PrepareOnly: f.prepareOnly}, name, shards)
 }
 
 func (f *restoreFlags) restore(ctx context.Context, op *operation, job *upkeep.Restoring, name string, shards []string) error {

@@ -120,7 +120,7 @@ func onStore(command *cobra.Command, run func(chosenStore, []string) error) *cob
 }
 
 func (c chosenStore) admin() *store.Admin {
-	return store.NewAdmin(c.turns, c.cfg.Fleet, c.Global, c.Cells).At(c.cfg.Global.Addrs())
+	return store.NewAdmin(c.turns, c.cfg.Fleet, c.Global, c.Cells).At(c.cfg.Global.Addrs()).From(store.PlaceOf(c.cfg.Regions(), c.cfg.GlobalCell()))
 }
 
 func storeSnapshotCommand() *cobra.Command {
@@ -204,8 +204,13 @@ there. Agents that still have the old ones then use no global store.`,
 // It is safe to reopen a store twice, so an attempt of unknown outcome is repeated too.
 func (c chosenStore) reopen(ctx context.Context, progress io.Writer) (epoch uint64, err error) {
 	const patience, retryEvery = 30 * time.Second, 100 * time.Millisecond
+	var members []store.KV
+	for _, client := range c.Clients[""].Members() {
+		defer client.Close()
+		members = append(members, client)
+	}
 	for began, told := time.Now(), false; ; told = true {
-		if stopped := c.turns.Enter(func() { epoch, err = c.admin().Reopen(c.cell) }); stopped != nil {
+		if stopped := c.turns.Enter(func() { epoch, err = c.admin().Through(members).Reopen(c.cell) }); stopped != nil {
 			return 0, stopped
 		}
 		if !errors.Is(err, store.ErrUnavailable) || time.Since(began) > patience || !sched.Rest(ctx, retryEvery) {

@@ -36,6 +36,11 @@ type absence struct {
 	// unheard says that the primary misses it too. The cohort was last asked at consulted.
 	unheard   bool
 	consulted time.Time
+	// needless counts the replacements that have come and gone meanwhile. After several, the next waits for doubtedUntil.
+	needless     int
+	doubtedUntil time.Time
+	// knocking is set while it is being asked whether it answers at all.
+	knocking bool
 }
 
 // machine is the evidence about one host that all of its replicas' watches share.
@@ -102,7 +107,7 @@ func (r *replicaWatch) consultHost(unknown error) (pause time.Duration) {
 	var process *api.Process
 	err := cmp.Or(unknown, transport.ErrDown)
 	if host, known := a.Directory.Host(r.member().GetHost()); known {
-		if process, err = a.askProcess(host.Host, r.shard.name, r.member(), a.Timing.Answer()+a.delay.Slack()); err == nil {
+		if process, err = a.askProcess(repair.HostEndpoint(host.Host), r.shard.name, r.member(), a.Timing.Answer()+a.delay.Slack()); err == nil {
 			a.delay.NoteHost(a.Sched.Now().Sub(start))
 		}
 		if process.GetProcessorUse().GetRunnable() && errors.Is(unknown, transport.ErrSilent) {
@@ -132,11 +137,34 @@ func (r *replicaWatch) consultHost(unknown error) (pause time.Duration) {
 	}
 	a.Directory.Learn(process.GetPromise().GetRecord())
 	r.consultCohort()
+	r.ruleOutLink()
 	r.shard.judge()
 	if pause, r.redial = r.redial, min(r.redial*3/2, a.Timing.Pause); r.stopped() {
 		return a.delay.PollAfter(a.Timing.Pause, r.missedSince) // nothing will answer until it is started, which ends the pause
 	}
 	return pause + a.delay.Slack()/4
+}
+
+// ruleOutLink starts a silence again if the replica gives a small answer, or its host can't be reached that way either.
+// One that waits for a processor has its own excuse, and is spared the cost of a new connection.
+func (r *replicaWatch) ruleOutLink() {
+	if r.knocking || r.silentSince.IsZero() || !r.process.GetRunning() || r.process.GetProcessorUse().GetRunnable() {
+		return
+	}
+	r.knocking = true
+	a := r.shard.agent
+	a.Sched.Go(func() {
+		defer func() { r.knocking = false }()
+		since, err := r.silentSince, a.knock(r.shard.name, r.member())
+		linkToBlame := err == nil
+		if host, known := a.Directory.Host(r.member().GetHost()); known && errors.Is(err, transport.ErrSilent) && r.silentSince.Equal(since) {
+			_, err = a.knockAtHost(host.Host, r.shard.name, r.member())
+			linkToBlame = errors.Is(err, transport.ErrSilent)
+		}
+		if linkToBlame {
+			r.silentSince = time.Time{}
+		}
+	})
 }
 
 // consultCohort asks the other members about a replica that stays away. They may
@@ -166,7 +194,9 @@ func (r *replicaWatch) consultCohort() {
 		if primary := round.Answers[newest.GetPrimary()]; primary.GetLeading() && r.unreachable != nil && !r.dropped {
 			r.unheard, r.dataBytes = !fault.Hears(primary, r.member().GetId()), primary.GetDataBytes()
 		} else if away >= a.Timing.GiveUp() && r.unreachable != nil {
-			r.unheard = true // nobody has vouched for it in all this time
+			// Nobody has vouched for it in all this time, unless it is the primary and its followers do.
+			seen := &inspection{Shard: fault.Shard{Record: newest, Answers: round.Answers}}
+			r.unheard = newest.GetPrimary() != r.member().GetId() || !seen.primaryHeard()
 		}
 		r.shard.judge()
 	})
@@ -197,7 +227,7 @@ func (r *replicaWatch) missedByPrimary() {
 func (r *replicaWatch) noteProcessorUse() {
 	a, heard := r.shard.agent, r.heard
 	if host, known := a.Directory.Host(r.member().GetHost()); known {
-		if process, err := a.askProcess(host.Host, r.shard.name, r.member(), a.Timing.Answer()); err == nil && r.heard.Equal(heard) {
+		if process, err := a.askProcess(repair.HostEndpoint(host.Host), r.shard.name, r.member(), a.Timing.Answer()); err == nil && r.heard.Equal(heard) {
 			r.starvation.note(process)
 		}
 	}

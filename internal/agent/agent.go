@@ -146,6 +146,7 @@ func New(o Options) *Agent {
 	a.ledger = &ledger{agent: a, observe: o.Observe, acted: o.Acted}
 	a.ledger.idPrefix = fmt.Sprintf("%s-%06x", o.Self.GetName(), o.Sched.Rand().Uint32N(1<<24))
 	a.FindHost, a.placer = a.findHost, newPlacer(a)
+	a.Adopts = func(engine string) bool { return a.kind(engine).Adopts }
 	a.Heard, a.Slack = a.inspector.noteDistance, func() time.Duration { return max(delay.ChangeSlack(), a.verdicts.CellSlack()) }
 	a.verdicts = verdict.New(verdict.Options{Sched: o.Sched, Net: o.Net, Timing: policy, Cell: o.Self.GetCell(), Parent: machinesParent{a}})
 	for _, host := range o.Hosts {

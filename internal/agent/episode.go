@@ -243,10 +243,19 @@ func (e *episode) report(a *Agent, shardName, replica string) *api.Fault {
 	return e.describe(a, e.finding, shardName, replica)
 }
 
+// began dates the episode by the wall clock as it is now, so that a step of that changes no age. Otherwise the date stays the same.
+func (e *episode) began(s sched.Scheduler) time.Time {
+	const step = time.Second
+	if byNow := s.Wall().Round(0).Add(-s.Now().Sub(e.since)); byNow.Sub(e.sinceWall).Abs() > step {
+		e.sinceWall = byNow
+	}
+	return e.sinceWall
+}
+
 func (e *episode) describe(a *Agent, finding *fault.Finding, shardName, replica string) *api.Fault {
 	return &api.Fault{
 		Name: finding.Name, Scope: finding.Scope, Shard: shardName, Replica: replica,
-		Evidence: finding.Evidence, SinceUnixMs: e.sinceWall.UnixMilli(),
+		Evidence: finding.Evidence, SinceUnixMs: e.began(a.Sched).UnixMilli(),
 		Wait: e.pause.wait, WaitsFor: e.pause.reason,
 		Attempts: uint32(e.attempts), Stuck: e.stuck(),
 		Agent: a.self.GetName(), Cell: a.self.GetCell(),

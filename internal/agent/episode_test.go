@@ -2,6 +2,7 @@ package agent
 
 import (
 	"testing"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/fault"
@@ -22,5 +23,18 @@ func TestMovesThatAreRefusedTakeTurnsWithOtherFaults(t *testing.T) {
 			t.Fatalf("it is the turn of %s, not %s", first, want)
 		}
 		newEpisode(turns).tried(a, cs[first], new(api.Repair), &repair.Blocked{Loses: true}, 0)
+	}
+}
+
+func TestAStepOfTheClockChangesNoEpisodesAge(t *testing.T) {
+	world := sched.NewWorld(1)
+	defer world.Close()
+	process := world.NewProcess()
+	e := newEpisode(process)
+	world.Run(25 * time.Second)
+	for _, step := range []time.Duration{0, -10 * time.Minute, time.Hour} {
+		if process.StepClock(step); process.Wall().Sub(e.began(process)) != 25*time.Second {
+			t.Errorf("after a step of %v it is %v old", step, process.Wall().Sub(e.began(process)))
+		}
 	}
 }

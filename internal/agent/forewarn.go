@@ -41,7 +41,7 @@ func (a *Agent) tryHost(name string, primary *api.Member) {
 	}
 	m.tried = a.Sched.Now()
 	a.Sched.Go(func() {
-		_, _ = a.askProcess(host, name, primary, a.Timing.FirstAnswer()) // only the wait for it is of use
+		_, _ = a.askProcess(repair.HostEndpoint(host), name, primary, a.Timing.FirstAnswer()) // only the wait for it is of use
 		m.tried = time.Time{}
 	})
 }

@@ -52,6 +52,9 @@ func (d *dueRepair) pickRemedy() {
 	if d.observed.Open() || d.observed.Record.GetPrimary() == d.r.member().GetId() {
 		d.remedy = d.finding.Remedy // a cell's lock allows no stronger remedy on a primary, or in an open term
 	}
+	if d.remedy == fault.Restart && d.observed.LinkExplains(d.finding, d.agent.Timing) {
+		d.remedy = d.finding.Remedy // a restart cures no link, and takes away a member that the primary's move may need
+	}
 	if d.untilReplacing = d.r.beforeReplacing(d.observed, d.finding); d.untilReplacing == nil {
 		d.remedy = fault.Replace
 	}
@@ -183,7 +186,7 @@ func (d *dueChange) heldHungMember() *pause {
 
 func (d *dueChange) globalStore() *pause {
 	if health := d.agent.Global.Health(); !health.GetUp() {
-		if len(d.seen.Joiners()) > 0 {
+		if len(d.seen.Joiners()) > 0 || d.finding.Name == fault.AbandonedTerm {
 			d.s.refer()
 		}
 		return &pause{api.Wait_WAIT_GLOBAL_STORE, "the global store: " + health.GetProblem(), d.agent.Timing.LongestPoll()}

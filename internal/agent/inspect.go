@@ -234,20 +234,45 @@ func (in *inspector) classify(seen *inspection, round *repair.Round) {
 			noteHung(&seen.Shard, target)
 		}
 	} else {
-		seen.Drained, seen.TermAge = a.unwanted(seen.Record, seen.Spec), a.termAge(seen.Record)
+		seen.Drained, seen.TermAge = a.unwanted(seen.Record, seen.Spec), a.termAge(&seen.Shard)
 	}
 	seen.findings = a.faults.OfShard(&seen.Shard)
 }
 
-func (a *Agent) termAge(record *api.Record) time.Duration {
-	return a.Sched.Wall().Sub(time.UnixMilli(record.GetCommittedUnixMs())).Abs()
+// termAge is for a term whose beginning this agent did not see. It goes by the replica that has had the record for longest.
+// Only if none that answers can say does it compare two machines' wall clocks.
+func (a *Agent) termAge(seen *fault.Shard) time.Duration {
+	var micros uint64
+	for _, status := range seen.Answers { // the outcome is the same in any order
+		if status.GetRecord().GetTerm() == seen.Record.GetTerm() {
+			micros = max(micros, status.GetVitals().GetRecordAgeMicros())
+		}
+	}
+	if micros > 0 {
+		return time.Duration(micros) * time.Microsecond
+	}
+	return a.Sched.Wall().Sub(time.UnixMilli(seen.Record.GetCommittedUnixMs())).Abs()
+}
+
+// termAge goes by how long this agent has known of the term wherever it can, since that needs no clock to be right.
+func (s *shardWatch) termAge(seen *fault.Shard) time.Duration {
+	known := s.agent.Sched.Now().Sub(s.learned)
+	switch {
+	case s.term == 0:
+		return s.agent.termAge(seen)
+	case seen.Record.GetTerm() > s.term:
+		return 0
+	case s.sawTermBegin:
+		return known
+	}
+	return max(known, s.agent.termAge(seen))
 }
 
 // addEvidence adds what this cell's hosts have said, and what is known of an open term's holder.
 func (s *shardWatch) addEvidence(seen *fault.Shard) {
 	primary := s.replica(seen.Record.GetPrimary())
 	seen.Drained, seen.Machines, seen.Timing = s.agent.unwanted(seen.Record, seen.Spec), s.agent.verdicts.Of, s.agent.Timing
-	seen.TermAge = s.agent.termAge(seen.Record)
+	seen.TermAge = s.termAge(seen)
 	seen.NeighboursSync = s.agent.verdicts.NeighboursSync(shard.Primary(seen.Record).GetHost())
 	seen.PrimaryStopped = primary != nil && seen.Answers[seen.Record.GetPrimary()] == nil && (primary.stopped() || primary.lostToken())
 	// The host's word may be from before the run that the record names was started.

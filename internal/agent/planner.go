@@ -35,6 +35,7 @@ func (s *shardWatch) noteTerm(record *api.Record) {
 	if s.primary != "" && slices.ContainsFunc(a.faults, func(e fault.Entry) bool { return e.Suspect && e.Name == record.GetCause() }) {
 		s.noteTried(s.primary)
 	}
+	s.sawTermBegin = s.term != 0
 	s.term, s.primary, s.learned, s.lines = record.GetTerm(), record.GetPrimary(), a.Sched.Now(), nil
 }
 

@@ -2,7 +2,7 @@ package agent
 
 import "slices"
 
-// Only a replacement's own cell knows of it. If that cell's agents can't reach the global store, they
+// Only a replica's own cell knows that it is a replacement, or that it alone was fenced. If that cell's agents can't reach the global store, they
 // refer the shard to the other cells' agents. Those take nothing on their word, and list the replacements themselves.
 
 // refer does not yield.

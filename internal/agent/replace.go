@@ -9,6 +9,7 @@ import (
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 	"cellmend/internal/shard"
+	"cellmend/internal/timing"
 )
 
 // maxReplacements bounds those made for one replica, should they keep failing too.
@@ -118,6 +119,8 @@ func (r *repairer) beforeReplacing(observed *fault.Replica, finding *fault.Findi
 	case observed.Record == nil && a.kind(r.registration.GetEngine()).Adopts:
 		return &pause{api.Wait_WAIT_OPERATOR, "it to come back, since it may have adopted data for the shard to start from: " +
 			"if it has none, run `cellmend replace " + r.member().GetId() + "`", a.Timing.Pause}
+	case observed.HostGone && now.Before(r.doubtedUntil) && len(a.cellAgents()) > 1:
+		return &pause{api.Wait_WAIT_BACKOFF, "another agent to miss it too, since its last replacements were retired", a.Timing.Pause}
 	case observed.HostGone:
 		due = gone.Add(cmp.Or(delay, a.Timing.ReplaceAfter(r.dataBytes)))
 	}
@@ -154,6 +157,19 @@ func (r *repairer) replace(entry *api.Repair, target repair.Target) (wait *pause
 	}
 	r.placeAfter = a.Sched.Now().Add(r.placeWait.length)
 	return wait, err
+}
+
+// loseReplacement notes that a replacement of the replica, which may be nil, has left the cell's list. If that keeps happening, another
+// agent reaches the replica that this one misses, and retires each. Every one leaves a copy on a disk, so the next comes later and later.
+func (r *repairer) loseReplacement() {
+	if r == nil || !r.hostSilent() {
+		return
+	}
+	const longest = 24 * time.Hour
+	if r.needless++; r.needless >= 2 {
+		a := r.shard.agent
+		r.doubtedUntil = a.Sched.Now().Add(timing.Backoff(a.Timing.Relapse(), r.needless-2, longest))
+	}
 }
 
 // withLostObservers keeps the observers and waived replicas whose hosts have lost all trace of them.

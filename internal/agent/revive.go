@@ -16,8 +16,8 @@ import (
 // down. Its own agents go first in restarting it, but they may be gone too.
 type farMember struct {
 	since, asked time.Time
-	// probed is set once it has had a question of its own in this silence.
-	probed bool
+	// probed is when it was last sent a question of its own in this silence.
+	probed time.Time
 	// host and process are set while the host's last answer is that the process runs.
 	host    *api.Host
 	process *api.Process
@@ -35,21 +35,21 @@ func (s *shardWatch) askFarHosts(seen *inspection) {
 			delete(e.far, m.GetId())
 		case far == nil || seen.refusedBy(m.GetId()): // a closed port is an answer, so its silence starts again
 			e.far[m.GetId()] = &farMember{since: now}
-		case !far.probed && now.Sub(far.since) >= a.Timing.HostGone()/2:
-			far.probed = true
-			a.Sched.Go(func() { s.probeFar(m, far) })
 		case now.Sub(far.since) >= a.Timing.HostGone() && now.Sub(far.asked) >= a.Timing.FarHostPoll():
 			far.asked = now
 			a.Sched.Go(func() {
 				host, err := a.Global.Host(m.GetCell(), m.GetHost())
 				var process *api.Process
 				if err == nil {
-					process, _ = a.askProcess(host, s.name, m, a.Timing.FirstAnswer()) // it is asked again
+					process, _ = a.knockAtHost(host, s.name, m) // it is asked again
 				}
 				far.host, far.process = host, process
 				far.note(process)
 				s.changed.Broadcast()
 			})
+		case now.Sub(far.since) >= a.Timing.HostGone()/2 && now.Sub(far.probed) >= a.Timing.FarHostPoll():
+			far.probed = now
+			a.Sched.Go(func() { s.probeFar(m, far) })
 		}
 	}
 }
@@ -57,10 +57,23 @@ func (s *shardWatch) askFarHosts(seen *inspection) {
 // probeFar starts a member's silence again if it answers. An inspection ends once it has enough answers, so a far one may miss them all.
 func (s *shardWatch) probeFar(m *api.Member, far *farMember) {
 	a := s.agent
-	round := a.Ask(s.name, []*api.Member{m}, a.Timing.FirstAnswer())
-	if round.Linger(a.Timing.FirstAnswer()); round.Answers[m.GetId()] != nil || errors.Is(round.Errors[m.GetId()], transport.ErrDown) {
+	if err := a.knock(s.name, m); err == nil || errors.Is(err, transport.ErrDown) {
 		*far = farMember{since: a.Sched.Now()}
 	}
+}
+
+// A replica is called hung if its host answers and it does not, so the network must treat the two questions alike. A link that
+// drops large packets may carry a host's answer on an old connection, and neither a status nor the handshake of a new one.
+
+// knock finds out whether a replica answers at all. It asks for less than a host gives, on a new connection.
+func (a *Agent) knock(name string, m *api.Member) error {
+	request := &api.LocateRequest{Target: shard.Identity(a.Fleet, name, m)}
+	return a.Net.Call(repair.Endpoint(m).By(transport.Fresh), request, new(api.Location), a.Timing.FirstAnswer())
+}
+
+// knockAtHost asks a replica's host about its process, also on a new connection.
+func (a *Agent) knockAtHost(host *api.Host, name string, m *api.Member) (*api.Process, error) {
+	return a.askProcess(repair.HostEndpoint(host).By(transport.Fresh), name, m, a.Timing.FirstAnswer())
 }
 
 // hungHere lists this cell's members that gave no answer, and whose processes run but do not advance.

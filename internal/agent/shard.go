@@ -31,6 +31,8 @@ type shardWatch struct {
 	term    uint64
 	primary string
 	learned time.Time
+	// sawTermBegin is set if this agent was already watching the shard in an earlier term.
+	sawTermBegin bool
 	// verdict is on this cell's evidence alone.
 	verdict fault.Verdict
 	// evidenceAt is when a replica's evidence about the primary last changed.
@@ -107,6 +109,7 @@ func (s *shardWatch) watchOnly(registered []*api.Registration) {
 		if r.dropped = !slices.Contains(watches, r); r.dropped {
 			delete(s.agent.reseeding, r.replicaWatch)
 			r.changed.Broadcast()
+			s.replica(r.registration.GetReplaces()).loseReplacement()
 		}
 	}
 	s.replicas = watches

@@ -94,7 +94,9 @@ func (v *siteSurvey) judge(line *api.SiteShard) {
 	line.Primary, line.State = record.GetPrimary(), api.SiteState_SITE_STATE_UNHARMED
 	switch prospect := repair.Prospects(record, seen.Spec, nil, v.isLost); {
 	case record.GetSite().GetRegion().GetName() == v.site.GetName():
-		line.State = api.SiteState_SITE_STATE_PROMOTED
+		if line.State = api.SiteState_SITE_STATE_PROMOTED; seen.unfinishedPromotion() {
+			line.Reason = "its promotion was cut short, and " + seen.Outage()
+		}
 		return
 	case prospect == repair.GoesOn:
 		line.Reason = "it has a write quorum without " + v.lost.GetName()
@@ -135,8 +137,12 @@ func planPromotion(p repair.Planner, site *api.Region, shown *api.Waiver, seen *
 }
 
 // Promote makes a site's replicas a shard's cohort. It asks only the replicas that a survey has shown to the operator.
+// With no waiver, it only finishes a promotion that has been committed.
 func (s Sites) Promote(request *api.PromoteRequest, by string) (*api.Repair, error) {
 	a, name, shown := s.agent, request.GetShard(), request.GetWaiver()
+	if shown == nil && a.Directory.Record(name).GetSite() != nil {
+		return s.finish(name, by)
+	}
 	if shown == nil || request.GetEra() <= shard.Era(shard.Epoch(shown.GetTerm())) {
 		return nil, api.Refuse(api.Code_CODE_INVALID, "a promotion needs a waiver, and an era that was begun after the record which that names")
 	}
@@ -165,6 +171,34 @@ func (s Sites) Promote(request *api.PromoteRequest, by string) (*api.Repair, err
 	return entry, a.ledger.record(entry, func() error {
 		// The lost region's agents are not asked for their marks, and any lock may be one of theirs, or of a command that was killed.
 		_, err := a.ChangeTerm(entry, plan, repair.Attempt{Seize: true, Allowance: seen.DiskAllowance()}, seen.Answers)
+		return err
+	})
+}
+
+// unfinishedPromotion reports whether a promotion's record has no primary and write quorum at work, and a hold or the mode keeps the agents from seeing to that.
+func (seen *inspection) unfinishedPromotion() bool {
+	cause := seen.Record.GetCause()
+	restrained := len(seen.Held) > 0 || seen.Spec.GetMode() != api.Mode_MODE_EVERYTHING
+	opened := seen.Answers[seen.Record.GetPrimary()].GetServing() || seen.Followed()
+	return (cause == shard.PromotedCause || cause == repair.FinishedCause) && restrained && !opened
+}
+
+// finish makes the term change that the agents may not. It waives nothing, so it needs no consent.
+func (s Sites) finish(name, by string) (*api.Repair, error) {
+	a := s.agent
+	if err := a.mayChangeTerm(name); err != nil {
+		return nil, err
+	}
+	seen := a.inspector.inspectAll(name, a.Timing.Answer())
+	entry := &api.Repair{Fault: repair.FinishedCause, Scope: api.Scope_SCOPE_SHARD, Shard: name, By: by}
+	if !seen.unfinishedPromotion() {
+		entry.Replica = seen.Record.GetPrimary()
+		return entry, nil
+	}
+	attempt := a.attempt(seen)
+	attempt.Seize = true // the lock may be that of a command that was killed
+	return entry, a.ledger.record(entry, func() error {
+		_, err := a.ChangeTerm(entry, a.planner(seen).FinishPromotion(), attempt, seen.Answers)
 		return err
 	})
 }

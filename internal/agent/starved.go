@@ -10,6 +10,7 @@ import (
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
+	"cellmend/internal/transport"
 )
 
 // starvation is what a host has said, during one silence of a process, of its wait for a processor.
@@ -38,13 +39,13 @@ func countsOf(use *api.ProcessorUse) cpu.Counts {
 }
 
 // askProcess asks a replica's host about its process.
-func (a *Agent) askProcess(host *api.Host, name string, m *api.Member, timeout time.Duration) (*api.Process, error) {
+func (a *Agent) askProcess(host transport.Endpoint, name string, m *api.Member, timeout time.Duration) (*api.Process, error) {
 	request, process := &api.ProcessRequest{Target: shard.Identity(a.Fleet, name, m)}, new(api.Process)
 	sent := a.Sched.Now()
-	if err := a.Net.Call(repair.HostEndpoint(host), request, process, timeout); err != nil {
+	if err := a.Net.Call(host, request, process, timeout); err != nil {
 		return nil, err
 	}
-	if on := a.machine(host.GetName()); sent.After(on.reached) {
+	if on := a.machine(host.Name); sent.After(on.reached) {
 		on.reached = sent
 	}
 	return process, nil
@@ -81,7 +82,7 @@ func (s *shardWatch) askPrimaryHost() *primaryHost {
 	}
 	p.asking, p.asked = true, now
 	a.Sched.Go(func() {
-		process, _ := a.askProcess(host, s.name, primary, a.Timing.FirstAnswer()) // a host that is silent excuses nothing
+		process, _ := a.askProcess(repair.HostEndpoint(host), s.name, primary, a.Timing.FirstAnswer()) // a host that is silent excuses nothing
 		p.note(process)
 		p.asking, p.heard = false, a.Sched.Now()
 		s.changed.Broadcast()

@@ -3,6 +3,7 @@ package agent
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/fault"
@@ -71,14 +72,18 @@ func (a *Agent) Survey(name string) *api.Survey {
 		if s == nil {
 			continue
 		}
-		add(s.episode.report(a, name, ""))
+		if f := s.episode.report(a, name, ""); f != nil {
+			f.EvidenceAgeMs = uint32(max(min(now.Sub(s.inspected), time.Hour).Milliseconds(), 1))
+			add(f)
+		}
 		for _, r := range s.replicas {
 			sighting := &api.Sighting{Shard: name, Member: r.member(), Status: r.status, Second: len(s.before) > 0}
 			if r.status != nil {
 				sighting.AgeMs, sighting.LagMs = uint32(now.Sub(r.heard).Milliseconds()), uint32(r.lag.at(r.heard).Milliseconds())
 			}
 			if r.unreachable != nil {
-				sighting.Unreachable = r.unreachable.Error()
+				observed := r.observed()
+				sighting.Unreachable, sighting.Wanted = r.unreachable.Error(), observed.Wanted() && !observed.Replaced
 			}
 			survey.Replicas = append(survey.Replicas, sighting)
 			add(r.shortageReport())

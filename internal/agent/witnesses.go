@@ -58,6 +58,6 @@ func (s *shardWatch) promiseOf(m *api.Member) *api.Promise {
 	if host == nil {
 		return nil
 	}
-	process, _ := a.askProcess(host, s.name, m, a.Timing.FirstAnswer()) // an error is a silence
+	process, _ := a.askProcess(repair.HostEndpoint(host), s.name, m, a.Timing.FirstAnswer()) // an error is a silence
 	return process.GetPromise()
 }

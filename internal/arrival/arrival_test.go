@@ -22,11 +22,18 @@ func TestAPortIsJudgedByTheFateOfItsNewClients(t *testing.T) {
 		login func(c *Client, far net.Conn, nth int)
 		worst Verdict
 	}{
-		"quick":              {after(time.Second, (*Client).Admit), Open},
-		"slow":               {after(2*time.Second, (*Client).Admit), Late},
-		"crawling":           {after(9*time.Second, (*Client).Admit), Shut},
-		"timing out":         {after(1900*time.Millisecond, (*Client).Leave), Shut},
-		"impatient":          {after(time.Second, (*Client).GiveUp), Late},
+		"quick":                        {after(time.Second, (*Client).Admit), Open},
+		"slow":                         {after(2*time.Second, (*Client).Admit), Late},
+		"crawling":                     {after(9*time.Second, (*Client).Admit), Shut},
+		"timing out":                   {after(1900*time.Millisecond, (*Client).Leave), Shut},
+		"impatient":                    {after(time.Second, (*Client).GiveUp), Late},
+		"impatient after the password": {func(c *Client, _ net.Conn, _ int) { c.Proving(); time.Sleep(time.Second) }, Late},
+		"refused after a short delay": {func(c *Client, far net.Conn, _ int) {
+			c.Proving()
+			time.Sleep(time.Second)
+			go func() { _, _ = far.Read([]byte{0}) }()
+			_, _ = c.Write([]byte{0})
+		}, Open},
 		"leaving at once":    {after(0, (*Client).GiveUp), Open},
 		"all refused":        {after(0, (*Client).Refuse), Shut},
 		"half refused":       {func(c *Client, _ net.Conn, nth int) { []func(){c.Admit, c.Refuse}[nth%2]() }, Overloaded},
@@ -148,4 +155,33 @@ func TestTimeInTheKernelsQueuesCounts(t *testing.T) {
 	if accept(&unaccepted); unread.Verdict() != Late || unaccepted.Verdict() != Late {
 		t.Errorf("the verdicts are %d for bytes that lay unread, and %d for a late accept", unread.Verdict(), unaccepted.Verdict())
 	}
+}
+
+func TestAClientThatHungUpBeforeItsAnswerIsLate(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	far, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _ = far.Write([]byte{0})
+	_ = far.Close()
+	near, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer near.Close()
+	_, _ = io.Copy(io.Discard, near) // until the hang-up has arrived
+	synctest.Test(t, func(t *testing.T) {
+		var m Meter
+		c := m.Arrive(near)
+		c.waited = 0 // however long the test itself took
+		time.Sleep(time.Second)
+		if c.Admit(); m.Verdict() != Late {
+			t.Errorf("the verdict is %d", m.Verdict())
+		}
+	})
 }

@@ -30,6 +30,8 @@ type Client struct {
 	// overdue and lost say that it is in those counts of the meter's, and missed that it has been counted as a miss.
 	overdue, lost, missed bool
 	proving, settled      bool
+	// answered says that the clock was last started by a write to the client, so that a close may be the end of a refusal.
+	answered bool
 }
 
 // Arrive takes a connection that has just been accepted. Its clock starts with the time that it spent in the kernel's queue.
@@ -47,7 +49,7 @@ func (c *Client) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if err == nil {
 		// Bytes that came before this process got to run have been waiting for it.
-		c.transferred(quick.New(c.Conn).Stats().Quiet)
+		c.transferred(quick.New(c.Conn).Stats().Quiet, false)
 	}
 	return n, err
 }
@@ -56,16 +58,16 @@ func (c *Client) Write(p []byte) (int, error) {
 	c.Pause()
 	n, err := c.Conn.Write(p)
 	if err == nil {
-		c.transferred(0)
+		c.transferred(0, true)
 	}
 	return n, err
 }
 
 // transferred starts the clock, as if that had been done some time ago.
-func (c *Client) transferred(ago time.Duration) {
+func (c *Client) transferred(ago time.Duration, answered bool) {
 	c.update(func(now time.Time) {
 		if c.transfers++; c.transfers <= mostTransfers && c.alarm == nil {
-			c.waited += min(ago, now.Sub(c.since))
+			c.waited, c.answered = c.waited+min(ago, now.Sub(c.since)), answered
 			c.start(now)
 		}
 	})
@@ -83,7 +85,12 @@ func (c *Client) SyscallConn() (syscall.RawConn, error) {
 func (c *Client) Pause() { c.update(c.stop) }
 
 // Resume starts the clock.
-func (c *Client) Resume() { c.update(c.start) }
+func (c *Client) Resume() {
+	c.update(func(now time.Time) {
+		c.answered = false
+		c.start(now)
+	})
+}
 
 // Proving says that the server has the client's credentials. The server may now be slow for a cause that is this client's alone, as after
 // a wrong password or for a locked database. So from here a long wait counts toward a shut port only if the client gets in.
@@ -121,7 +128,7 @@ func (c *Client) Refuse() {
 // GiveUp is Leave, for a client that is known to have hung up while it waited. Its patience may be shorter than lateAfter.
 func (c *Client) GiveUp() {
 	c.update(func(now time.Time) {
-		if c.stop(now); c.waited >= lateAfter/2 {
+		if c.stop(now); c.waited >= impatientAfter {
 			c.meter.seen[Late] = now
 		}
 	})
@@ -130,6 +137,13 @@ func (c *Client) GiveUp() {
 
 // Leave says that the connection has ended, or is no client's.
 func (c *Client) Leave() {
+	c.update(func(now time.Time) {
+		// The port may have closed the connection on the client's hang-up, and the kernel then has nothing to say of it.
+		unanswered := c.alarm != nil && !c.answered
+		if c.stop(now); unanswered && c.waited >= impatientAfter {
+			c.meter.seen[Late] = now
+		}
+	})
 	c.settle(func(now time.Time) {
 		if c.waited >= lateAfter && !c.proving {
 			c.meter.seen[Late] = now
@@ -193,6 +207,10 @@ func (c *Client) stop(now time.Time) {
 		c.meter.lost--
 	}
 	c.waited, c.since, c.alarm = c.waited+now.Sub(c.since), now, nil
+	// A write to a client that has given up succeeds, so its login may seem to end well.
+	if c.waited >= impatientAfter && !c.overdue && quick.New(c.Conn).Stats().HungUp {
+		c.meter.seen[Late] = now
+	}
 }
 
 func (c *Client) miss(now time.Time) {

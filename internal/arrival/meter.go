@@ -10,6 +10,8 @@ import (
 const (
 	// A client is late after lateAfter, which is short of libpq's least connect_timeout. After lostAfter it counts as not having got in.
 	lateAfter, lostAfter = 1500 * time.Millisecond, 3 * time.Second
+	// One that hangs up is late after impatientAfter already. That is what a timeout of 1 s leaves, beside the client's own share of a login.
+	impatientAfter = lateAfter / 2
 	// A port is shut once shutMisses clients in a row have not got in, over at least shutAfter. One pause makes many late at one instant.
 	shutMisses, shutAfter = 3, time.Second
 	// remembered is how long a verdict outlasts its evidence, so that it holds between a client's tries.

@@ -154,6 +154,11 @@ func (s *Shard) Options() []string {
 	return options
 }
 
+// InFolder reports whether the repository's path is one of the machine's own.
+func (s *Shard) InFolder() bool {
+	return slices.Contains([]string{"", "posix", "cifs"}, s.Repository["type"])
+}
+
 // RepositoryID is a short name for where the repository is.
 func (s *Shard) RepositoryID() string {
 	r := s.Repository

@@ -23,6 +23,14 @@ func (c *Config) Regions() (regions []*api.Region) {
 	return regions
 }
 
+// GlobalCell is the cell of the global store's first member, or "" if that store is external.
+func (c *Config) GlobalCell() string {
+	if len(c.Global.Members) == 0 {
+		return ""
+	}
+	return c.Global.Members[0].Cell
+}
+
 // Region finds a region by name.
 func (c *Config) Region(name string) (*api.Region, error) {
 	for _, region := range c.Regions() {

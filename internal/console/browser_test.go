@@ -273,7 +273,9 @@ func TestTheDashboardShowsWhatNobodySeesAsUnknownAndAHiddenTabNamesAnOutage(t *t
 	b.awaitText("side", "Faults unknown")
 	b.awaitText("side", "s0002-d1followerunknown")
 
-	b.do(chromedp.KeyEvent(kb.Escape), chromedp.KeyEvent("/"), chromedp.KeyEvent("host"))
+	b.do(chromedp.KeyEvent(kb.Escape))
+	b.awaitText("side", "0 known faults")
+	b.do(chromedp.KeyEvent("/"), chromedp.KeyEvent("host"))
 	b.awaitText("side", "Hosts (4)")
 	b.click(`nav a[href="#"]`)
 	b.awaitText("side", "0 known faults")
@@ -290,6 +292,24 @@ func TestTheDashboardShowsWhatNobodySeesAsUnknownAndAHiddenTabNamesAnOutage(t *t
 		}
 	})
 	b.await(`document.title.includes('global store down, store of d unknown, 1 gateway down')`)
+}
+
+func TestTheDashboardShowsTheAgentsVerdictsOnReplicasWithNamesWhole(t *testing.T) {
+	b, f := newBrowser(t), newFleet(t, 2)
+	f.breakReplica(f.addOutsider(), nil, dead)
+	f.breakReplica("s0001-b1", nil, at(119))
+	f.killPrimary("s0001")
+	b.do(chromedp.EmulateViewport(390, 750), chromedp.Navigate(f.serve("b-agent1").URL+"/?token="+token+"#s0001"))
+	for _, row := range []string{"s0001-b1b-host1follower1unknown", "s0001-c1c-host1follower179+", "s0001-d1d-host1replaced"} {
+		b.awaitText("side", row)
+	}
+	b.await(`[...document.querySelectorAll('#side td')].every(td => td.offsetHeight < 30) && document.documentElement.scrollWidth <= innerWidth`)
+	b.run(`location.hash = '#d-host1'`)
+	b.awaitText("side", "1 replica, and 1 replaced")
+	b.do(chromedp.KeyEvent("/"), chromedp.KeyEvent("1"))
+	b.awaitText("side", "Replicas (7)")
+	b.do(chromedp.KeyEvent("/"), chromedp.KeyEvent("002"), chromedp.KeyEvent(kb.Enter))
+	b.awaitText("side", "Shard s0002 is")
 }
 
 // loseHost registers a cell's host, and lets its lease run out.

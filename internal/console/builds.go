@@ -39,7 +39,7 @@ func (v *view) buildLines(cfg *config.Config) []*api.BuildLine {
 		}
 	}
 	for _, s := range v.shards {
-		for _, r := range s.replicas {
+		for r := range s.present {
 			if !r.fresh {
 				r.build = ""
 			}

@@ -160,6 +160,63 @@ func TestAReleaseOverrulesAHoldFromAFastClockThatNoStoreHas(t *testing.T) {
 	f.wantHeldBy("")
 }
 
+// beginHold holds the shard through a-agent1, and does not wait for the outcome.
+func (f *fleet) beginHold() <-chan error {
+	ended, request := make(chan error, 1), &api.HoldRequest{Asker: asker(1), Scope: "s0001", Reason: "look first"}
+	f.operator.Go(func() {
+		network := f.net.Dial(f.operator, transport.Peer{Name: "operator", Role: transport.RoleOperator})
+		ended <- network.Call(transport.Endpoint{Name: "a-agent1"}, request, new(api.HoldOutcome), 90*time.Second)
+	})
+	return ended
+}
+
+func TestAHoldThatIsStillSpreadingDoesNotOverruleALaterRelease(t *testing.T) {
+	f := newFleet(t, 1)
+	f.agents["c-agent2"].process.Stop()
+	first := f.beginHold()
+	f.world.Run(2 * time.Second)
+	outcome, err := f.hold("b-agent1", &api.HoldRequest{Scope: "s0001", Release: true})
+	if f.check(err); !outcome.GetWasInForce() {
+		t.Fatal("the hold had not taken effect")
+	}
+	f.world.Run(2 * time.Minute)
+	if err := <-first; !api.Refused(err, api.Code_CODE_BUSY) || len(f.agents["a-agent1"].console.Holds()) > 0 {
+		t.Errorf("the hold ended with %v, and there are %v", err, f.agents["a-agent1"].console.Holds())
+	}
+}
+
+func TestAHoldFailsWhileAnEarlierRepairGoesOn(t *testing.T) {
+	for _, busy := range []string{"a-agent1", "c-agent2"} {
+		f := newFleet(t, 1)
+		f.agents[busy].busyFor = 10 * time.Minute
+		ended := f.beginHold()
+		f.world.Run(2 * time.Minute)
+		if err := <-ended; !api.Refused(err, api.Code_CODE_BUSY) || !strings.Contains(err.Error(), busy) || len(f.agents[busy].console.Holds()) != 1 {
+			t.Errorf("with %s at work, it gave %v", busy, err)
+		}
+	}
+}
+
+func TestAnAgentThatIsPausedBeforeItGivesAHoldOverrulesNoLaterRelease(t *testing.T) {
+	f := newFleet(t, 1)
+	giver, silent := f.agents["a-agent1"].process, f.agents["c-agent2"].process
+	silent.Pause()
+	first := f.beginHold()
+	f.world.Run(20 * time.Millisecond)
+	giver.Pause()
+	silent.Resume()
+	outcome, err := f.hold("b-agent1", &api.HoldRequest{Scope: "s0001", Release: true})
+	if f.check(err); outcome.GetWasInForce() {
+		t.Fatal("the hold had taken effect")
+	}
+	f.world.Run(3 * time.Second)
+	giver.Resume()
+	f.world.Run(2 * time.Minute)
+	if err := <-first; !api.Refused(err, api.Code_CODE_BUSY) || len(f.agents["b-agent1"].console.Holds()) > 0 {
+		t.Errorf("the hold ended with %v, and there are %v", err, f.agents["b-agent1"].console.Holds())
+	}
+}
+
 func TestBadHoldsChangeNothing(t *testing.T) {
 	f := newFleet(t, 1)
 	for _, request := range []*api.HoldRequest{

@@ -45,6 +45,8 @@ type Stores interface {
 	RemoveHost(host *api.Host) error
 	PutOpenFaults(agent *api.Agent, faults []*api.Fault) error
 	OpenFaults(agent *api.Agent) ([]*api.Fault, time.Time, error)
+	PutGateways(agent *api.Agent, news []*api.GatewayNews) error
+	Gateways(agent *api.Agent) ([]*api.GatewayNews, time.Time, error)
 }
 
 // Options are a Console's surroundings, all under one scheduler.
@@ -62,8 +64,8 @@ type Options struct {
 	// ProbeMember succeeds if the member of a store at an address is in touch with
 	// a leader, and names those that have no link to it. It yields. If it is nil, nothing is known of any member.
 	ProbeMember func(store, addr string) (cutFrom []string, err error)
-	// Gateways returns what is known of those, and must not yield. If it is nil, there are none.
-	Gateways func() []*api.GatewayLine
+	// Gateways may be nil, and there are then none.
+	Gateways Gateways
 	// Notify gets each of this agent's entries in the history. It must not block.
 	Notify func(*api.Repair)
 	Log    *slog.Logger
@@ -86,7 +88,8 @@ type Console struct {
 	ages      ages
 	holdClock holdClock
 	// draining lets one drain through at a time, since the stores would turn the others back.
-	draining *sched.Limiter
+	draining     *sched.Limiter
+	keptGateways keptGateways
 }
 
 // maxReports is how many fleet-wide reports an agent works on at once.
@@ -109,6 +112,10 @@ func New(options Options) *Console {
 	c.Sched.Go(c.keepGreeting)
 	c.Sched.Go(c.keepOutages)
 	c.Sched.Go(c.ages.keep)
+	if c.Gateways != nil {
+		c.keptGateways.writing = sched.NewLimiter(c.Sched, 1)
+		c.Sched.Go(c.keepGateways)
+	}
 	c.holdClock.console = c
 	c.Sched.Go(c.holdClock.keep)
 	return c

@@ -43,13 +43,17 @@ type ReplicaReading struct {
 	// Role is primary, follower or observer, or empty if the replica has never said. Working says that it plays that part.
 	Role    string
 	Working bool
+	// Lag is the age of the oldest entry that a follower has yet to apply, if LagKnown is set.
+	Lag      time.Duration
+	LagKnown bool
 }
 
 func readReplicas(sightings []*api.Sighting) (replicas []ReplicaReading) {
 	for _, s := range sightings {
 		if condition := conditionOf(s); !s.GetSecond() {
 			working := condition == api.Condition_CONDITION_SERVING || condition == api.Condition_CONDITION_FOLLOWING
-			replicas = append(replicas, ReplicaReading{s, shard.Role(s.GetStatus().GetRecord(), s.GetMember().GetId()), working})
+			lag, known := timeLagOf(s)
+			replicas = append(replicas, ReplicaReading{s, shard.Role(s.GetStatus().GetRecord(), s.GetMember().GetId()), working, lag, known})
 		}
 	}
 	return replicas
@@ -65,7 +69,7 @@ func (c *Console) Read() *Reading {
 		}
 		reading.Answering[p.cell] = answering
 	}
-	survey := c.Agent.Survey("")
+	survey := c.surveyPresent()
 	reading.Digest = c.digestOf(survey, "")
 	c.Sched.Outside(func() { reading.Replicas = readReplicas(survey.GetReplicas()) })
 	if epoch := reading.Digest.GetEpoch(); epoch > 0 {
@@ -89,7 +93,11 @@ func (c *Console) digest(request *api.DigestRequest) (*api.PackedDigest, error) 
 		return nil, err
 	}
 	if i := slices.IndexFunc(c.peers, func(p *peer) bool { return p.at.Name == request.GetRecall() }); i >= 0 {
-		return &api.PackedDigest{Digest: c.peers[i].digest}, nil
+		recalled := &api.PackedDigest{Digest: c.peers[i].digest}
+		if recalled.GetDigest() != nil {
+			recalled.AgeMs = uint64(max(c.Sched.Wall().Sub(c.peers[i].given).Milliseconds(), 1))
+		}
+		return recalled, nil
 	}
 	var members findings
 	if request.GetWithStoreMembers() {
@@ -109,7 +117,9 @@ func (c *Console) digest(request *api.DigestRequest) (*api.PackedDigest, error) 
 		s.making, s.members, s.ends = false, maps.Clone(members), c.Sched.Now().Add(restAfter(c.Sched.Now().Sub(began)))
 		s.made.Broadcast()
 	}
-	packed.Digest = s.packed
+	if packed.Digest = s.packed; c.Gateways != nil {
+		packed.Gateways = c.Gateways.News()
+	}
 	return packed, s.err
 }
 
@@ -141,6 +151,7 @@ func (c *Console) digestOf(survey *api.Survey, name string) *api.Digest {
 	digest := &api.Digest{
 		GlobalStore: survey.GetGlobalStore(), CellStore: survey.GetCellStore(), Faults: c.ages.backdate(survey.GetFaults()),
 		Ready: c.Agent.Ready(), Epoch: c.Global.Epoch(), Build: c.Self.GetBuild(), Machines: survey.GetMachines(),
+		NowUnixMs: c.Sched.Wall().UnixMilli(),
 	}
 	if name != "" {
 		digest.Sightings = survey.GetReplicas()
@@ -167,13 +178,13 @@ func glance(s *api.Sighting) *api.Glance {
 	status := s.GetStatus()
 	g := &api.Glance{
 		Shard: s.GetShard(), Replica: s.GetMember().GetId(), Host: s.GetMember().GetHost(),
-		Condition: conditionOf(s), Term: status.GetRecord().GetTerm(),
+		Condition: conditionOf(s), Term: status.GetRecord().GetTerm(), Wanted: s.GetWanted(),
 	}
-	if g.GetCondition() == api.Condition_CONDITION_UNKNOWN || g.GetCondition() == api.Condition_CONDITION_UNREACHABLE {
+	if !answers(s) {
 		return g
 	}
 	g.Build, g.SlowDisk = status.GetBuild(), fault.SlowDisk(timing.Default(), status)
-	g.PrimaryShutOut = status.GetPrimaryShutOut()
+	g.PrimaryShutOut, g.ContactOld = status.GetPrimaryShutOut(), contactOld(status, s.GetAgeMs())
 	g.FarLag = farLagOf(s)
 	if declared := status.GetDeclared(); declared.GetRevision() > 0 {
 		g.Declared = declared
@@ -192,12 +203,23 @@ func glance(s *api.Sighting) *api.Glance {
 	return g
 }
 
+// answers reports whether a sighting has an answer that stands for the replica's present state.
+func answers(s *api.Sighting) bool {
+	return s.GetUnreachable() == "" && s.GetStatus() != nil && time.Duration(s.GetAgeMs())*time.Millisecond <= sightingLife()
+}
+
+// contactOld reports whether a replica, whose answer has some age, has gone too long without word of the other side of its shard's write quorum.
+// One that is short of processors, or keeps being paused, may take much longer than that to find fault with the silence itself.
+func contactOld(s *api.Status, ageMs uint32) bool {
+	return (time.Duration(s.GetVitals().GetUnheardMs())+time.Duration(ageMs))*time.Millisecond > sightingLife()
+}
+
 // conditionOf says what part a replica plays in its shard's writes.
 func conditionOf(s *api.Sighting) api.Condition {
 	switch status := s.GetStatus(); {
 	case s.GetUnreachable() != "":
 		return api.Condition_CONDITION_UNREACHABLE
-	case status == nil || time.Duration(s.GetAgeMs())*time.Millisecond > sightingLife():
+	case !answers(s):
 		return api.Condition_CONDITION_UNKNOWN
 	case status.GetServing() && fault.Outage(status) == "":
 		return api.Condition_CONDITION_SERVING

@@ -46,7 +46,7 @@ func (c *Console) imposeDrain(drain *api.Hold, request *api.HoldRequest) (*api.H
 	if err != nil && drain.GetVersion() != 0 && c.newest(drain).GetVersion() <= drain.GetVersion() {
 		restored := cmp.Or(before, &api.Hold{Kind: drain.GetKind(), Scope: drain.GetScope(), Released: true}).CloneVT()
 		restored.Version = drain.GetVersion() + 1
-		_, _ = c.impose(restored) // it fails only if newer orders have taken this one's place
+		_, _ = c.give(restored) // it fails only if newer orders have taken this one's place
 	}
 	switch {
 	case errors.Is(err, store.ErrRaced):
@@ -56,7 +56,7 @@ func (c *Console) imposeDrain(drain *api.Hold, request *api.HoldRequest) (*api.H
 	case err != nil:
 		return nil, err
 	}
-	outcome := c.spread(drain, missed)
+	outcome, _ := c.spread(drain, missed) // a drain forbids no repair
 	outcome.WasInForce = repair.InForce(before, c.Sched.Wall())
 	return outcome, nil
 }
@@ -117,7 +117,7 @@ func (v *view) storeThatNeeds(cfg *config.Config, place string, drained []*api.H
 				m.Cell = name
 			}
 			in := func(place string) bool { return takesIn(cfg, place, m.Cell, m.Addr) }
-			switch up, known := v.member(m); {
+			switch up, known := v.member(name, m); {
 			case in(place):
 				here++
 			case slices.ContainsFunc(drained, func(h *api.Hold) bool { return in(h.GetScope()) }):

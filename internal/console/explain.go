@@ -62,6 +62,14 @@ func rebootedWithPrimary(inspection *api.Inspection) string {
 	return strings.Join(ids, " and ")
 }
 
+// rebootedPrimary reports whether the primary answers, and is neither proven nor known to have lost data.
+func rebootedPrimary(inspection *api.Inspection) bool {
+	return slices.ContainsFunc(inspection.GetReplicas(), func(s *api.Sighting) bool {
+		isPrimary := s.GetMember().GetId() == inspection.GetRecord().GetPrimary()
+		return isPrimary && s.GetUnreachable() == "" && shard.StandingOf(s.GetStatus()) == shard.Unproven
+	})
+}
+
 // explain fills in the names, so that each command that it suggests can be run as it stands.
 func explain(f *api.Fault, inspection *api.Inspection, holds repair.Holds) *api.Explanation {
 	subject := shard.Primary(inspection.GetRecord())
@@ -79,6 +87,10 @@ func explain(f *api.Fault, inspection *api.Inspection, holds repair.Holds) *api.
 	if ids := rebootedWithPrimary(inspection); ids != "" && f.GetReplica() == "" && f.GetWait() == api.Wait_WAIT_REPLICAS {
 		explanation.Next += fmt.Sprintf(" The primary was lost before it could prove %s after a reboot, as when their machines fail together."+
 			" Nothing can tell such a disk from an old image of it, so no safe way on is known without the primary.", ids)
+	}
+	if rebootedPrimary(inspection) && f.GetReplica() == "" && f.GetWait() == api.Wait_WAIT_REPLICAS {
+		explanation.Next += " The primary has rebooted, and nothing can tell its disk from an old image of it." +
+			" If it is not one, that command keeps every write of its term, since it keeps the longest log."
 	}
 	if f.GetScope() == api.Scope_SCOPE_REPORT && f.GetWait() == api.Wait_WAIT_NONE {
 		explanation.Next = "No agent acts on it: it is only reported."

@@ -70,6 +70,8 @@ type scripted struct {
 	started time.Time
 	// busyFor is how long a repair that a hold must wait for takes.
 	busyFor time.Duration
+	// news has the first word that it got of each gateway.
+	news []*api.GatewayNews
 }
 
 // newFleet makes shards of three replicas, of which every third has a fourth.
@@ -183,7 +185,7 @@ func (f *fleet) start(self *api.Agent) {
 			Sched: a.process, Net: f.net.Dial(a.process, transport.Peer{Name: self.GetName(), Role: transport.RoleAgent, Cell: self.GetCell()}),
 			Config: f.config, Self: self, Agent: a, Log: log, Notify: func(*api.Repair) {},
 			Directory: a.session.Directory(), Cell: a.session.Cell(), Global: scriptedGlobal{a.session.Global(), f}, Stores: a.session.Admin(),
-			Gateways: func() []*api.GatewayLine { return f.gateways },
+			Gateways: a,
 			ProbeMember: func(_, addr string) ([]string, error) {
 				if errors.Is(f.members[addr], transport.ErrSilent) {
 					a.process.Sleep(2 * time.Second)
@@ -317,6 +319,9 @@ func (a *scripted) Survey(only string) *api.Survey {
 }
 
 func (a *scripted) Inspect(name string) (*api.Inspection, error) {
+	if known := a.session.Directory(); known.Record(name) == nil && known.Spec(name) == nil {
+		return nil, api.Refuse(api.Code_CODE_NOT_FOUND, "there is no shard %q", name)
+	}
 	inspection := &api.Inspection{Record: a.records[name], Spec: a.session.Directory().Spec(name)}
 	for _, m := range a.records[name].GetCohort() {
 		sighting := a.sightings[m.GetId()]

@@ -20,6 +20,12 @@ func (r *replicaView) heard() bool {
 	return r != nil && r.fresh && r.condition != api.Condition_CONDITION_UNREACHABLE
 }
 
+// missesPrimary reports whether the replica finds the given term's primary dead or silent.
+func (r *replicaView) missesPrimary(term uint64) bool {
+	contact := r.status.GetContact()
+	return r.heard() && r.term == term && (contact == api.Contact_CONTACT_DOWN || contact == api.Contact_CONTACT_SILENT)
+}
+
 // soundStatus stands for the answer of a replica that has nothing to report.
 func soundStatus(record *api.Record, primary bool) *api.Status {
 	return &api.Status{
@@ -112,12 +118,16 @@ func (s *shardView) writesStopped() string {
 	case told >= 0 && !leader.heard():
 		return "its primary told " + s.replicas[told].id + " that " + s.replicas[told].status.GetPrimaryTrouble()
 	case record.GetTerm() == term:
-		return outage(record, hopefulAnswers(record, func(id string) (*api.Status, bool) {
+		why := outage(record, hopefulAnswers(record, func(id string) (*api.Status, bool) {
 			if r := s.replica(id); r.heard() {
 				return r.answer(record), true
 			}
 			return nil, false
 		}))
+		if why != "" && !leader.heard() && slices.ContainsFunc(s.replicas, func(r replicaView) bool { return r.missesPrimary(term) }) {
+			return "its primary is out of its followers' reach"
+		}
+		return why
 	case leader.heard() && !leader.working(term): // the term's cohort is not known here
 		return "its primary takes no writes: " + cmp.Or(fault.Outage(leader.status), "it has yet to lead in the newest term")
 	default:
@@ -137,22 +147,24 @@ func (v *view) line(s *shardView) *api.ShardLine {
 	term, primary := s.newest()
 	line := &api.ShardLine{Name: s.name, Term: term, Primary: primary, Exposed: exposed(term, v.epoch)}
 	whole, witnessed, seen := len(s.faults) == 0 && !line.GetExposed(), false, false
-	for _, r := range s.replicas {
+	for r := range s.present {
+		// A replica's own answer says nothing of the faults that only its cell's agents can find.
+		vouched := r.fresh && v.watched[r.cell]
 		line.Stale = line.Stale || !r.fresh
 		seen = seen || r.fresh
-		// One that is outside the cohort and gone has a fault if it is still wanted.
-		departed := r.condition == api.Condition_CONDITION_UNREACHABLE && s.record != nil && shard.Member(s.record, r.id) == nil
-		whole = whole && r.fresh && (r.working(term) && !troubled(r.status) && r.status.GetPrimaryTrouble() == "" && !r.status.GetPrimaryPortDoubted() || departed)
-		witnessed = witnessed || r.fresh && r.working(term) && !r.primaryShutOut
+		whole = whole && vouched && r.working(term) && !troubled(r.status) && r.status.GetPrimaryTrouble() == "" && !r.status.GetPrimaryPortDoubted()
+		witnessed = witnessed || r.fresh && r.working(term) && !r.noWitness
 	}
 	leader := s.replica(primary)
 	leaderKnown := leader != nil && leader.fresh
-	switch down := s.outage() != "" || !witnessed && (leaderKnown || !line.GetStale() || v.leaderless(s)); {
+	// A primary that says that it serves, on evidence that is too old, shows nothing either way.
+	claimed := leaderKnown && leader.working(term)
+	switch down := s.outage() != "" || !witnessed && !claimed && (leaderKnown || !line.GetStale() || v.leaderless(s)); {
 	case !seen || down && !v.inTouch && s.mayHaveMovedOn():
 		line.Health = api.Health_HEALTH_UNKNOWN
 	case down:
 		line.Health = api.Health_HEALTH_DOWN
-	case whole && leaderKnown:
+	case whole && leaderKnown && witnessed:
 		line.Health = api.Health_HEALTH_HEALTHY
 	case witnessed:
 		line.Health = api.Health_HEALTH_DEGRADED

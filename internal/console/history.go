@@ -92,17 +92,19 @@ func (c *Console) History(filter *api.HistoryRequest) (*api.History, error) {
 		entries   []*api.Repair
 		truncated bool
 		complete  = map[string]bool{}
+		slowest   = c.Sched.Wall().UnixNano()
 	)
 	for _, r := range replies {
 		if r.err == nil {
 			entries = append(entries, r.answer.GetRepairs()...)
+			slowest = min(slowest, cmp.Or(r.answer.GetSlowestClockUnixNs(), slowest))
 			truncated = truncated || r.answer.GetTruncated()
 			complete[r.peer.cell] = complete[r.peer.cell] || len(r.answer.GetIncompleteCells()) == 0
 		}
 	}
 	var merged *api.History
 	c.Sched.Outside(func() { merged = newest(entries, filter) })
-	merged.Truncated = merged.Truncated || truncated
+	merged.Truncated, merged.SlowestClockUnixNs = merged.Truncated || truncated, slowest
 	for _, cell := range c.Config.Cells {
 		if !complete[cell.Name] {
 			merged.IncompleteCells = append(merged.IncompleteCells, cell.Name)
@@ -119,6 +121,7 @@ func (c *Console) cellHistory(request *api.CellHistoryRequest) (*api.History, er
 	entries := c.history.entries
 	var answer *api.History
 	c.Sched.Outside(func() { answer = newest(entries, request.GetFilter()) })
+	answer.SlowestClockUnixNs = c.Sched.Wall().UnixNano()
 	if !complete {
 		answer.IncompleteCells = []string{c.Self.GetCell()}
 	}

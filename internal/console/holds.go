@@ -1,6 +1,7 @@
 package console
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// obeyTimeout outlasts any repair that a hold has to wait for.
+	// obeyTimeout is how long one try of a hold waits for the repairs under way.
 	obeyTimeout = time.Minute
 	maxHold     = 365 * 24 * time.Hour
 )
@@ -55,7 +56,7 @@ func (c *Console) hold(from transport.Peer, request *api.HoldRequest) (*api.Hold
 		entry.Detail += ": " + request.GetReason()
 	}
 	return carryOut(c, from, order{request.GetAsker(), entry}, func(by string) (*api.HoldOutcome, *api.Repair, error) {
-		now := c.Sched.Wall()
+		now, came := c.Sched.Wall(), arrival{c.Sched.Now(), c.Directory.Hold(request.GetKind(), request.GetScope())}
 		if request.GetForMs() > 0 {
 			now = c.holdClock.now()
 		}
@@ -69,7 +70,7 @@ func (c *Console) hold(from transport.Peer, request *api.HoldRequest) (*api.Hold
 		if err := c.checkHold(request, hold, entry); err != nil {
 			return nil, nil, err
 		}
-		impose := c.impose
+		impose := func(hold *api.Hold) (*api.HoldOutcome, error) { return c.impose(hold, came) }
 		if hold.GetKind() == api.HoldKind_HOLD_KIND_PRIMARIES && (!hold.GetReleased() || request.IfVersion != nil) {
 			impose = func(drain *api.Hold) (*api.HoldOutcome, error) { return c.imposeDrain(drain, request) }
 		}
@@ -114,37 +115,71 @@ func (c *Console) checkHold(request *api.HoldRequest, hold *api.Hold, entry *api
 	}
 }
 
-// impose spreads a hold, and again above any newer one that it meets: the
-// operator who is giving an order now means it to overrule every earlier one.
-func (c *Console) impose(hold *api.Hold) (*api.HoldOutcome, error) {
-	const rounds = 3
-	wasInForce := repair.InForce(c.newest(hold), c.Sched.Wall())
-	for range rounds {
-		hold = hold.CloneVT()
-		hold.Version = max(hold.GetVersion(), store.NextHoldVersion(c.newest(hold).GetVersion()))
-		missed, _ := c.Stores.PutHold(hold) // if it fails, every store is listed as missed
-		outcome := c.spread(hold, missed)
-		if now := c.newest(hold); now.EqualVT(hold) || hold.Counted() && now.EqualVT(store.EndOf(hold)) {
-			outcome.WasInForce = wasInForce
-			return outcome, nil
+// arrival is when an order came, and the newest of its kind and scope that this agent knew then.
+type arrival struct {
+	at    time.Time
+	known *api.Hold
+}
+
+func overtaken(hold *api.Hold) error {
+	return api.Refuse(api.Code_CODE_BUSY, "another command has changed the hold on %s meanwhile: see `cellmend status`, and try again", hold.GetScope())
+}
+
+// impose gives an order above every earlier one that an agent knows. One from a fast clock may be in no store.
+func (c *Console) impose(hold *api.Hold, came arrival) (*api.HoldOutcome, error) {
+	c.gather(hold.GetScope(), false) // every answer brings its agent's holds
+	// If this agent was held up, the operator may have given up and gone on, and those answers may be from before that.
+	if c.Sched.Now().Sub(came.at) > timing.Default().Pause {
+		if c.gather(hold.GetScope(), false); !c.newest(hold).EqualVT(came.known) {
+			return nil, overtaken(hold)
 		}
 	}
-	return nil, api.Refuse(api.Code_CODE_BUSY, "other commands keep changing the hold on %s: see `cellmend status`, and try again", hold.GetScope())
+	return c.give(hold)
+}
+
+// give spreads an order once. If it meets a newer one, that may have been given after this took effect and its command was
+// interrupted. So only the command, if it still runs, may give it again.
+func (c *Console) give(hold *api.Hold) (*api.HoldOutcome, error) {
+	wasInForce := repair.InForce(c.newest(hold), c.Sched.Wall())
+	hold.Version = max(hold.GetVersion(), store.NextHoldVersion(c.newest(hold).GetVersion()))
+	missed, _ := c.Stores.PutHold(hold) // if it fails, every store is listed as missed
+	outcome, repairing := c.spread(hold, missed)
+	if now := c.newest(hold); !now.EqualVT(hold) && (!hold.Counted() || !now.EqualVT(store.EndOf(hold))) {
+		return nil, overtaken(hold)
+	}
+	if len(repairing) > 0 {
+		return nil, api.Refuse(api.Code_CODE_BUSY, "the hold stands, but a repair that began before it is still running on %s: give the command again to wait for that", strings.Join(repairing, ", "))
+	}
+	outcome.WasInForce = wasInForce
+	return outcome, nil
 }
 
 // spread waits until every live agent obeys a hold, which all but the missed stores have just taken. An
 // agent that does not confirm it may go on repairing under its lease, so a cell counts as reached only after that.
-func (c *Console) spread(hold *api.Hold, missed []string) *api.HoldOutcome {
+// It also names the agents that are running, and have had their time to finish a repair that the hold forbids.
+func (c *Console) spread(hold *api.Hold, missed []string) (_ *api.HoldOutcome, repairing []string) {
 	outcome, binds := &api.HoldOutcome{Hold: hold, UnreachedStores: missed}, c.Sched.Now().Add(timing.Default().Store().HoldBinds())
 	forbids := hold.GetKind() == api.HoldKind_HOLD_KIND_REPAIRS && !hold.GetReleased()
 	if !slices.Contains(missed, GlobalStore) {
 		outcome.Stored = append(outcome.Stored, GlobalStore)
 	}
-	replies := askAgents(c, obeyTimeout, obeyTimeout, func(p *peer) (*api.Hold, error) { return c.order(p, hold) })
+	// An agent is waited for only if it shows that it is running.
+	greeted := map[*peer]bool{}
+	replies := askAgents(c, obeyTimeout, obeyTimeout, func(p *peer) (*api.Hold, error) {
+		if err := c.greet(p); err != nil {
+			return nil, err
+		}
+		greeted[p] = true
+		return call(c, p, &api.ObeyRequest{Fleet: c.Config.Fleet, Hold: hold}, obeyTimeout, c.obey)
+	})
 	obeyed := map[string]int{}
 	for _, r := range replies {
 		if r.err != nil {
 			outcome.UnreachedAgents = append(outcome.UnreachedAgents, r.peer.at.Name)
+			timedOut := errors.Is(r.err, errLate) || errors.Is(r.err, transport.ErrSilent)
+			if forbids && timedOut && greeted[r.peer] && c.greet(r.peer) == nil {
+				repairing = append(repairing, r.peer.at.Name)
+			}
 			continue
 		}
 		obeyed[r.peer.cell]++
@@ -168,7 +203,7 @@ func (c *Console) spread(hold *api.Hold, missed []string) *api.HoldOutcome {
 			outcome.UnboundCells = append(outcome.UnboundCells, cell.Name)
 		}
 	}
-	return outcome
+	return outcome, repairing
 }
 
 // mayLieIn reports whether a scope may take in a replica of a cell. A shard may have an observer in any.
@@ -184,12 +219,9 @@ func (c *Console) mayLieIn(scope string, cell config.Cell) bool {
 	return err != nil || member == nil || member.GetCell() == cell.Name
 }
 
-// order waits for an agent to obey only if it shows that it is running.
-func (c *Console) order(p *peer, hold *api.Hold) (*api.Hold, error) {
-	if _, err := call(c, p, &api.HelloRequest{Fleet: c.Config.Fleet}, answerTimeout(), c.hello); err != nil {
-		return nil, err
-	}
-	return call(c, p, &api.ObeyRequest{Fleet: c.Config.Fleet, Hold: hold}, obeyTimeout, c.obey)
+func (c *Console) greet(p *peer) error {
+	_, err := call(c, p, &api.HelloRequest{Fleet: c.Config.Fleet}, answerTimeout(), c.hello)
+	return err
 }
 
 func (c *Console) obey(request *api.ObeyRequest) (*api.Hold, error) {

@@ -52,8 +52,17 @@ func (h *holdClock) now() time.Time {
 }
 
 func (h *holdClock) keep() {
-	for c := h.console; ; c.Sched.Sleep(timing.Default().Pause) {
-		for _, hold := range c.Directory.Holds() {
+	var known []*api.Hold
+	for c, wasReady := h.console, false; ; c.Sched.Sleep(timing.Default().Pause) {
+		holds := c.Directory.Holds()
+		// A hold that comes once this agent has read its store is new, even if its giver did not reach this agent.
+		for _, hold := range holds {
+			if wasReady && hold.Counted() && !slices.ContainsFunc(known, hold.EqualVT) {
+				h.witness(hold)
+			}
+		}
+		known, wasReady = holds, c.Agent.Ready()
+		for _, hold := range holds {
 			if hold.Counted() && h.looksOver(hold) && h.othersAgree(hold) {
 				c.Directory.LearnHold(store.EndOf(hold))
 			}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/sched"
 )
 
 // restartAll starts every agent with empty memory, and then steps the clocks of one cell's.
@@ -92,4 +93,27 @@ func TestAHoldThatRunsOutBeforeItHasSpreadIsNotGivenAgain(t *testing.T) {
 	_, err := f.hold("a-agent1", &api.HoldRequest{Scope: "s0001-c1", Reason: "testing", ForMs: 1000})
 	f.check(err)
 	f.wantHeldBy("")
+}
+
+func TestAgentsThatLearnOfANewHoldFromAStoreCountItsWholeTime(t *testing.T) {
+	f := newFleet(t, 1)
+	f.world.Run(5 * time.Second)
+	giver := f.agents["a-agent1"]
+	giver.process.StepClock(-10 * time.Minute)
+	others := func(do func(*sched.Process)) {
+		for _, self := range f.config.Agents()[1:] {
+			do(f.agents[self.GetName()].process)
+		}
+	}
+	others((*sched.Process).Pause)
+	_, err := f.hold("a-agent1", &api.HoldRequest{Scope: "s0001", Reason: "upgrade", ForMs: (5 * time.Minute).Milliseconds()})
+	f.check(err)
+	others((*sched.Process).Resume)
+	f.world.Run(5 * time.Second)
+	giver.process.Stop()
+	for _, want := range []int{1, 0} {
+		if f.world.Run(3 * time.Minute); len(f.agents["b-agent1"].console.Holds()) != want {
+			t.Errorf("got %v, want %d", f.agents["b-agent1"].console.Holds(), want)
+		}
+	}
 }

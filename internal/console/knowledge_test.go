@@ -269,7 +269,7 @@ func TestAWaiverOfACellsStoreSaysWhatItRisks(t *testing.T) {
 	r := f.shard("b-agent1", "s0001")
 	r.Inspection.Awaited = []string{"a"}
 	stakes := text.Stakes(r, func(name string) bool { return name == "a" })
-	wantText(t, stakes, "no write quorum, and the primary does not answer", "without an answer from: the store of cell a.", "may have forgotten a newer term", "Make sure that it is.")
+	wantText(t, stakes, "its primary is out of its followers' reach, and the primary does not answer", "without an answer from: the store of cell a.", "may have forgotten a newer term", "Make sure that it is.")
 	if strings.Contains(stakes, "leave the cohort") {
 		t.Errorf("no replica is waived:\n%s", stakes)
 	}
@@ -290,4 +290,12 @@ func TestExplainSaysWhenOnlyThePrimaryCanVouchForARebootedFollower(t *testing.T)
 	}
 	f.breakReplica("s0001-b1", nil, func(s *api.Sighting) { s.Status.Proven = false })
 	wantText(t, text.Explanation(f.shard("b-agent1", "s0001"), nil), "prove s0001-b1 after a reboot", words)
+}
+
+func TestExplainSaysWhyARebootedPrimaryIsNotEnough(t *testing.T) {
+	f := newFleet(t, 1)
+	waits := &api.Fault{Name: "primary-restarted", Scope: api.Scope_SCOPE_SHARD, Wait: api.Wait_WAIT_REPLICAS}
+	f.breakReplica("s0001-a1", waits, func(s *api.Sighting) { s.Status.Proven = false })
+	f.breakReplica("s0001-b1", nil, dead)
+	wantText(t, text.Explanation(f.shard("c-agent1", "s0001"), nil), "The primary has rebooted", "--accept-data-loss")
 }

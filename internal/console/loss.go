@@ -73,7 +73,7 @@ func (r *replicaView) in(place string) bool { return r != nil && (r.cell == plac
 
 // count returns how many of the shard's replicas are in a place.
 func (s *shardView) count(place string) (n int) {
-	for _, r := range s.replicas {
+	for r := range s.present {
 		if r.in(place) {
 			n++
 		}

@@ -8,7 +8,6 @@ import (
 	"cellmend/api"
 	"cellmend/internal/fault"
 	"cellmend/internal/sched"
-	"cellmend/internal/shard"
 )
 
 // outages times the shards that `status` calls down, among those that this agent watches. A fault's
@@ -39,11 +38,7 @@ func (c *Console) keepOutages() {
 	for last, took := c.Sched.Now(), time.Duration(0); ; {
 		c.Sched.Sleep(sched.Jitter(c.Sched, outageInterval) + min(restFactor*took, touchInterval))
 		before, began, next := doubted, c.Sched.Now(), outages{}
-		survey, lasting := c.Agent.Survey(""), false
-		// A replica that has been replaced stays listed until its host returns.
-		survey.Replicas = slices.DeleteFunc(survey.Replicas, func(s *api.Sighting) bool {
-			return s.GetUnreachable() != "" && shard.Member(c.Directory.Record(s.GetShard()), s.GetMember().GetId()) == nil
-		})
+		survey, lasting := c.surveyPresent(), false
 		c.Sched.Outside(func() {
 			doubted = inDoubt(survey)
 			for name := range doubted {
@@ -65,7 +60,7 @@ func (c *Console) keepOutages() {
 func inDoubt(survey *api.Survey) map[string]bool {
 	names := map[string]bool{}
 	for _, s := range survey.GetReplicas() {
-		if g := glance(s); g.GetStatus() != nil || g.GetCondition() == api.Condition_CONDITION_UNKNOWN || g.GetCondition() == api.Condition_CONDITION_UNREACHABLE {
+		if !answers(s) || glance(s).GetStatus() != nil {
 			names[s.GetShard()] = true
 		}
 	}

@@ -30,15 +30,13 @@ func (c *Console) overview(request *api.OverviewRequest) (*api.Overview, error) 
 		Counts:    &api.ShardCounts{},
 		Faults:    v.faults,
 		Holds:     c.Holds(),
-	}
-	if c.Gateways != nil {
-		overview.Gateways = c.Gateways()
+		Gateways:  c.GatewayLines(),
 	}
 	c.Sched.Outside(func() {
 		overview.Cells, overview.Stores, overview.Groups = v.cellLines(c.Config), v.storeLines(c.Config), v.groupLines(overview.GetNowUnixMs())
 		overview.Builds, overview.Failovers = v.buildLines(c.Config), v.failovers(c.Config, overview.GetHolds())
 		for _, cell := range overview.GetCells() {
-			if cell.GetUnknownReplicas() > 0 || !v.anyAgent(cell.GetName(), (*agentReport).ready) {
+			if cell.GetUnknownReplicas() > 0 || !v.watched[cell.GetName()] {
 				overview.UnseenCells = append(overview.UnseenCells, cell.GetName())
 			}
 		}
@@ -115,6 +113,7 @@ func (v *view) cellLines(cfg *config.Config) []*api.CellLine {
 	for _, cell := range cfg.Cells {
 		spokesman := v.spokesman(cell.Name)
 		line := &api.CellLine{Name: cell.Name, Stale: !spokesman.current()}
+		line.Incomplete = !v.anyAgent(cell.Name, func(a *agentReport) bool { return a.said.GetReady() })
 		if spokesman != nil {
 			line.AsOfUnixMs, line.HostsDown = spokesman.given.UnixMilli(), spokesman.said.GetHostsDown()
 		}
@@ -132,12 +131,10 @@ func (v *view) cellLines(cfg *config.Config) []*api.CellLine {
 	}
 	for _, s := range v.shards {
 		term, primary := s.newest()
-		for _, r := range s.replicas {
+		for r := range s.present {
 			if line := byName[r.cell]; line != nil {
 				s.tally(line, r, r.fresh && r.working(term) && !troubled(r.status), r.id == primary)
-				if r.fresh {
-					line.FarLag = AddFarLag(line.GetFarLag(), r.farLag)
-				}
+				line.FarLag = AddFarLag(line.GetFarLag(), s.farLag(&r, term))
 			}
 		}
 	}

@@ -52,6 +52,19 @@ func (t *agentReport) decode() {
 	plain, err := s2.Decode(nil, t.digest)
 	if said := new(api.Digest); err == nil && said.UnmarshalVT(plain) == nil {
 		t.said = said
+		t.redateFaults()
+	}
+}
+
+// redateFaults dates the faults by this agent's clock, if the other's differs by more than a digest's journey explains.
+func (t *agentReport) redateFaults() {
+	const plainlyOff = 5 * time.Second
+	ahead := time.UnixMilli(t.said.GetNowUnixMs()).Sub(t.given)
+	if t.said.GetNowUnixMs() == 0 || t.given.IsZero() || ahead.Abs() < plainlyOff {
+		return
+	}
+	for _, f := range t.said.GetFaults() {
+		f.SinceUnixMs -= ahead.Milliseconds()
 	}
 }
 
@@ -130,9 +143,13 @@ func call[A any, Answer interface {
 func (c *Console) gather(shard string, withStoreMembers bool) []*agentReport {
 	request := &api.DigestRequest{Fleet: c.Config.Fleet, Shard: shard, WithStoreMembers: withStoreMembers}
 	replies := askAgents(c, patience, patienceForLate, func(p *peer) ([]byte, error) {
+		asked := c.Sched.Now()
 		packed, err := call(c, p, request, peerTimeout(), c.digest)
 		if err != nil {
 			return nil, err
+		}
+		if c.Gateways != nil {
+			c.Gateways.Learn(packed.GetGateways(), c.Sched.Now().Sub(asked))
 		}
 		for _, hold := range packed.GetHolds() {
 			c.Directory.LearnHold(hold)
@@ -157,8 +174,23 @@ func (c *Console) keepInTouch() {
 	for wait := firstTouch; ; wait = min(2*wait, touchInterval) {
 		c.Sched.Sleep(sched.Jitter(c.Sched, wait))
 		c.ages.inherit(c.gather("", false))
+		sched.Each(c.Sched, c.peers, c.recallDigest)
 		if !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.digest == nil }) {
 			wait = touchInterval
+		}
+	}
+}
+
+// recallDigest asks the other agents for the last digest of one that has not answered since this one started.
+// Nothing else names the observers of a cell that was lost before then.
+func (c *Console) recallDigest(of *peer) {
+	request := &api.DigestRequest{Fleet: c.Config.Fleet, Recall: of.at.Name}
+	for _, p := range c.peers {
+		if of.digest != nil || p == of || p.silent || p.late {
+			continue
+		}
+		if packed, err := call(c, p, request, peerTimeout(), c.digest); err == nil && packed.GetAgeMs() > 0 && of.digest == nil {
+			of.digest, of.given = packed.GetDigest(), c.Sched.Wall().Add(-time.Duration(packed.GetAgeMs())*time.Millisecond)
 		}
 	}
 }

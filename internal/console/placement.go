@@ -58,13 +58,20 @@ func (v *view) placed(s *shardView, holds repair.Holds) *api.PlacedShard {
 	if mode := s.spec.GetMode(); mode == api.Mode_MODE_OBSERVE_ONLY {
 		placed.Restraint = fmt.Sprintf("group %s is in mode %s", s.spec.GetGroup(), api.Word(mode))
 	}
+	byMode := placed.GetRestraint() != ""
+	holdOn := func(r replicaView) *api.Hold {
+		return repair.Holding(holds, s.name, &api.Member{Id: r.id, Host: r.host, Cell: r.cell})
+	}
 	for _, r := range s.replicas {
-		if hold := repair.Holding(holds, s.name, &api.Member{Id: r.id, Host: r.host, Cell: r.cell}); hold != nil {
+		if hold := holdOn(r); hold != nil {
 			placed.Restraint = "there is a hold on " + hold.GetScope()
 		}
+	}
+	for _, r := range s.replicas {
 		member := shard.Member(s.record, r.id)
 		placed.Replicas = append(placed.Replicas, &api.PlacedReplica{
 			Id: r.id, Host: r.host, Member: member != nil, Answers: r.heard(), ShouldLead: slices.Contains(leaders, member), SlowDisk: r.slowDisk, Declared: r.declared, Build: r.build,
+			Replaced: s.replaced(&r), Unrestrained: placed.GetRestraint() != "" && !byMode && holdOn(r) == nil,
 			AwaitsReplacement: slices.ContainsFunc(s.faults, func(open *api.OpenFault) bool {
 				f := open.GetFault()
 				return f.GetReplica() == r.id && slices.ContainsFunc(v.table, func(e fault.Entry) bool { return e.Name == f.GetName() && e.Remedy == fault.Replace })

@@ -50,5 +50,8 @@ func (c *Console) IsPrimary(name, replica string) error {
 	if clientsKeptOut(newest, answers) != "" {
 		return api.Refuse(api.Code_CODE_UNAVAILABLE, "its database port does not answer")
 	}
+	if contactOld(own, 0) {
+		return api.Refuse(api.Code_CODE_UNAVAILABLE, "it still leads, but has had no recent word from a write quorum")
+	}
 	return nil
 }

@@ -42,6 +42,7 @@ func TestShardHealth(t *testing.T) {
 		s.Status.PrimaryFlow, s.Status.PrimaryTrouble = api.Flow_FLOW_STALLED, "its disk is full"
 	}
 	untold := func(s *api.Sighting) { s.Status.PrimaryShutOut = true }
+	outOfTouch := func(s *api.Sighting) { s.AgeMs, s.Status.Vitals = 1500, &api.Vitals{UnheardMs: 3000} }
 	old := func(s *api.Sighting) { s.AgeMs = 4500 }
 	type changes = map[string]func(*api.Sighting)
 	for name, c := range map[string]struct {
@@ -76,6 +77,9 @@ func TestShardHealth(t *testing.T) {
 		"every follower is unready":               {changes{"b1": unready, "c1": unready}, down, "a1"},
 		"only the agents have lost followers":     {changes{"b1": dead, "c1": dead}, degraded, "a1"},
 		"every answer is old":                     {changes{"a1": old, "b1": old, "c1": old}, api.Health_HEALTH_UNKNOWN, "a1"},
+		"no replica has lately heard another":     {changes{"a1": outOfTouch, "b1": outOfTouch, "c1": outOfTouch}, api.Health_HEALTH_UNKNOWN, "a1"},
+		"nobody has lately heard the primary":     {changes{"a1": old, "b1": outOfTouch, "c1": outOfTouch}, api.Health_HEALTH_UNKNOWN, "a1"},
+		"one follower has":                        {changes{"a1": old, "b1": outOfTouch}, degraded, "a1"},
 		"a deposed primary still serves":          {changes{"b1": nextTerm(true), "c1": nextTerm(false)}, degraded, "b1"},
 		"only other agents know the new term":     {changes{"a1": nextTerm(false), "b1": nextTerm(false), "c1": nextTerm(true)}, healthy, "c1"},
 	} {

@@ -28,13 +28,17 @@ func (c *Console) wholeShard(request *api.ShardRequest) (*api.ShardReport, error
 		func() { inspection, inspected = c.Agent.Inspect(name) },
 		func() { v, seen = c.look(name) },
 	}, func(ask func()) { ask() })
-	if inspected != nil {
-		return nil, inspected
-	}
 	if seen != nil {
 		return nil, seen
 	}
 	s := v.shard(name)
+	if api.Refused(inspected, api.Code_CODE_NOT_FOUND) {
+		if inspection = v.hearsay(); inspection.GetRecord() == nil {
+			return nil, c.unknown("shard", name)
+		}
+	} else if inspected != nil {
+		return nil, inspected
+	}
 	s.record = shard.Newer(s.record, inspection.GetRecord())
 	s.overlay(inspection)
 	inspection, line, holds := v.withOutsiders(inspection), v.line(s), c.Holds()
@@ -76,7 +80,19 @@ func (c *Console) wholeShard(request *api.ShardRequest) (*api.ShardReport, error
 	if request.GetWithRegistered() {
 		c.addRegistered(report)
 	}
+	report.Replicas = s.replicaLines(inspection)
 	return report, nil
+}
+
+// hearsay stands in for the inspection of a shard that this agent does not know. It has the newest record that any replica has shown an agent.
+func (v *view) hearsay() *api.Inspection {
+	inspection := new(api.Inspection)
+	for _, agent := range v.agents {
+		for _, s := range agent.said.GetSightings() {
+			inspection.Record = shard.Newer(inspection.GetRecord(), s.GetStatus().GetRecord())
+		}
+	}
+	return inspection
 }
 
 // overlay puts the replicas' own answers over the agents' accounts of them. Where
@@ -106,6 +122,9 @@ func (v *view) withOutsiders(inspection *api.Inspection) *api.Inspection {
 	for _, agent := range v.agents {
 		for _, s := range agent.said.GetSightings() {
 			if !slices.ContainsFunc(whole.GetReplicas(), func(known *api.Sighting) bool { return known.GetMember().GetId() == s.GetMember().GetId() }) {
+				if s.GetStatus() != nil && !answers(s) {
+					s.Unreachable = cmp.Or(s.GetUnreachable(), "no recent answer") // the sighting was decoded for this view alone
+				}
 				whole.Replicas = append(whole.Replicas, s)
 			}
 		}
@@ -154,10 +173,13 @@ func (c *Console) shardOf(name string) (string, error) {
 	}
 	var found *shardView
 	c.Sched.Outside(func() {
-		if i := slices.IndexFunc(v.shards, func(s *shardView) bool { return s.replica(name) != nil }); i >= 0 {
+		if i := slices.IndexFunc(v.shards, func(s *shardView) bool { return s.name == name || s.replica(name) != nil }); i >= 0 {
 			found = v.shards[i]
 		}
 	})
+	if unseen := slices.DeleteFunc(v.cellNames(), func(cell string) bool { return v.watched[cell] }); found == nil && len(unseen) > 0 && v.loaded {
+		return "", api.Refuse(api.Code_CODE_NOT_FOUND, "no shard or replica is named %.100q, unless it is an observer in %s, where no agent can list them now", name, strings.Join(unseen, " or "))
+	}
 	if found == nil {
 		return "", c.unknown("shard or replica", name)
 	}

@@ -15,6 +15,8 @@ type finding struct {
 	up bool
 	// cutFrom names the members that have no link to it.
 	cutFrom []string
+	// storeSince is when this agent had last found the whole store to come up or go down, as it asked. A no is out of date once that has changed.
+	storeSince int64
 }
 
 func (f finding) equal(other finding) bool {
@@ -51,18 +53,34 @@ func (m *storeMembers) ask() findings {
 	if m.ProbeMember == nil {
 		return nil
 	}
-	if age := now.Sub(m.asked); age >= membersLife {
+	age := now.Sub(m.asked)
+	due := age >= membersLife
+	if due {
 		if m.asked = now; age > sightingLife() {
 			clear(m.found)
 		}
-		for _, name := range []string{GlobalStore, m.Self.GetCell()} {
-			for _, member := range membersOf(m.Config, name) {
+	}
+	for _, name := range []string{GlobalStore, m.Self.GetCell()} {
+		for _, member := range membersOf(m.Config, name) {
+			found, known := m.found[member.Addr]
+			overtaken := known && !found.up && found.storeSince != m.storeSince(name)
+			if overtaken {
+				delete(m.found, member.Addr)
+			}
+			if due || overtaken {
 				m.probe(name, member.Addr)
 			}
 		}
 	}
 	sched.Until(m.Sched, &m.changed, m.asked.Add(patience/2).Sub(now), func() bool { return len(m.pending) == 0 })
 	return maps.Clone(m.found)
+}
+
+func (m *storeMembers) storeSince(store string) int64 {
+	if store == GlobalStore {
+		return m.Global.Health().GetSinceUnixMs()
+	}
+	return m.Cell.Health().GetSinceUnixMs()
 }
 
 func (m *storeMembers) probe(store, addr string) {
@@ -73,9 +91,10 @@ func (m *storeMembers) probe(store, addr string) {
 	if m.pending[addr] = true; m.found[addr].up {
 		delete(m.found, addr)
 	}
+	since := m.storeSince(store)
 	m.Sched.Go(func() {
 		cutFrom, err := m.ProbeMember(store, addr)
-		m.found[addr] = finding{up: err == nil, cutFrom: cutFrom}
+		m.found[addr] = finding{up: err == nil, cutFrom: cutFrom, storeSince: since}
 		delete(m.pending, addr)
 		m.changed.Broadcast()
 	})
@@ -96,11 +115,12 @@ func membersOf(cfg *config.Config, store string) []config.StoreMember {
 }
 
 // member reports whether any agent found a store's member up, and whether any found out at all.
-func (v *view) member(m config.StoreMember) (up, known bool) {
+// The no of an agent that finds the whole store down says nothing of one member.
+func (v *view) member(store string, m config.StoreMember) (up, known bool) {
 	late, known := v.lateMembers[m.Addr]
 	up = late.up
 	for _, agent := range v.agents {
-		if found, asked := agent.said.GetStoreMembers()[m.Addr]; asked && agent.fresh() {
+		if found, asked := agent.said.GetStoreMembers()[m.Addr]; asked && agent.fresh() && (found || agent.storeHealth(store).GetUp()) {
 			up, known = up || found, true
 		}
 	}
@@ -137,7 +157,7 @@ func (v *view) storeLines(cfg *config.Config) []*api.StoreLine {
 		line.Members = uint32(len(members))
 		for _, m := range members {
 			// With no quorum no member has a leader, so a dead one can't be told from the rest.
-			switch up, known := v.member(m); {
+			switch up, known := v.member(name, m); {
 			case up || !reached(line):
 			case known:
 				line.MembersDown = append(line.MembersDown, m.Name)
@@ -145,9 +165,21 @@ func (v *view) storeLines(cfg *config.Config) []*api.StoreLine {
 				line.MembersUnknown = append(line.MembersUnknown, m.Name)
 			}
 		}
+		// An agent takes a moment to find that a store has stopped or is back, and the members' answers then contradict it.
+		if len(members) > 0 && len(members)-len(line.GetMembersDown()) <= len(members)/2 {
+			line.Reach, line.Problem = api.Reach_REACH_UNKNOWN, "agents last found it up, but too few of its members answer"
+		}
 		lines = append(lines, line)
 	}
 	return lines
+}
+
+// storeHealth is what the agent says of the global store, or of its own cell's for any other name.
+func (t *agentReport) storeHealth(store string) *api.StoreHealth {
+	if store == GlobalStore {
+		return t.said.GetGlobalStore()
+	}
+	return t.said.GetCellStore()
 }
 
 // reached reports whether any agent finds the store up.
@@ -161,11 +193,7 @@ func (v *view) storeLine(name string) *api.StoreLine {
 	line := &api.StoreLine{Name: name, UnheardCells: slices.DeleteFunc(v.unreachedCells(), func(cell string) bool { return !uses(cell) })}
 	up := false
 	for _, agent := range v.agents {
-		health := agent.said.GetCellStore()
-		if name == GlobalStore {
-			health = agent.said.GetGlobalStore()
-		}
-		switch {
+		switch health := agent.storeHealth(name); {
 		case health == nil || health.GetUntried() || !agent.fresh() || !uses(agent.cell):
 		case health.GetUp():
 			up = true

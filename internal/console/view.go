@@ -23,6 +23,8 @@ type view struct {
 	byName  map[string]*shardView
 	agents  []*agentReport
 	faults  []*api.OpenFault
+	// watched holds the cells in which some agent has answered, and knows which replicas to watch.
+	watched map[string]bool
 	// epoch is the global store's, as the highest that anyone has seen.
 	epoch uint64
 	// inTouch means that this agent hears from the global store, and so of every new term.
@@ -55,9 +57,11 @@ type replicaView struct {
 	slowDisk bool
 	declared *api.Declared
 	backups  *api.Backups
-	// primaryShutOut means that a follower does not have its primary's word that new clients can write.
-	primaryShutOut bool
-	farLag         *api.FarLag
+	// noWitness means that it has no recent word that new clients can write, though it may play its part.
+	noWitness bool
+	farLag    *api.FarLag
+	// wanted means that it does not answer, and still has a place in its shard.
+	wanted bool
 }
 
 // look merges every agent's view of one shard, or of the fleet for "".
@@ -85,13 +89,13 @@ func (c *Console) viewOf(heard []*agentReport, only string) *view {
 }
 
 func merge(known iter.Seq[store.Shard], heard []*agentReport, only string) *view {
-	v := &view{agents: heard, table: fault.Table(), byName: map[string]*shardView{}}
+	v := &view{agents: heard, table: fault.Table(), byName: map[string]*shardView{}, watched: map[string]bool{}}
 	for s := range known {
 		v.add(&shardView{name: s.Name, record: s.Record(), spec: s.Spec()})
 	}
 	outdated := v.outdated()
 	for _, agent := range v.agents {
-		v.epoch = max(v.epoch, agent.said.GetEpoch())
+		v.epoch, v.watched[agent.cell] = max(v.epoch, agent.said.GetEpoch()), v.watched[agent.cell] || agent.ready()
 		for _, g := range agent.said.GetReplicas() {
 			if (only == "" || g.GetShard() == only) && !outdated(agent, g.GetShard()) {
 				v.shard(g.GetShard()).see(replicaOf(g, agent.cell, agent.fresh()))
@@ -142,9 +146,8 @@ func replicaOf(g *api.Glance, cell string, fresh bool) replicaView {
 	fresh = fresh && g.GetCondition() != api.Condition_CONDITION_UNKNOWN
 	return replicaView{
 		id: g.GetReplica(), cell: cell, host: g.GetHost(), condition: g.GetCondition(), term: g.GetTerm(), build: g.GetBuild(),
-		status: g.GetStatus(), fresh: fresh, slowDisk: g.GetSlowDisk(), declared: g.GetDeclared(), primaryShutOut: g.GetPrimaryShutOut(),
-		backups: g.GetBackups(),
-		farLag:  g.GetFarLag(),
+		status: g.GetStatus(), fresh: fresh, slowDisk: g.GetSlowDisk(), declared: g.GetDeclared(),
+		backups: g.GetBackups(), farLag: g.GetFarLag(), wanted: g.GetWanted(), noWitness: g.GetPrimaryShutOut() || g.GetContactOld(),
 	}
 }
 
@@ -207,7 +210,8 @@ func (r *replicaView) weight() int {
 }
 
 // report adds a fault, unless fresher evidence overrules it. Where several agents
-// report one, the account of the agent that is acting on it is kept.
+// report one, the account of the agent that is acting on it is kept. A shard has one shard-wide
+// fault at a time, so where agents name different ones, that of the latest to have looked is kept.
 func (s *shardView) report(open *api.OpenFault) {
 	f := open.GetFault()
 	overruled := slices.ContainsFunc(s.replicas, func(r replicaView) bool {
@@ -217,7 +221,7 @@ func (s *shardView) report(open *api.OpenFault) {
 		return
 	}
 	i := slices.IndexFunc(s.faults, func(known *api.OpenFault) bool {
-		return known.GetFault().GetReplica() == f.GetReplica() && known.GetFault().GetName() == f.GetName()
+		return known.GetFault().GetReplica() == f.GetReplica() && (f.GetReplica() == "" || known.GetFault().GetName() == f.GetName())
 	})
 	if i < 0 {
 		s.faults = append(s.faults, open)
@@ -225,17 +229,24 @@ func (s *shardView) report(open *api.OpenFault) {
 	}
 	known := s.faults[i]
 	since := min(f.GetSinceUnixMs(), known.GetFault().GetSinceUnixMs())
-	if cmp.Or(cmp.Compare(involvement(f), involvement(known.GetFault())), cmp.Compare(f.GetAttempts(), known.GetFault().GetAttempts())) > 0 {
+	if compareAccounts(open, known) < 0 {
 		known.Fault, known.Stale = f, open.GetStale()
 	}
 	known.Fault.SinceUnixMs = since // the fault was decoded for this view alone
 }
 
-func involvement(f *api.Fault) int {
-	if f.GetWait() == api.Wait_WAIT_TURN {
-		return 0
+// compareAccounts puts the more telling of two accounts of a fault first.
+func compareAccounts(x, y *api.OpenFault) int {
+	a, b, byAge := x.GetFault(), y.GetFault(), 0
+	if a.GetName() != b.GetName() && min(a.GetEvidenceAgeMs(), b.GetEvidenceAgeMs()) > 0 {
+		byAge = cmp.Compare(a.GetEvidenceAgeMs(), b.GetEvidenceAgeMs())
 	}
-	return 1
+	return cmp.Or(
+		shard.Prefer(!x.GetStale(), !y.GetStale()),
+		shard.Prefer(a.GetScope() != api.Scope_SCOPE_REPORT, b.GetScope() != api.Scope_SCOPE_REPORT),
+		byAge,
+		shard.Prefer(a.GetWait() != api.Wait_WAIT_TURN, b.GetWait() != api.Wait_WAIT_TURN),
+		cmp.Compare(b.GetAttempts(), a.GetAttempts()))
 }
 
 func compareFaults(a, b *api.OpenFault) int {

@@ -63,16 +63,18 @@ const storeDownAlready = "it is down already"
 func (w *world) whyStoreStops(name string) string {
 	line, members := w.storeLine(name), membersOf(w.config, name)
 	var left []config.StoreMember
-	lost := 0
+	lost, down := 0, 0
 	for _, m := range members {
 		if name != GlobalStore {
 			m.Cell = name
 		}
-		switch up, known := w.member(m); {
+		switch up, known := w.member(name, m); {
 		case w.loses(m.Cell, m.Addr):
 			lost++
 		case up || !reached(line) || !known && w.hopeful:
 			left = append(left, m)
+		case known:
+			down++
 		}
 	}
 	switch n := len(members); {
@@ -84,6 +86,8 @@ func (w *world) whyStoreStops(name string) string {
 		return "it is the cell's own store"
 	case !reached(line) && (len(line.GetUnheardCells()) == 0 || !w.hopeful):
 		return storeDownAlready
+	case n > 0 && !w.hopeful && n-down <= n/2:
+		return "too few of its members answer"
 	case n == 0 && name == GlobalStore && w.place != "" && !w.hopeful:
 		return "cellmend does not run it, and does not know where its members are"
 	default:

@@ -14,6 +14,7 @@ type Features struct {
 	ApplyWaiter      ApplyWaiter
 	LeisurelyApplier LeisurelyApplier
 	RoomKeeper       RoomKeeper
+	CapacityKeeper   CapacityKeeper
 	Quiescer         Quiescer
 	Greeter          Greeter
 	BackupKeeper     BackupKeeper
@@ -76,6 +77,15 @@ type RoomKeeper interface {
 	RoomUntil() uint64
 	// QuorumHasRoom says that k eligible followers have room up to a point, which is 0 if there are too few. It does not yield.
 	QuorumHasRoom(until uint64)
+}
+
+// CapacityKeeper is implemented by an engine whose replicas die of more data than they were given memory for. Unlike
+// room, capacity does not vary with what else a machine does, so a primary can afford to heed every member's.
+type CapacityKeeper interface {
+	// Capacity is the most bytes of data that this replica may hold, or 0 if that is not known. It does not yield.
+	Capacity() uint64
+	// CohortHolds gives the least capacity among the members that follow, or 0 if none is known. It does not yield.
+	CohortHolds(bytes uint64)
 }
 
 // Greeter is implemented by an engine whose chunks carry state that a follower may have missed, and that an idle shard would not send

@@ -167,7 +167,7 @@ func followerFaults(p timing.Policy) Faults {
 			ofReplica: func(r *Replica) string { return when(r.follower() && !r.Status.GetStarting(), r.Status.GetUnusable()) },
 		},
 		{
-			Name: "not-advancing", Scope: replica, Remedy: Mend, Ladder: []Rung{{Mend, 1}, {Restart, 1}}, Relapses: true, Replaceable: true, Patience: p.Pause,
+			Name: notAdvancing, Scope: replica, Remedy: Mend, Ladder: []Rung{{Mend, 1}, {Restart, 1}}, Relapses: true, Replaceable: true, Patience: p.Pause,
 			Test:   "a follower has entries to fetch or apply, and none has moved for a while, for no cause that is known",
 			Advice: "Check its machine, and whether large packets get from the primary to it. " + retries,
 			ofReplica: func(r *Replica) string {

@@ -61,6 +61,11 @@ func (n network) primarysLinksExplain(follower string) bool {
 	return n.roundTrip(primary, follower) >= bad && !hasGoodLink(primary) && hasGoodLink(follower)
 }
 
+// starves reports whether a follower has stalled, and probes of a batch's size do not get through between it and the primary either.
+func (n network) starves(follower string) bool {
+	return n.answers[follower].GetFlow() == api.Flow_FLOW_STALLED && n.roundTrip(n.record.GetPrimary(), follower) >= n.timing.Answer()
+}
+
 // failsAnother reports whether a follower has a link to another that is slower than any distance explains, and that
 // does not cross the border of the primary's cell. Where every link loses packets, some look sound for a while by luck.
 func (n network) failsAnother(id string) bool {

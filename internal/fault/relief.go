@@ -88,7 +88,7 @@ func (s relief) notStalled() []string {
 	// Which followers count depends on the primary's cell, so another member may have the write quorum that this one lacks.
 	counts := func(a *api.Status) bool {
 		// One that has long been unable to confirm the primary may be cut from another that every write quorum needs.
-		absent := s.parked(a) || accuses(a, s.Record) || copying(a)
+		absent := s.parked(a) || accuses(a, s.Record) || copying(a) || s.network().starves(a.GetIdentity().GetReplica())
 		return WouldAcknowledge(a) && (waited <= s.Timing.LongStall() || !absent)
 	}
 	// Another primary needs no more of a follower than to reach it, and enough others to confirm it.
@@ -98,7 +98,10 @@ func (s relief) notStalled() []string {
 			return true
 		}
 		available := WouldAcknowledge(a) && !copying(a)
-		return leader != s.Record.GetPrimary() && available && s.network().reaches(leader, id) && s.couldConfirm(leader, id)
+		// After a long stall, a link that is merely the longest that there can be has to do.
+		trip := s.network().roundTrip(leader, id)
+		reached := s.network().reaches(leader, id) || waited > s.Timing.EndlessCommit() && trip > 0 && trip < s.Timing.Answer()
+		return leader != s.Record.GetPrimary() && available && reached && s.couldConfirm(leader, id)
 	}
 	// A follower that fetches a large entry again and again, and can't store it, makes a stall look like slowness.
 	endless := micros(s.primary().GetVitals().GetCommitMicros()) > s.Timing.EndlessCommit() || waited > s.Timing.LongStall()

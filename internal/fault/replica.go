@@ -18,6 +18,8 @@ const Recovering = "recovering"
 // NotPlaced names the report on a replica for which there is only its host's word.
 const NotPlaced = "not-placed"
 
+const notAdvancing = "not-advancing"
+
 // Replica is what an agent has observed of one replica of its own cell.
 type Replica struct {
 	Registration *api.Registration
@@ -146,6 +148,14 @@ func (r *Replica) Hung(p timing.Policy) string {
 // Advancing reports whether it streams in the newest term, and nothing holds that up.
 func (r *Replica) Advancing() bool {
 	return r.follower() && !r.behind() && r.Status.GetStreaming() && r.Status.GetFlow() != api.Flow_FLOW_STALLED
+}
+
+// LinkExplains reports whether a finding is that the follower has stalled, while its own probes do not get through to its primary either.
+// If the primary has stalled too, the link is suspected until those probes have shown it to be sound.
+func (r *Replica) LinkExplains(f *Finding, p timing.Policy) bool {
+	own := network{r.Record, map[string]*api.Status{r.id(): r.Status}, p}
+	suspected := heardOfOutage(r.Status, r.Record) && r.member() && !own.reaches(r.id(), r.Record.GetPrimary())
+	return f.Name == notAdvancing && (suspected || own.starves(r.id()))
 }
 
 // Working reports whether its database runs, and it is proven.

@@ -101,7 +101,7 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 		return status, nil
 	}
 	if request.GetTimeSync() && byAgent {
-		took := env.Micros(g.disk.Probe())
+		took := env.Micros(g.disk.ProbeOrJoin(g.Timing.Look()))
 		status := g.Status()
 		status.Vitals.SyncMicros = cmp.Or(took, status.GetVitals().GetSyncMicros())
 		return status, nil

@@ -172,3 +172,31 @@ func TestASiteIsNotLevelWithAPrimaryThatHasNoQuorum(t *testing.T) {
 		t.Errorf("after a restart it says %v", vitals)
 	}
 }
+
+func TestAFarReplicasLagIsNotZeroWhileWritesMayBeOnTheirWay(t *testing.T) {
+	c, primary, site := withSite(t)
+	c.failoverAfter(30 * time.Second)
+	level := func() bool { return site[0].status().Vitals.LagMicros == 0 }
+	c.within(5*time.Second, "it is level with an idle primary", func() bool { return allHave(site, "first")() && level() })
+	primary.process.Pause()
+	c.within(time.Second, "a missed heartbeat shows", func() bool { return !level() })
+	primary.process.Resume()
+	primary.load(10 * time.Millisecond)
+	c.world.Run(time.Second)
+	c.never(3*time.Second, "it is level with a primary that takes writes", level)
+}
+
+func TestEachReplicaSaysHowOldItsLastContactIs(t *testing.T) {
+	c, primary, _ := withSite(t)
+	c.failoverAfter(30 * time.Second)
+	c.never(20*time.Second, "an idle shard's contact is old", func() bool {
+		return c.any(func(s *api.Status) bool { return s.GetVitals().GetUnheardMs() > 1000 })
+	})
+	c.isolate(primary)
+	c.world.Run(5 * time.Second)
+	for _, r := range c.replicas {
+		if s := r.status(); s.GetContact() == api.Contact_CONTACT_OK && s.GetVitals().GetUnheardMs() < 4900 {
+			t.Errorf("%s says %v", r.member.Id, s.GetVitals())
+		}
+	}
+}

@@ -153,8 +153,12 @@ func (r *reporter) vitals(state engine.State) *api.Vitals {
 	if age := r.staleness.Staleness(r.promise.Position().Index, r.Sched.Now()); age != staleness.Unknown {
 		vitals.CompleteMicros = uint64(max(age.Microseconds(), 1))
 	}
+	if since := r.promise.RecordSince(); !since.IsZero() {
+		vitals.RecordAgeMicros = uint64(max(r.Sched.Now().Sub(since).Microseconds(), 1))
+	}
 	if r.leader != nil {
 		vitals.CommitMicros = env.Micros(max(r.leader.CommitTime(), sync))
+		vitals.UnheardMs = env.Millis(r.leader.QuorumUnheard())
 		vitals.QuietRoundTripMicros = env.Micros(r.leader.QuietRoundTrip())
 	} else if r.promise.Record().GetPrimary() != r.ID() {
 		r.follower.DescribeLag(vitals)

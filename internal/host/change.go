@@ -24,6 +24,11 @@ func (h *Host) process(_ transport.Peer, request *api.ProcessRequest) (*api.Proc
 		return nil, err
 	}
 	process.Queued = queued
+	if request.GetWantsAdoption() {
+		if process.Adoption, err = findAdoption(h.opts.FS, h.opts.Layout.DataDir(request.GetTarget().GetReplica())); err != nil {
+			return nil, err
+		}
+	}
 	if process.GetRunning() {
 		use := h.opts.Machine.ProcessorUse(request.GetTarget().GetReplica())
 		process.ProcessorUse = &api.ProcessorUse{

@@ -174,7 +174,7 @@ func (s *supervisor) awaitReplicas(ctx context.Context) error {
 // awaitHealthy leaves a request with the replica, so that waiting costs the fleet next to nothing.
 func (s *supervisor) awaitHealthy(ctx context.Context, p *part) error {
 	var last *api.Status
-	for began := time.Now(); !Healthy(last); {
+	for began := time.Now(); !takesClients(last); {
 		wait, pause := time.Second, min(25*time.Millisecond+time.Since(began)/4, time.Second/2)
 		if last.GetStreaming() { // all that it lacks may be an index, whose change is not pushed
 			wait = pause

@@ -19,6 +19,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/config"
+	"cellmend/internal/fault"
 	"cellmend/internal/pki"
 	"cellmend/internal/transport"
 	"cellmend/internal/transport/mtls"
@@ -79,6 +80,14 @@ func (p *Probe) Await(ctx context.Context, replica Process, last *api.Status, wa
 		return nil, err
 	}
 	return status, nil
+}
+
+// takesClients reports whether a replica is Healthy, and a new client could use it now.
+func takesClients(status *api.Status) bool {
+	if !Healthy(status) || status.GetStarting() || status.GetUnusable() != "" {
+		return false
+	}
+	return !status.GetServing() || fault.Outage(status) == "" && status.GetShutOut() == "" && status.GetOutOfRoom() == ""
 }
 
 // Healthy reports whether a replica serves as primary, or follows the primary

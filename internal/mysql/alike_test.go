@@ -135,10 +135,7 @@ func TestAPreparedTransactionThatChangedNothingOutlastsAFailover(t *testing.T) {
 
 func TestPreparedTransactionsOfSeveralFormatsOutlastRestarts(t *testing.T) {
 	p := newPair(t)
-	xids := []string{"'x'", "'y1', 'b', 16", "'ab', 'c'", "'called'", "'z'"}
-	for i, xid := range xids {
-		must(t, p.primary.send("xa start "+xid, fmt.Sprintf("insert into t values (%d, 0)", i+2), "xa end "+xid, "xa prepare "+xid))
-	}
+	xids := p.prepareSeveralFormats()
 	for range 2 {
 		p.settle()
 		p.follower.meddle("flush local engine logs")
@@ -146,6 +143,7 @@ func TestPreparedTransactionsOfSeveralFormatsOutlastRestarts(t *testing.T) {
 		p.follower.halt()
 		p.follower.start()
 		p.link()
+		p.follower.repairUntilRunning()
 		p.expectAlike()
 	}
 	p.failOver()

@@ -77,3 +77,13 @@ func TestDataLeavesAReplicaOnlyIfSoundAndStaysPrivate(t *testing.T) {
 		t.Fatalf("the directory's mode is %v", info.Mode())
 	}
 }
+
+func TestAFollowersBackupWithADisabledEventIsAdopted(t *testing.T) {
+	p := newPair(t)
+	p.primary.write("create event d.e on schedule every 1 day disable do do 1")
+	p.settle()
+	backup := filepath.Join(t.TempDir(), "backup")
+	must(t, mover(t).Backup(t.Context(), p.follower.home, backup))
+	_, err := mover(t).Adopt(t.Context(), handover.Adoption{From: backup, To: home.In(t.TempDir())})
+	must(t, err)
+}

@@ -61,7 +61,9 @@ func TestAFollowerWhoseTableDiffersAfterAStatementNeverLeads(t *testing.T) {
 	for name, c := range map[string]struct{ difference, statements, damage string }{
 		"rows":       {"update d.t set v = 7", "alter table d.t add w int", "the rows of d.t differ"},
 		"definition": {"alter table d.t add unique (v)", "use d; /*!80000truncate*/`t`", "the definition of d.t differs"},
-		"renamed":    {"update d.t set v = null", "create index i on d.t (v); rename table d.t to d.ü; create table d.t like d.ü", "the rows of d.ü differ"},
+		// The lock keeps the table from being claimed under its old name.
+		"renamed": {"update d.t set v = null",
+			"lock tables d.t write; create index i on d.t (v); rename table d.t to d.ü; unlock tables; create table d.t like d.ü", "the rows of d.ü differ"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPair(t, claiming)

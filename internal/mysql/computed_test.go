@@ -46,6 +46,7 @@ func TestNoRouteLetsARowBeComputedWithSettingsThatFollowersLack(t *testing.T) {
 		`create trigger shift before update on shifts for each row begin do 'it\'s #'; `+inTokyo+"; end",
 		"create procedure sharpen() set @@div_precision_increment := 12", "create function sharp() returns int begin call sharpen; return 1; end",
 		"create procedure either(far bool) begin if far then "+inTokyo+"; else set time_zone = '+00:00'; end if; "+payAtEight+"; end",
+		"create function counts() returns int begin update t set v = hour(now()); return 1; end",
 		"create procedure twice() repeat "+payAtEight+"; "+inTokyo+"; set @n = ifnull(@n, 0) + 1; until @n = 2 end repeat",
 		"create table `by-way` (id int primary key, v decimal(30, 20) as (id / 3), kept text as (v) stored); create table größe like thirds",
 		"create table stamps (id int primary key, at datetime, stamp timestamp as (at) stored)",
@@ -65,6 +66,8 @@ func TestNoRouteLetsARowBeComputedWithSettingsThatFollowersLack(t *testing.T) {
 			"do 1; " + inTokyo + "; insert into orders values (1)",
 			"call either(true)", "call twice", "call sys.execute_prepared_stmt(" + quote(inTokyo) + "); " + payAtEight,
 			"begin|" + inTokyo + "|update t set v = hour(now())|set time_zone = '+00:00'|update seen set id = id + 1",
+			"begin|select counts()|" + inTokyo + "|" + payAtEight,
+			zonelessBegin + "|" + inTokyo + "|update t set v = hour(now())|set time_zone = default|" + payAtEight,
 			"begin|update shifts set id = id|" + payAtEight,
 			zonelessBegin + "|insert /*+ set_var(time_zone = '+09:00') */ into paid (at) values (20200101)",
 			"set time_zone = system|" + payAtEight,
@@ -74,7 +77,7 @@ func TestNoRouteLetsARowBeComputedWithSettingsThatFollowersLack(t *testing.T) {
 			inTokyo + "; delete from parents",
 			inTokyo + "; create table n (id int primary key, at timestamp, d date as (at) stored); insert into n (id) values (1)",
 			inTokyo + "; create trigger n after insert on t for each row " + payAtEight + "; insert into t values (7, 7)",
-			"set sql_mode = ansi_quotes|begin|set \"time_zone\" = '+09:00'|insert into \"paid\" (at) values (20200101)",
+			"set sql_mode = ansi_quotes|" + zonelessBegin + "|set \"time_zone\" = '+09:00'|insert into \"paid\" (at) values (20200101)",
 			`set sql_mode = no_backslash_escapes|begin|do 'a\'; set time_zone = "+09:00"; do '\'|` + payAtEight,
 		},
 		"div_precision_increment": {
@@ -131,6 +134,8 @@ func TestSessionsWithTheirOwnZonesWriteRowsThatFollowersShare(t *testing.T) {
 		"set sql_mode = ''; " + payAtEight + "; alter table paid enable keys; unlock tables; set sql_mode = default; " + payAtEight,
 		"insert into paid (time_zone) values ('/*+ set_var(time_zone = 1) */')",
 		"call lax",
+		"begin|select * from paid|" + inTokyo + "|set sql_mode = time_truncate_fractional|" + payAtEight + "|commit",
+		zonelessBegin + "|set time_zone = default, sql_mode = @@sql_mode|" + payAtEight + "|commit",
 		"set @old = @@time_zone; set time_zone = '+00:00'; create table dumped like paid; " + payAtEight + "; set time_zone = @old",
 		inTokyo + "; create table n (id int primary key, at timestamp, n int check (n > 0)); insert into n values (1, now(), 1)",
 	} {
@@ -198,7 +203,7 @@ func TestCommandsThatAreSentAtOnceAreJudgedInTurn(t *testing.T) {
 	port := wire.Conn{R: socket, W: socket, Limit: 1 << 10}
 	pay := func(first string) {
 		var all bytes.Buffer
-		commands := []string{first, "begin", "update t set v = v + 1", payAtEight, inTokyo, payAtEight, "commit"}
+		commands := []string{first, "begin", "update t set v = v + 1", payAtEight, "set time_zone = '+03:00'", payAtEight, "commit"}
 		for _, command := range commands {
 			must(t, (&wire.Conn{W: &all}).Begin([]byte{wire.ComQuery}, []byte(command)))
 		}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -76,6 +77,40 @@ func TestAConsumerGetsNothingOfTheGuardsOwn(t *testing.T) {
 	}
 }
 
+// A server refuses to set explicit_defaults_for_timestamp within a transaction, which would end a recovery.
+func TestAConsumerCanReplayACreateSelect(t *testing.T) {
+	p := newPair(t)
+	p.primary.write(allowReading)
+	for i, creation := range []string{
+		"(primary key (id)) select 1 id from dual where false",
+		"(primary key (id), at timestamp not null default now()) select 1 id from dual where false",
+		"(primary key (id), at timestamp(6) not null default now(6)) select 1 id",
+		"(primary key (id), at timestamp not null default now()) engine = InnoDB comment 'c' partition by hash (id) select 1 id",
+	} {
+		for explicit := range 2 {
+			has := "--exclude-gtids=" + p.primary.ask("select @@gtid_executed")
+			must(t, p.primary.send(fmt.Sprint("set lc_time_names = de_DE, explicit_defaults_for_timestamp = ", explicit),
+				fmt.Sprintf("create table n%d%d %s", i, explicit, creation)))
+			said := p.primary.readBinlog(has)
+			before, within, _ := strings.Cut(said, "\nBEGIN\n")
+			if !strings.Contains(before, fmt.Sprint("explicit_defaults_for_timestamp=", explicit)) ||
+				!strings.Contains(within, "START TRANSACTION") || strings.Contains(within, "explicit_defaults_for_timestamp") {
+				t.Fatalf("it printed:\n%s", said)
+			}
+		}
+	}
+}
+
+func TestAConsumerGetsAnEventThatIsLargerThanThePortQueues(t *testing.T) {
+	p := newPair(t)
+	p.primary.write(allowReading + "; create table d.scans (id int primary key, scan longblob)")
+	p.primary.write("insert into d.scans values (1, repeat('x', 40000000))")
+	p.primary.write("insert into d.t values (2002, 0)")
+	if said := p.primary.readBinlog("--ssl-mode=REQUIRED", "--base64-output=DECODE-ROWS"); !strings.Contains(said, "@1=2002") {
+		t.Fatalf("it ended with:\n%s", said[max(0, len(said)-1000):])
+	}
+}
+
 func TestAConsumerIsToldOfWhatHasBeenTrimmed(t *testing.T) {
 	p := newPair(t, func(o *Options) { o.SegmentBytes, o.KeepLog = 4<<10, 0 })
 	p.primary.write(allowReading)
@@ -115,5 +150,48 @@ func TestAStockReplicaFollowsAShardThroughAFailover(t *testing.T) {
 		}
 		p.settle()
 		p.failOver()
+	}
+}
+
+func TestThePurgedGTIDsAreThoseThatNoConsumerCanGet(t *testing.T) {
+	p := newPair(t, func(o *Options) { o.SegmentBytes, o.KeepLog = 4<<10, 16<<10 })
+	p.primary.write(allowReading)
+	p.settle()
+	p.follower.meddle("flush local binary logs", "flush local engine logs")
+	p.restartFollower(func() {})
+	n := p.follower
+	n.expect("select @@global.gtid_purged", "")
+	n.expect("select v.variable_value from `performance_schema`.global_variables v where variable_name = 'gtid_purged'", "")
+	n.expect("show global variables like 'GTID\\_P%'", "gtid_purged ")
+	n.expect("select variable_value, 'from performance_schema.global_variables' from (select 1) one, performance_schema.session_variables "+
+		"where variable_name = 'gtid_mode'", "ON from performance_schema.global_variables")
+	p.failOver()
+	await(t, "the log is trimmed", func() bool { n.write("update d.t set v = v + 1"); return n.currentLog().State().Start > 0 })
+	// A trim may still be under way.
+	await(t, "a reader that has only the purged GTIDs gets all the others", func() bool {
+		purged := n.ask("select @@gtid_purged")
+		said := n.readBinlog("--exclude-gtids=" + purged)
+		return !strings.Contains(said, "ERROR") && strings.Contains(said, "@1=") &&
+			n.ask("select gtid_subtract(@@gtid_purged, '')") == purged && n.ask("show variables like 'gtid_purged'") == "gtid_purged "+purged
+	})
+}
+
+func TestAPlainServerTakesTheFunctionsThatAConsumerGets(t *testing.T) {
+	p := newPair(t)
+	must(t, p.primary.send(allowReading, "create function f() returns int return 1",
+		"create function `g) RETURNS x`(n decimal(9, 2) /* ) RETURNS \n */) returns enum('a\nb') comment 'c' return 1",
+		"create function h() returns int no sql return 1", "create procedure p() select ') RETURNS \n'"))
+	const labels = "select sql_data_access from information_schema.routines where routine_schema = 'd' order by routine_name"
+	p.settle()
+	p.follower.expect(labels, "CONTAINS SQL CONTAINS SQL NO SQL CONTAINS SQL")
+	data := filepath.Join(t.TempDir(), "plain")
+	must(t, plainCommand(t, data, "--initialize-insecure").Run())
+	root, _ := startPlain(t, data, "")
+	must(t, root.Do(t.Context(), "create database d"))
+	for _, creation := range regexp.MustCompile(`(?s)(CREATE DEFINER.*?)/\*!\*/`).FindAllStringSubmatch(p.primary.readBinlog(), -1) {
+		must(t, root.Do(t.Context(), "use d; "+creation[1]))
+	}
+	if has, err := root.Ask(t.Context(), labels); has != "READS SQL DATA READS SQL DATA NO SQL CONTAINS SQL" {
+		t.Fatalf("its routines have %q: %v", has, err)
 	}
 }

@@ -72,6 +72,9 @@ func (c *outgoing) fill(ctx context.Context, offer *fileset.Offer) error {
 	if e.get(func() { log, end, damage = e.log, e.observe(), e.files.damage }); log != c.log || damage != "" {
 		return errors.New("its data was replaced, or found damaged, during the copy")
 	}
+	if err := copies.AddBranches(offer, e.home.Path(home.CurrentBranches)); err != nil {
+		return err
+	}
 	return copies.AddLog(offer, log, after, end)
 }
 

@@ -19,6 +19,7 @@ import (
 	"cellmend/internal/engine"
 	"cellmend/internal/mysql/brake"
 	"cellmend/internal/mysql/home"
+	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/port"
 	"cellmend/internal/mysql/server"
 	"cellmend/internal/mysql/settings"
@@ -56,6 +57,8 @@ type Options struct {
 	MaxStaleness time.Duration
 	// ClaimDelay is how long a primary lets DDL gather before it describes the tables to its followers. It has a default.
 	ClaimDelay time.Duration
+	// Booted says when the machine was started. It has a default.
+	Booted func() time.Time
 	// TLS is that of the database port.
 	TLS *tls.Config
 	Log *slog.Logger
@@ -119,6 +122,9 @@ type files struct {
 func Open(opts Options, gate engine.Gate) (*Engine, error) {
 	opts.SegmentBytes = cmp.Or(opts.SegmentBytes, txlog.DefaultSegmentBytes)
 	opts.ClaimDelay = cmp.Or(opts.ClaimDelay, defaultClaimDelay)
+	if opts.Booted == nil {
+		opts.Booted = pages.Booted
+	}
 	e := &Engine{opts: opts, t: timing.Default().Engine(), gate: gate, home: home.In(opts.Dir), stopSupervision: func() {}}
 	e.wanted, e.moved.L = &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true}, &e.mu
 	e.reads, e.door = e.newReadGate(), port.New(opts.TLS, e.admit)

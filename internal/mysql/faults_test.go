@@ -11,6 +11,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/engine"
 	"cellmend/internal/mysql/home"
+	"cellmend/internal/mysql/pages"
 )
 
 func TestWrongSettingsAreReportedAndPutRight(t *testing.T) {
@@ -133,6 +134,18 @@ func TestFilesWhoseMarksAreDamagedAreNotTrusted(t *testing.T) {
 	p.reseed("can't be checked")
 }
 
+func TestFilesWhoseMarksAreGoneAreNotTrusted(t *testing.T) {
+	p := newPair(t)
+	lose := func() { must(t, os.Remove(p.follower.home.Path(home.Marks))) }
+	if p.restartFollower(lose); p.follower.verdict() == nil {
+		t.Fatal("its files count as sound")
+	}
+	p.follower.do(p.follower.AcceptDamage)
+	await(t, "a waiver lets its server start", func() bool { p.follower.repair(); return p.follower.State().Applied > 0 })
+	p.restartFollower(lose)
+	p.reseed("is gone")
+}
+
 func TestALostLogIsDamage(t *testing.T) {
 	p := newPair(t)
 	p.unlink()
@@ -182,7 +195,8 @@ func TestTheLogIsTrimmedAndOldFilesBesideItAreDamage(t *testing.T) {
 	p.settle()
 	p.unlink()
 	p.follower.halt()
-	must(t, errors.Join(os.RemoveAll(data), os.Rename(old, data), os.RemoveAll(p.follower.home.Path(home.Marks))))
+	marks := home.Note{Sched: p.primary.turns, Disk: p.primary.opts.Disk, Path: p.follower.home.Path(home.Marks)}
+	must(t, errors.Join(os.RemoveAll(data), os.Rename(old, data), pages.Begin(marks)))
 	p.follower.start()
 	p.link()
 	p.reseed("lost the transaction")

@@ -29,12 +29,18 @@ func (r *run) feed(ctx context.Context, to *stream.Feed) {
 		}
 		return upTo > after
 	}
-	feeder := replay.Feeder{Server: r.process, Log: r.log, Feed: to, Moved: r.carry, Check: r.checkClaim, Foretell: r.foretell}
+	feeder := replay.Feeder{Server: r.process, Log: r.log, Feed: to, Moved: r.carry, Check: r.checkClaim, Foretell: r.foretell, BeforeWrite: r.marks.BeforeWrite}
 	for e.await(ctx, due) == nil {
+		e.get(func() { r.feeding++; feeder.DamageAccepted = e.files.waived })
 		err := feeder.Send(ctx, replay.Stretch{After: after, UpTo: upTo})
 		if err != nil && !errors.Is(err, replay.ErrHungUp) && !errors.Is(err, context.Canceled) {
 			r.end(err)
 		}
+		e.get(func() {
+			if r.feeding--; e.term.leading() {
+				r.wake.ring()
+			}
+		})
 		if after = upTo; err != nil || !sched.Rest(ctx, feedEvery) {
 			return
 		}
@@ -44,6 +50,11 @@ func (r *run) feed(ctx context.Context, to *stream.Feed) {
 func (r *run) foretell(gtid binlog.GTID, statement binlog.Statement) {
 	r.screen.NoteStatement(gtid, statement)
 	r.counters.Note(statement.Text)
+}
+
+func (b backend) Purged() string {
+	state := b.log.State()
+	return state.Until(state.Start).GTIDs()
 }
 
 // beatEvery is well within any reader's patience.

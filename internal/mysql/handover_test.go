@@ -1,6 +1,7 @@
 package mysql
 
 import (
+	"context"
 	"database/sql"
 	"fmt"
 	"io"
@@ -26,8 +27,8 @@ func plainCommand(t *testing.T, data string, more ...string) *exec.Cmd {
 }
 
 // startPlain runs a server with no guard, and returns its root.
-func startPlain(t *testing.T, data, password string) (root mysqltest.Client, stop func(syscall.Signal)) {
-	cmd := plainCommand(t, data, "--socket=socket")
+func startPlain(t *testing.T, data, password string, flags ...string) (root mysqltest.Client, stop func(syscall.Signal)) {
+	cmd := plainCommand(t, data, append(flags, "--socket=socket")...)
 	must(t, cmd.Start())
 	dir, err := os.Open(data)
 	must(t, err)
@@ -102,6 +103,24 @@ func TestAPlainServersDataIsAdoptedOnlyIfItIsFit(t *testing.T) {
 	p.primary.expect(rows, "1 2 3")
 }
 
+func TestDataWithAPolicyForPasswordsAndNoRedoLogIsAdopted(t *testing.T) {
+	parallel(t)
+	data, dir := filepath.Join(t.TempDir(), "plain"), t.TempDir()
+	must(t, plainCommand(t, data, "--initialize-insecure").Run())
+	root, stop := startPlain(t, data, "")
+	must(t, root.Do(t.Context(), `create database d; create table d.t (id int primary key); insert into d.t values (1);
+		install component 'file://component_validate_password'; alter instance disable innodb redo_log`))
+	stop(syscall.SIGTERM)
+	ctx, cancel := context.WithTimeout(t.Context(), mysqltest.Patience)
+	defer cancel()
+	_, err := mover(t).Adopt(ctx, handover.Adoption{From: data, To: home.In(dir), Password: password.SHA2For(adminPassword, "host")})
+	must(t, err)
+	p := startShard(t, dir)
+	p.primary.write("create user u identified by 'Long-enough-9'")
+	p.expectAlike()
+	p.follower.expect(rows, "1")
+}
+
 func TestAReleaseHasTheWholeLog(t *testing.T) {
 	p := newPair(t)
 	p.hold("insert into d.t values (2, 2)")
@@ -134,4 +153,34 @@ func TestABackupUnderLoadIsRestoredByAdoption(t *testing.T) {
 	must(t, err)
 	book.acknowledged = book.acknowledged[:before]
 	book.check(startShard(t, dir).primary)
+}
+
+func TestAServerWithItsTemporaryFilesElsewhereMustBeShutDownToo(t *testing.T) {
+	parallel(t)
+	dir := t.TempDir()
+	data := filepath.Join(dir, "plain")
+	must(t, plainCommand(t, data, "--initialize-insecure").Run())
+	root, stop := startPlain(t, data, "", "--innodb-temp-tablespaces-dir="+dir, "--innodb-temp-data-file-path=../ibtmp1:12M:autoextend",
+		"--innodb-idle-flush-pct=0")
+	refused := func(state string) {
+		_, err := mover(t).Adopt(t.Context(), handover.Adoption{From: data, To: home.In(t.TempDir()), Password: password.SHA2For(adminPassword, "host")})
+		if err == nil || !strings.Contains(err.Error(), "shut it down cleanly") {
+			t.Errorf("the adoption of a %s server ended with %v", state, err)
+		}
+	}
+	refused("running")
+	must(t, root.Do(t.Context(), "create database d"))
+	stop(syscall.SIGKILL)
+	refused("crashed")
+}
+
+func TestAReleaseAppliesTheLogWithTheDeclaredSettings(t *testing.T) {
+	p := newPair(t)
+	p.primary.declare("innodb_strict_mode=0")
+	p.follower.declare("innodb_strict_mode=0")
+	p.follower.meddle("stop replica")
+	must(t, p.primary.send(lax))
+	p.unlink()
+	p.follower.halt()
+	must(t, mover(t).Release(t.Context(), p.follower.home, p.follower.opts.Shard, filepath.Join(t.TempDir(), "plain")))
 }

@@ -50,16 +50,20 @@ type intake struct {
 	waiting []waitingEntry
 	// acknowledged is where, in the server's binlog, the last entry with a write quorum ends.
 	acknowledged binlog.Position
-	// lastStatement is the index of the last that it has as text, and syncedUpTo one up to which InnoDB is known to have all on disk.
+	// lastStatement is the index of the last that an applier might not take, and syncedUpTo one up to which InnoDB is known to have all on disk.
 	lastStatement, syncedUpTo uint64
 	// prepared has the XA transactions that the binlog has prepared, and has not ended.
 	prepared map[binlog.XID]bool
+	// rollingBack is one that the binlog did not have, and that the guard is trying to roll back, or "".
+	rollingBack binlog.XID
 }
 
 // arrival is a transaction that has passed its check. Text says that it is a statement which each follower runs by itself.
 type arrival struct {
 	stream.Transaction
 	text bool
+	// revives is as mayRevive has it.
+	revives bool
 }
 
 type waitingEntry struct {
@@ -147,7 +151,7 @@ func (in *intake) gather(dump *stream.Dump) (batch []arrival, err error) {
 		case t.GTID != due:
 			return nil, fmt.Errorf("%w: %s came where %s was due", stream.ErrUnfit, t.GTID, due)
 		default:
-			if t.Events, t.text, err = in.check(t.GTID, t.Events); err != nil {
+			if err := in.check(&t); err != nil {
 				return nil, fmt.Errorf("%w: %w", stream.ErrUnfit, err)
 			}
 			due.Number++
@@ -157,35 +161,40 @@ func (in *intake) gather(dump *stream.Dump) (batch []arrival, err error) {
 	return batch, nil
 }
 
-// check returns a transaction as followers are to get it, or says why they must not.
-func (in *intake) check(gtid binlog.GTID, transaction []byte) (_ []byte, text bool, _ error) {
-	contents, err := binlog.Open(transaction)
+// check makes a transaction as followers are to get it, or says why they must not.
+func (in *intake) check(t *arrival) error {
+	contents, err := binlog.Open(t.Events)
 	if err != nil {
-		return nil, false, err
+		return err
 	}
+	t.revives = mayRevive(contents)
 	thread, zone := contents.Session()
 	switch statement, found := contents.Statement(); {
 	case found && statement.XID() == "":
-		text = true
+		t.text = true
 		in.auditDue.ring()
-		in.screen.NoteStatement(gtid, statement)
+		in.screen.NoteStatement(t.GTID, statement)
 		err = in.briefly(func(ctx context.Context) (err error) {
-			transaction, err = in.screen.Check(ctx, transaction, contents)
+			t.Events, err = in.screen.Check(ctx, t.Events, contents)
 			return err
 		})
 	case found && contents.Prepares():
-		in.e.get(func() { in.prepared[statement.XID()] = true })
+		err = in.notePrepared(statement.XID())
 	case found:
 		in.e.get(func() { delete(in.prepared, statement.XID()) })
 	}
-	if err != nil || !binlog.ChangesRows(transaction) {
-		return transaction, text, err
+	if err != nil || !binlog.ChangesRows(t.Events) {
+		return err
 	}
 	needed, err := in.screen.CheckRows(thread, contents, in.briefly)
 	if needed != "" && zone == "" {
-		transaction = binlog.WithZone(transaction, contents, needed)
+		t.Events = binlog.WithZone(t.Events, contents, needed)
+		contents, _ = binlog.Open(t.Events) // It is no longer compressed.
 	}
-	return transaction, text, err
+	if err == nil {
+		t.Events, err = in.screen.CheckKeys(t.Events, contents)
+	}
+	return err
 }
 
 // briefly runs work that may ask the server. That keeps every later commit waiting, so it gives up as soon as two probes would.
@@ -233,8 +242,10 @@ func (in *intake) append(batch []arrival) error {
 	}
 	in.unsynced.ring()
 	for i, t := range batch {
-		if t.text {
+		if t.text || t.revives {
 			in.e.get(func() { in.lastStatement = entries[i].index })
+		}
+		if t.text {
 			in.witness.Note(entries[i].index)
 		}
 	}

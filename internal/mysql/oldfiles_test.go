@@ -314,3 +314,40 @@ func TestTheServersOwnWorkOnItsFilesIsNoDamage(t *testing.T) {
 	p.restartFollower(func() {})
 	must(t, p.follower.verdict())
 }
+
+func TestAnOldPageIsFoundBeforeAWriteCanHideIt(t *testing.T) {
+	p := newPair(t)
+	old, file := p.outdate("d/t.ibd")
+	p.restartFollower(func() {})
+	n := p.follower
+	must(t, n.verdict())
+	// The file stays open, as it would after a disk's fault.
+	content, unread := os.ReadFile(old)
+	writer, err := os.OpenFile(file, os.O_WRONLY, 0)
+	must(t, errors.Join(unread, err))
+	defer writer.Close()
+	_, err = writer.Write(content)
+	must(t, err)
+	p.primary.write("insert into d.t values (3, 3)")
+	await(t, "it is found out", func() bool {
+		if n.State().Applied == p.primary.State().End.Index {
+			t.Fatal("its server has written over the old page")
+		}
+		return n.State().Why(engine.Damaged) != ""
+	})
+}
+
+func TestATablesFileThatIsDeletedIsFound(t *testing.T) {
+	p := newPair(t)
+	marked := func() {
+		p.settle()
+		p.follower.checkpoint()
+		must(t, errors.Join(p.follower.verdict(), p.follower.currentRun().marks.MarkNew()))
+	}
+	must(t, p.primary.send("create table a like t; create table b like t; create table c like t; create table e like t; create table f like t"))
+	marked()
+	must(t, p.primary.send("drop table a; truncate b; rename table c to a; alter table e force; alter table f discard tablespace; drop table f"))
+	marked()
+	must(t, os.Remove(p.follower.home.Path(home.CurrentData, "d/t.ibd")))
+	p.reseed("d/t.ibd has been deleted")
+}

@@ -5,8 +5,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"cellmend/internal/disk"
 	"cellmend/internal/mysql/home"
@@ -18,12 +20,14 @@ import (
 type loopDisk struct {
 	t          *testing.T
 	image, dir string
+	// booted is when its machine last came back from a power cut, in Unix nanoseconds.
+	booted atomic.Int64
 }
 
 const mountOptions = "loop,commit=600"
 
 func newLoopDisk(t *testing.T) *loopDisk {
-	d := &loopDisk{t, filepath.Join(t.TempDir(), "image"), t.TempDir()}
+	d := &loopDisk{t: t, image: filepath.Join(t.TempDir(), "image"), dir: t.TempDir()}
 	for _, command := range [][]string{
 		{"mkfs.ext4", "-q", "-E", "lazy_itable_init=0,lazy_journal_init=0", d.image, "500M"}, {"mount", "-o", mountOptions, d.image, d.dir},
 	} {
@@ -48,6 +52,12 @@ func (d *loopDisk) cutPower() {
 	must(d.t, os.Remove(d.image))
 	d.image += ".cut"
 	must(d.t, exec.Command("mount", "-o", mountOptions, d.image, d.dir).Run())
+	d.booted.Store(time.Now().UnixNano())
+}
+
+// machine has a replica's machine boot at each cut.
+func (d *loopDisk) machine(o *Options) {
+	o.Booted = func() time.Time { return time.Unix(0, d.booted.Load()) }
 }
 
 func TestPowerCutsOfEveryReplicaLoseNothing(t *testing.T) {
@@ -55,7 +65,7 @@ func TestPowerCutsOfEveryReplicaLoseNothing(t *testing.T) {
 	// The log is trimmed as closely as can be, so it matters what InnoDB has really flushed.
 	trimmed := func(o *Options) { o.SegmentBytes, o.KeepLog = 8<<10, 0 }
 	disks := []*loopDisk{newLoopDisk(t), newLoopDisk(t)}
-	nodes := []*node{seededNode(t, disks[0].dir, trimmed), seededNode(t, disks[1].dir, trimmed)}
+	nodes := []*node{seededNode(t, disks[0].dir, trimmed, disks[0].machine), seededNode(t, disks[1].dir, trimmed, disks[1].machine)}
 	p := pairOf(nodes[0], nodes[1])
 	var book ledger
 	for round := range 4 {

@@ -9,7 +9,6 @@ import (
 
 	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/compare"
-	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/server"
 )
 
@@ -47,9 +46,6 @@ func (w *watcher) promote(ctx context.Context) error {
 }
 
 func (w *watcher) beginIntake(ctx context.Context) error {
-	if err := w.marks.Sweep(pages.BriefSweep); err != nil {
-		return err
-	}
 	in := &intake{run: w.run, permit: make(chan uint64, 1), unsynced: newBell(), prepared: map[binlog.XID]bool{}}
 	name, err := w.process.Show(ctx, "server_uuid")
 	if err != nil {

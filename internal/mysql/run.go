@@ -11,6 +11,7 @@ import (
 	"cellmend/internal/child"
 	"cellmend/internal/cpu"
 	"cellmend/internal/mysql/compare"
+	"cellmend/internal/mysql/home"
 	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/port"
 	"cellmend/internal/mysql/replay"
@@ -51,6 +52,10 @@ type run struct {
 	crowd   *child.Crowd
 	// counters are those that it is to go on from, if it is promoted.
 	counters server.Counters
+	// branches are those that are stored. Once it follows, only its trimming uses them.
+	branches replay.Branches
+	// checked is as home.Dir.TakeChecked had it before the start.
+	checked bool
 	// ctx ends with the run, for the cause that is given to end. The helpers are waited for.
 	ctx     context.Context
 	end     context.CancelCauseFunc
@@ -68,6 +73,8 @@ type run struct {
 	reading
 	// reached is the index of the last transaction that it is known to have committed, and fed that of the last entry that it was given.
 	reached, fed uint64
+	// feeding counts the stretches that it is being given. What it computes from one is checked only at the end, which a promotion awaits.
+	feeding int
 	// resumeAt is as far as an earlier run may have got.
 	resumeAt uint64
 	// promoted is set as its promotion begins, and intake once its binlog is being read.
@@ -121,10 +128,20 @@ func (r *run) serve() error {
 	return why
 }
 
-func (r *run) followAndWatch() (err error) {
-	// No step of this waits for a client or a quorum, so only a server that hangs takes so long.
-	ctx, cancel := context.WithTimeout(r.ctx, r.e.t.Start())
-	defer cancel()
+// starting runs a step of the start. None waits for a client or a quorum, so only a server that hangs stands still for so long.
+func (r *run) starting(step func(ctx context.Context, advanced func()) error) error {
+	ctx, cancel := context.WithCancelCause(r.ctx)
+	defer cancel(nil)
+	limit := time.AfterFunc(r.e.t.Start(), func() { cancel(context.DeadlineExceeded) })
+	defer limit.Stop()
+	err := step(ctx, func() { limit.Reset(r.e.t.Start()); r.e.steps.Add(1) })
+	if errors.Is(err, context.Canceled) {
+		err = errors.Join(err, context.Cause(ctx))
+	}
+	return err
+}
+
+func (r *run) follow(ctx context.Context, advanced func()) (err error) {
 	openFiles, err := r.process.OpenFiles(ctx)
 	if err != nil {
 		return err
@@ -141,14 +158,29 @@ func (r *run) followAndWatch() (err error) {
 	if r.checker, err = compare.NewChecker(r.process.Session); err != nil {
 		return err
 	}
-	if err := r.forgetLostBranches(ctx); err != nil {
+	if r.branches, err = replay.LoadBranches(r.e.note(home.CurrentBranches), r.log); err != nil {
 		return err
 	}
-	if r.reached, r.source, err = replay.Attach(ctx, r.process, r.log); err != nil {
+	if err := r.forgetLostBranches(ctx, advanced); err != nil {
 		return err
 	}
-	if err := r.passOver(ctx); err != nil {
+	_ = r.e.home.SetChecked() // Without it the next start only takes longer.
+	if r.reached, r.source, err = replay.Attach(ctx, r.process, r.log, r.branches); err != nil {
+		return err
+	}
+	if err = r.passOver(ctx); err != nil {
 		r.source.Close()
+	}
+	return err
+}
+
+func (r *run) followAndWatch() error {
+	r.helpers.Go(func() {
+		if err := r.process.ServeDoor(r.ctx); err != nil {
+			r.e.opts.Log.Warn("root can't log in as the guard until the server's next start", "error", err)
+		}
+	})
+	if err := r.starting(r.follow); err != nil {
 		return err
 	}
 	r.resumeAt = r.log.State().End.Index
@@ -164,8 +196,8 @@ func (r *run) followAndWatch() (err error) {
 	return (&watcher{run: r}).watch()
 }
 
-func (r *run) forgetLostBranches(ctx context.Context) error {
-	lost, err := replay.LostBranches(ctx, r.process, r.log)
+func (r *run) forgetLostBranches(ctx context.Context, advanced func()) error {
+	lost, err := r.branches.Lost(ctx, r.process, r.log, r.checked, advanced)
 	if err != nil || len(lost) == 0 {
 		return err
 	}

@@ -207,6 +207,7 @@ func TestAnAlterThatFollowersWouldRunDifferentlyNeverReachesTheLog(t *testing.T)
 		"alter table counted modify id int, add k serial":                             "AUTO_INCREMENT",
 		"create temporary table own like t|create table n like own":                   "temporary",
 		"create table n (primary key (id)) select * from odd":                         "ENUM",
+		"create table n (primary key (id)) engine = InnoDB select * from odd":         "ENUM",
 	} {
 		var commands []string
 		for statement := range strings.SplitSeq(statements, "|") {
@@ -306,4 +307,24 @@ func TestAStatementThatAFollowerRefusedCostsItNoCopy(t *testing.T) {
 	await(t, "its server is started again", func() bool { return p.follower.server() != process })
 	p.failOver()
 	p.expectAlike()
+}
+
+func TestNamesThatTheBinlogWouldGarbleAreRefused(t *testing.T) {
+	p := newPair(t)
+	const latin1, unescaped = "set names latin1", "set sql_mode = no_backslash_escapes"
+	for _, commands := range [][]string{
+		{latin1, "create view a\xf1o as select 1"}, {latin1, "create or replace algorithm = merge view v (a\xf1o) as select 1"},
+		{latin1 + "; create procedure a\xf1adir() select 1"}, {latin1, "create procedure p(n decimal(3)) comment 's\xed' select 1"},
+		{latin1, "create function f() returns enum('s\xed') return 1"}, {latin1, "create user 'jos\xe9'"},
+		{latin1, "grant all on a\xf1o.* to admin"}, {latin1, "set password for 'jos\xe9' = 'a'"},
+		{unescaped, `create function f() returns enum('a\b') return 1`},
+	} {
+		if err := p.primary.send(commands...); server.Refusal(err) != 1592 {
+			t.Errorf("%q ended with %v", commands, err)
+		}
+	}
+	must(t, p.primary.send("create view año as select 1", "create user 'josé'", latin1, "create user u identified by 's\xed'",
+		"create view v as select 's\xed' as a\xf1o", "create function f(a\xf1o int) returns text return 's\xed'"))
+	p.settle()
+	p.follower.expect("select año, d.f(1), (table d.año), (select count(*) from mysql.user where user = 'josé') from d.v", "sí sí 1 1")
 }

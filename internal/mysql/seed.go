@@ -3,9 +3,11 @@ package mysql
 import (
 	"errors"
 	"os"
+	"path/filepath"
 
 	"cellmend/internal/disk"
 	"cellmend/internal/mysql/home"
+	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/txlog"
 	"cellmend/internal/shard"
 )
@@ -46,6 +48,9 @@ func (e *Engine) initialize() error {
 
 // makeCurrent puts a directory, which is on disk, in the place of the present data. The caller holds changing.
 func (e *Engine) makeCurrent(dir string) error {
+	if err := pages.Begin(e.note(filepath.Join(dir, home.MarksFile))); err != nil {
+		return err
+	}
 	e.stopSupervision()
 	return errors.Join(disk.ReplaceDir(e.home.Path(dir), e.home.Path(home.Current)), e.load())
 }

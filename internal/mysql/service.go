@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"path"
-	"slices"
 	"time"
 
 	"cellmend/api"
@@ -174,15 +173,6 @@ func (b backend) HasLocalAccount(ctx context.Context, user string) (bool, error)
 func (b backend) Screen() *screen.Screen { return b.screen }
 
 func (b backend) Sessions(ctx context.Context) ([]uint32, error) { return b.process.Sessions(ctx) }
-
-func (b backend) LogBranches(ctx context.Context, xids []binlog.XID) error {
-	// A command may not have run them all, and a transaction that has rows must never be replaced.
-	logged := func(xid binlog.XID) (has bool) {
-		b.e.get(func() { has = b.intake == nil || b.intake.prepared[xid] })
-		return has
-	}
-	return b.writer.LogBranches(ctx, slices.DeleteFunc(xids, logged), logged)
-}
 
 func (b backend) MaxClients() (room int) {
 	b.e.get(func() { room = max(1, b.maxConnections-server.GuardConnections) })

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"cellmend/internal/child"
+	"cellmend/internal/disk"
 	"cellmend/internal/mysql/home"
 	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/server"
@@ -26,6 +27,10 @@ var errYielded = errors.New("its term has ended")
 
 // errStray ends the run of a follower whose next start will show whether its files are sound.
 var errStray = errors.New("it has given a GTID to a client's statement")
+
+// errBlocked ends the run of a follower that needs a lock which its primary did not. The outcome that would free that is later in the log.
+// A start frees it too, since it gives a prepared transaction back only the locks on what that has written.
+var errBlocked = errors.New("its applier waits for a lock of a prepared XA transaction")
 
 // stop is how the last run of the server ended.
 type stop struct {
@@ -54,7 +59,7 @@ func (e *Engine) supervise(log *txlog.Log) {
 		for e.await(ctx, mayStart) == nil && ctx.Err() == nil {
 			reached, why := e.runServer(ctx, log)
 			var promoted bool
-			if e.get(func() { promoted = e.term.promoted }); errors.Is(why, errStray) && !promoted {
+			if e.get(func() { promoted = e.term.promoted }); (errors.Is(why, errStray) || errors.Is(why, errBlocked)) && !promoted {
 				e.opts.Log.Warn("the server is started again", "error", why)
 				continue
 			}
@@ -68,7 +73,7 @@ func (e *Engine) supervise(log *txlog.Log) {
 
 // runServer returns once the server has gone, with how far it had got in the log.
 func (e *Engine) runServer(ctx context.Context, log *txlog.Log) (reached uint64, why error) {
-	marks, err := pages.Open(ctx, e.home.Path(home.CurrentData), e.note(home.Marks))
+	marks, err := pages.Open(ctx, e.home.Path(home.CurrentData), e.note(home.Marks), e.opts.Booted())
 	if err != nil {
 		return 0, err
 	}
@@ -78,6 +83,10 @@ func (e *Engine) runServer(ctx context.Context, log *txlog.Log) (reached uint64,
 	}
 	if err := marks.Watch(); err != nil {
 		e.opts.Log.Warn("the server's files can't be watched, and are polled: raise fs.inotify.max_user_instances", "error", err)
+	}
+	checked, err := e.home.TakeChecked()
+	if err != nil {
+		return 0, err
 	}
 	process, err := e.startServer(ctx)
 	if err != nil && ctx.Err() == nil && e.settings.StartFailed(err) {
@@ -91,6 +100,7 @@ func (e *Engine) runServer(ctx context.Context, log *txlog.Log) (reached uint64,
 		e.opts.Log.Warn("the settings that the server started with could not be stored", "error", err)
 	}
 	r := newRun(ctx, e, log, process, marks)
+	r.checked = checked
 	why = r.serve()
 	e.get(func() { reached = r.reached })
 	return reached, why
@@ -106,10 +116,9 @@ func (e *Engine) startServer(ctx context.Context) (*server.Process, error) {
 // verifyFiles fails if any of the server's files has been put back. With no run, the caller must keep a server from starting.
 func (e *Engine) verifyFiles(ctx context.Context, r *run) error {
 	if r != nil {
-		return r.marks.Sweep(pages.LongSweep)
+		return r.marks.Sweep(ctx, func() {})
 	}
-	_, err := pages.Open(ctx, e.home.Path(home.CurrentData), e.note(home.Marks))
-	return err
+	return pages.CheckStopped(ctx, e.home.Path(home.CurrentData), e.note(home.Marks), e.opts.Booted())
 }
 
 // noteStop decides what the end of a run means. Passable is as that method returns it.
@@ -172,6 +181,13 @@ func (e *Engine) AcceptDamage() error {
 	}
 	return e.change("accepting the damage", func() error {
 		e.set(func() { e.files.accepted, e.files.waived = true, true })
-		return errors.Join(os.RemoveAll(e.home.Path(home.Marks)), e.setDamage(""))
+		return errors.Join(pages.Begin(e.note(home.Marks)), e.dropDamagedBranches(), e.setDamage(""))
 	})
+}
+
+func (e *Engine) dropDamagedBranches() error {
+	if file := e.note(home.CurrentBranches); errors.Is(file.Load(new(any)), disk.ErrCorrupt) {
+		return os.Remove(file.Path)
+	}
+	return nil
 }

@@ -17,6 +17,7 @@ import (
 //
 //   - It is a statement that this replica logged as the last primary to take writes. Its files have run it once, so they are not to blame.
 //     And no client has heard of it, since the port holds every answer until a statement's commit is on the primary's disk.
+//     The same holds for a transaction of rows in which one statement deletes and then updates, as a trigger can make it.
 //   - An operator has accepted the loss.
 
 // applyFailure is an applier's. It is an errApplyFailed.
@@ -32,10 +33,12 @@ func (*applyFailure) Unwrap() error   { return errApplyFailed }
 // authorship is what home.Author stores: the last run of a server on the current files that was promoted.
 type authorship struct {
 	Source binlog.UUID `json:"source"`
+	// SyncsRevivals says that it has held answers for the transactions that mayRevive too.
+	SyncsRevivals bool `json:"syncsRevivals"`
 }
 
 func (in *intake) storeAuthorship() {
-	if err := in.e.note(home.Author).Store(authorship{in.uuid}); err != nil && in.ctx.Err() == nil {
+	if err := in.e.note(home.Author).Store(authorship{in.uuid, true}); err != nil && in.ctx.Err() == nil {
 		in.e.opts.Log.Warn("that this replica leads could not be stored", "error", err)
 	}
 }
@@ -67,7 +70,24 @@ func (e *Engine) isOwnLastStatement(log *txlog.Log, index uint64) bool {
 		return false
 	}
 	statement, found := contents.Statement()
-	return found && statement.XID() == ""
+	return found && statement.XID() == "" || !found && author.SyncsRevivals && mayRevive(contents)
+}
+
+// mayRevive reports whether a statement updates one table after it has deleted from another. If the deletion has cascaded to the
+// same row, the primary brings that back, and no applier finds it.
+func mayRevive(contents binlog.Contents) bool {
+	var deleted []binlog.Table
+	for change, endsStatement := range contents.Changes() {
+		switch {
+		case change.Kind == binlog.Update && slices.ContainsFunc(deleted, func(table binlog.Table) bool { return table != change.Table }):
+			return true
+		case endsStatement:
+			deleted = nil
+		case change.Kind == binlog.Delete && !slices.Contains(deleted, change.Table):
+			deleted = append(deleted, change.Table)
+		}
+	}
+	return false
 }
 
 // passOver has a server that has just started take its next entry as applied, if its last two runs have failed on that and it now leads.

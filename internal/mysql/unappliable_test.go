@@ -86,3 +86,18 @@ func TestAWaiverPassesOverRowsThatNoServerCanApply(t *testing.T) {
 	// The old primary has the transaction, and so must not lead again.
 	p.follower.awaitCondition(engine.Damaged, "differ from the primary's")
 }
+
+func TestRowsThatNoServerCanApplyNeedNoWaiverIfNoClientHasHeardOfThem(t *testing.T) {
+	p := newPair(t)
+	p.laxen()
+	p.primary.write(family + "; create trigger d.orphan before update on d.c for each row delete from d.t where id = old.t")
+	p.settle()
+	p.hold("update d.c set t = 2 where id = 1")
+	p.restartPrimary()
+	p.primary.expect(rows, "1 2 3 4")
+
+	p.primary.meddle("set global innodb_flush_log_at_trx_commit = 0, global innodb_flush_log_at_timeout = 2700")
+	p.primary.write("update d.c set t = 2 where id = 1")
+	p.restartPrimary()
+	p.primary.expect(rows, "2 3 4")
+}

@@ -124,7 +124,22 @@ func (r *run) trim() error {
 	if kept.File != "" {
 		err = r.process.PurgeBinlogs(r.ctx, kept.File)
 	}
-	return errors.Join(err, r.log.Trim(unneeded, e.opts.KeepLog))
+	return errors.Join(err, r.trimLog(unneeded))
+}
+
+func (r *run) trimLog(unneeded uint64) error {
+	if gone := r.log.Trimmable(unneeded, r.e.opts.KeepLog); gone > r.branches.UpTo {
+		branches, err := r.branches.At(r.ctx, r.log, gone, func() {})
+		// With none to keep, the trim itself outdates the file. So a full disk does not prevent it.
+		if err == nil && len(branches.Open) > 0 {
+			err = r.e.note(home.CurrentBranches).Store(branches)
+		}
+		if err != nil {
+			return err
+		}
+		r.branches = branches
+	}
+	return r.log.Trim(min(unneeded, r.branches.UpTo), r.e.opts.KeepLog)
 }
 
 // keepMarking runs rounds from a write until the server has had time to flush it.

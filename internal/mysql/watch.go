@@ -61,6 +61,8 @@ type watcher struct {
 	// stuckProbes counts those in a row that have found no reason why it stands still, and steps is the engine's count at the first.
 	stuckProbes int
 	steps       uint64
+	// blockedProbes counts those in a row that have found its applier waiting for a prepared transaction.
+	blockedProbes int
 	// standstill is how long its binlog has been seen to lie unread, and stirs is the intake's count from before that.
 	standstill time.Duration
 	stirs      uint64
@@ -125,7 +127,8 @@ func (w *watcher) judge(failure error) error {
 		return nil
 	case errors.Is(failure, binlog.ErrTagged):
 		return replay.ErrErrant
-	case errors.Is(failure, server.ErrDamaged) || errors.Is(failure, errApplyFailed) || errors.Is(failure, errHung) || errors.Is(failure, errStray):
+	case errors.Is(failure, server.ErrDamaged), errors.Is(failure, errApplyFailed), errors.Is(failure, errHung), errors.Is(failure, errStray),
+		errors.Is(failure, errBlocked):
 		return failure
 	case errors.Is(failure, context.DeadlineExceeded):
 		if w.silences.Note(failure, true); w.silences.Hung() != nil {
@@ -160,12 +163,16 @@ func (w *watcher) step() error {
 	e.get(func() {
 		now, ordered, w.mendOrdered = w.reading, w.mendOrdered, false
 		opening = e.term.leading() && !w.writable && e.run == w.run
-		if ready = opening && min(e.commit, w.applied()) >= e.term.marker && !e.term.suspended; ready {
+		if ready = opening && min(e.commit, w.applied()) >= e.term.marker && !e.term.suspended && w.feeding == 0; ready {
 			w.promoted, e.term.promoted = true, true
 		}
 	})
 	switch {
 	case ready:
+		// The disk's time is not the server's, so a slow one does not make that count as hung.
+		if err := w.marks.Sweep(w.ctx, func() { e.steps.Add(1) }); err != nil {
+			return err
+		}
 		return w.timed(w.promote)
 	case opening && now.heldUp && !now.drifted():
 		// The applier may be waiting for a reader.
@@ -282,6 +289,21 @@ func (w *watcher) probeApplier(ctx context.Context, now *reading, promoted bool)
 		w.steps, w.stuckProbes = steps, 0
 	} else if w.stuckProbes++; w.stuckProbes > maxStuckProbes {
 		return fmt.Errorf("%w: its applier is idle, though it has been given entries", errHung)
+	}
+	return cmp.Or(err, w.probeLocks(ctx, now.applierBusy))
+}
+
+// probeLocks returns errBlocked once several probes in a row have shown that.
+func (w *watcher) probeLocks(ctx context.Context, waits bool) (err error) {
+	const enough = 5
+	if waits {
+		waits, err = w.process.AwaitsBranch(ctx)
+	}
+	if !waits {
+		w.blockedProbes = 0
+	} else if w.blockedProbes++; w.blockedProbes >= enough {
+		// A transaction that is not on disk would be prepared again, with the same locks.
+		return cmp.Or(w.process.SyncEngine(ctx), errBlocked)
 	}
 	return err
 }

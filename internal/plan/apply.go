@@ -75,7 +75,7 @@ func Apply(ctx context.Context, cfg *config.Config, file File, opts Options) (pl
 	defer dialer.Close()
 	defer turns.Stop()
 	defer context.AfterFunc(ctx, turns.Stop)()
-	admin := store.NewAdmin(turns, cfg.Fleet, stores.Global, stores.Cells).At(cfg.Global.Addrs())
+	admin := store.NewAdmin(turns, cfg.Fleet, stores.Global, stores.Cells).At(cfg.Global.Addrs()).From(store.PlaceOf(cfg.Regions(), cfg.GlobalCell()))
 	if turns.Enter(func() { plan, err = Carry(turns, dialer.Network(turns), admin, cfg, file, opts) }) != nil {
 		return nil, fmt.Errorf("%w: run it again to finish", context.Cause(ctx))
 	}
@@ -120,6 +120,9 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 		a.Planned(plan)
 	}
 	if err := plan.CheckRetirements(a.Retire); err != nil {
+		return plan, err
+	}
+	if err := a.checkAdoptionsKept(plan, state); err != nil {
 		return plan, err
 	}
 	if err := a.checkCertificatesKnown(plan, state); err != nil {
@@ -294,7 +297,12 @@ func carriedOut(spec *api.Spec, record *api.Record) bool {
 	if record.GetSite() != nil {
 		return !shard.Pending(record, spec) // the rest waits for the move back
 	}
-	return record.GetGeneration() >= spec.GetGeneration() && record.GetPolicy().EqualVT(spec.GetPolicy())
+	// An apply waits for no observer to be retired, which a hold may put off for long.
+	retires := func(r *api.RetiredObserver) bool { return r.GetGeneration() == spec.GetGeneration() }
+	joins := func(m *api.Member) bool { return shard.Member(record, m.GetId()) == nil }
+	sameCohort := len(spec.GetCohort()) == len(record.GetCohort()) && !slices.ContainsFunc(spec.GetCohort(), joins)
+	onlyRetires := sameCohort && slices.ContainsFunc(spec.GetRetiredObservers(), retires)
+	return (record.GetGeneration() >= spec.GetGeneration() || onlyRetires) && record.GetPolicy().EqualVT(spec.GetPolicy())
 }
 
 func (a *applier) await(plan *Plan) error {

@@ -164,6 +164,20 @@ func TestApplyReplacesAMemberThatWasLostBeforeItsShardsFirstRecord(t *testing.T)
 	}
 }
 
+func TestApplyRetiresNoReplicaThatIsAdoptingDataForANewShard(t *testing.T) {
+	const adopted = "/data/replicas/s0001-a1/data/postgres/adopted"
+	const moved = "{name: x, shards: 1, engine: postgres, placement: {b: 1, c: 1, d: 1}}"
+	f := newFleet(t)
+	f.apply("{name: x, shards: 1, engine: postgres, placement: {a: 1, b: 1, c: 1}}", 1, 3)
+	p := f.world.NewProcess()
+	f.world.Do(p, func() { must(f.disks[0].Mount(p).Create(adopted + "/plan")) })
+	if _, _, err := f.applyFor(time.Hour, moved, plan.Options{Retire: []string{"x"}}); err == nil || !strings.Contains(err.Error(), adopted) {
+		t.Fatalf("the apply gave %v", err)
+	}
+	f.world.Do(p, func() { must(0, f.disks[0].Mount(p).Remove(adopted)) })
+	f.apply(moved, 1, 1, "x")
+}
+
 func TestAnApplyKilledAtAnyPointIsFinishedByTheNext(t *testing.T) {
 	const groups = "{name: x, shards: 110}, {name: y, shards: 10, cohort: 2, observers: {d: 1}}"
 	partial := 0

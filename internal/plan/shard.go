@@ -52,6 +52,7 @@ func (p *planner) shard(g Group, number int) (Shard, error) {
 	}
 	d.record = p.records[name]
 	d.Spec.HostsChecked = placement.Checked(d.record, d.stored) || d.isNew() && p.checksHosts
+	d.Spec.RetiredObservers = shard.LatestRetired(d.record, d.stored)
 	if g.FailoverAfter != nil {
 		d.Spec.FailoverAfterMs = uint32(g.FailoverAfter.D().Milliseconds())
 	}
@@ -64,6 +65,7 @@ func (p *planner) shard(g Group, number int) (Shard, error) {
 	if err := d.choosePrimary(); err != nil {
 		return Shard{}, err
 	}
+	d.listOutsiders()
 	d.compare()
 	d.register()
 	return d.Shard, nil
@@ -206,6 +208,20 @@ func (d *draft) take(cell string, observer bool) (*api.Member, error) {
 	return member, nil
 }
 
+// listOutsiders remembers who has left the cohort of a shard that has yet to start, and may start from adopted data.
+// One that the file leaves out is not among them, since the operator must consent to retiring it, and it may never answer.
+func (d *draft) listOutsiders() {
+	if d.record != nil || !d.cfg.Kind(d.group.engine()).Adopts {
+		return
+	}
+	for _, m := range slices.Concat(d.stored.GetOutsiders(), d.stored.GetCohort()) {
+		i := slices.IndexFunc(d.Replicas, func(r *api.Registration) bool { return r.GetMember().GetId() == m.GetId() })
+		if i >= 0 && d.Replicas[i].GetObserver() {
+			d.Spec.Outsiders = append(d.Spec.Outsiders, m)
+		}
+	}
+}
+
 // candidates lists the members that may lead a shard and can have a write quorum.
 func candidates(spec *api.Spec) []*api.Member {
 	return slices.DeleteFunc(slices.Clone(spec.GetCohort()), func(m *api.Member) bool {
@@ -267,12 +283,16 @@ func (d *draft) compare() {
 		leftover = max(leftover, r.GetGeneration())
 	}
 	note("leftovers", leftover <= now.GetGeneration())
+	retired := d.newlyRetired()
+	note("observers", len(retired) == 0)
 	behind := was.GetGeneration() < now.GetGeneration() || !was.GetPolicy().EqualVT(now.GetPolicy())
 	if len(d.Changes) > 0 {
 		now.Generation = max(d.after(now.GetGeneration()), leftover)
+		shard.Retire(now, retired)
 	} else {
 		note(Recovered, !behind)
 	}
+	note("former members", d.record != nil || len(d.Changes) > 0 || len(was.GetOutsiders()) == len(now.GetOutsiders()))
 	note("prefer-cells", slices.Equal(was.GetPreferredCells(), now.GetPreferredCells()))
 	note("never-promote", slices.Equal(was.GetNeverPromote(), now.GetNeverPromote()))
 	note("mode", was.GetMode() == now.GetMode())
@@ -291,6 +311,24 @@ func (d *draft) compare() {
 	}
 }
 
+// newlyRetired names the observers whose placements only a new record can void. A promoted site carries out no such spec.
+func (d *draft) newlyRetired() (ids []string) {
+	if !d.record.GetHostsChecked() || d.record.GetSite() != nil {
+		return nil
+	}
+	for _, r := range d.free {
+		if r.GetObserver() && !d.voided(r) {
+			ids = append(ids, r.GetMember().GetId())
+		}
+	}
+	return ids
+}
+
+// voided reports whether an earlier apply has retired an observer, though its host may not have been told.
+func (d *draft) voided(r *api.Registration) bool {
+	return shard.RetiredAmong(d.Spec.GetRetiredObservers(), d.Spec.GetGeneration(), r)
+}
+
 // Created is the only change of a shard that does not exist yet.
 const Created = "created"
 
@@ -302,7 +340,7 @@ func (d *draft) register() {
 		joins := !r.GetObserver() && shard.Member(d.current, r.GetMember().GetId()) == nil
 		yetToJoin := d.record.GetSite() == nil && shard.Member(d.record, r.GetMember().GetId()) == nil
 		changesRole := old.GetObserver() != r.GetObserver() && (joins || yetToJoin || r.GetObserver())
-		outdated := old != nil && (changesRole || joins && old.GetGeneration() < r.GetGeneration())
+		outdated := old != nil && (changesRole || r.GetObserver() && d.voided(old) || joins && old.GetGeneration() < r.GetGeneration())
 		// The hosts of a new shard are all asked, since one may know that it is not.
 		if r.GetMember().GetAddr() == "" || d.isNew() || outdated {
 			r.Generation = max(r.GetGeneration(), old.GetGeneration())

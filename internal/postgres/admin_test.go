@@ -329,3 +329,30 @@ func TestStandbyThatStopsReplayingSaysThatItIsBacklogged(t *testing.T) {
 	b.follow(a)
 	eventually(t, "it has caught up", func() bool { return !b.state().Backlogged })
 }
+
+// A term change may need the copy before any promotion can put the role right.
+func TestAStandbyWhoseGuardIsLockedOutGivesACopy(t *testing.T) {
+	t.Parallel()
+	for _, harm := range []string{"nosuperuser", renamedAndDemoted} {
+		t.Run(harm, func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPair(t)
+			b.shows("")
+			a.disarm()
+			b.disarm()
+			query(t, a.connect(), "alter role cellmend_guard "+harm+"; insert into t values ('kept')")
+			b.shows("kept")
+			stop()
+			a.stop()
+			c := b.newNode()
+			c.copyFrom(b)
+			if err := b.do(func() error { return b.engine.Lead(2) }); server.LockedOut(err) == nil {
+				t.Fatalf("the first promotion ended with %v", err)
+			}
+			b.lead(3)
+			replicate(b, c)
+			query(t, b.connect(), "insert into t values ('since')")
+			c.shows("kept since")
+		})
+	}
+}

@@ -168,6 +168,10 @@ func TestNoDamagedSegmentIsArchived(t *testing.T) {
 	}
 	query(t, conn, "insert into t values ('d')")
 	b.shows("a b c d")
+	// A standby does not lead if a record goes bad before the check of its files has read it.
+	eventually(t, "its files are checked", func() bool {
+		return b.engine.files.VerifyForPromotion(t.Context()) == nil && !b.engine.files.Owed()
+	})
 	const inFirstRecord = 50
 	flip(t, b.engine.look().log.Path(starts[0]), inFirstRecord)
 	flip(t, b.engine.look().log.Path(starts[1]), inFirstRecord)

@@ -54,6 +54,26 @@ func TestPrimaryAnswersNoRequestOnItsLeaseAlone(t *testing.T) {
 	}
 }
 
+// The commit's record could hold other sessions' answers, so this is not among the cases of the test below.
+func TestADeposedPrimaryAcknowledgesNoWriteToATemporaryTable(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	a.chooseReads(true) // so that a mere read would be answered
+	conn := a.connect()
+	query(t, conn, "create temporary table own (n int)")
+	a.depose(stop)
+	inserted := begin(t, conn, "insert into own values (1)")
+	select {
+	case <-inserted:
+		t.Fatal("it was answered with no confirmation")
+	case <-time.After(quiet):
+	}
+	a.reinstate(b)
+	if outcome := <-inserted; outcome != "" {
+		t.Errorf("once the term was confirmed, it gave %q", outcome)
+	}
+}
+
 type messages = []pgproto3.FrontendMessage
 
 func simply(queries ...string) (all messages) {
@@ -146,6 +166,7 @@ func TestADeposedPrimaryGivesOnlyTheAnswersThatItsModeAllows(t *testing.T) {
 			prepare := func(before string) *pgconn.PgConn {
 				conn := a.connect()
 				query(t, conn, before)
+				must(t, conn.SyncConn(t.Context())) // after a slow write, pgx has a reader that would take what is to be overheard
 				return conn
 			}
 			held := map[int]*pgconn.PgConn{}

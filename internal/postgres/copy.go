@@ -110,6 +110,10 @@ func (c giver) giveBackup(ctx context.Context) (start wal.LSN, led bool, err err
 		}
 	}, func(ctx context.Context) { giveUp(c.awaitShortDisk(ctx)) })
 	backup, err := e.rebuilder.OfferBackup(ctx, c.offer.Within(ctx), closed)
+	// Only a promotion can put the guard's role right, and that may be waiting for this copy.
+	if !led && server.LockedOut(err) != nil {
+		backup, err = e.rebuilder.OfferBackup(ctx, c.offer.Within(ctx), true)
+	}
 	if err == nil {
 		start, err = backup.Start, c.giveExtents(ctx, backup)
 	}

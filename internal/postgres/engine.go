@@ -125,6 +125,7 @@ type Engine struct {
 	unlogged       *unlogged.Keeper
 	slots          *slots.Keeper
 	room           room.Keeper
+	spills         room.Spills
 	freshness      *freshness.Judge
 	commits        *commitgate.Gate
 	collation      *collation.Checker

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 
 	"cellmend/internal/engine"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/supervisor"
 )
 
 // settle has a checkpoint put all that the primary has done on the disks of both.
@@ -20,8 +22,20 @@ func (n *node) settle(primary *node, conn *pgconn.PgConn) {
 	n.t.Helper()
 	query(n.t, conn, "checkpoint")
 	const redo = "select redo_lsn from pg_control_checkpoint()"
+	session := n.engine.home.NewSession() // the probes would wait behind the restartpoint
+	defer session.Close()
 	eventually(n.t, "the standby has made a restartpoint", func() bool {
-		n.checkpoint()
+		// PostgreSQL's replay can read a prepared transaction's file just as a restartpoint creates it, and then ends the server.
+		// It is started again, as an agent would do, after this one error only.
+		if s := n.state(); slices.Contains(s.Settings.GetDrifted(), string(supervisor.Exited)) && strings.Contains(fmt.Sprint(s.Conditions), `size of file "pg_twophase/`) {
+			n.mendUntil(primary, "the standby runs again", func() bool { return len(n.state().Settings.GetDrifted()) == 0 })
+		}
+		if _, err := session.Row(n.t.Context(), "checkpoint"); err != nil {
+			if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.SeverityUnlocalized == "ERROR" {
+				n.t.Fatal(err)
+			}
+			return false
+		}
 		at := n.inside(redo)
 		return at != "" && at == primary.inside(redo)
 	})

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -96,6 +97,35 @@ func TestOnlyALibraryThatTheServerRanWithIsPutDownToItsMachine(t *testing.T) {
 	}
 	must(t, b.engine.home.Put("audit.so", content))
 	b.mendUntil(a, "it runs again", func() bool { s := b.state(); return s.Applied > 0 && s.Why(engine.HostUnfit) == "" })
+}
+
+func TestSettingThatIsCorrectedWhileAStartFailsLeavesNoComplaint(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	b.hasProven()
+	// This harmless change makes the files differ from their copies, so there is something to fall back to.
+	b.run("alter system set work_mem = '9MB'")
+	b.declare(1, "shared_preload_libraries=absent")
+	b.restart(a, func(string) {})
+	b.mendUntil(a, "it does not start", func() bool { return b.exited() && strings.Contains(b.state().Why(engine.Stopped), "absent") })
+
+	// The engine warns before it falls back, so it is held up between the next failure and that.
+	b.warning.Lock()
+	resume := sync.OnceFunc(b.warning.Unlock)
+	defer resume()
+	failures := func() int { return strings.Count(b.serverLog.String(), `could not access file "absent"`) }
+	before := failures()
+	b.mendUntil(a, "it fails again", func() bool { return failures() > before })
+	b.declare(2)
+	resume()
+
+	b.mendUntil(a, "it runs", func() bool { s := b.state(); return s.Applied > 0 && s.Why(engine.Stopped) == "" })
+	if why := b.state().Why(engine.SettingsRejected); why != "" {
+		t.Errorf("it says: %s", why)
+	}
+	if got := b.run("show work_mem"); got != "9MB" {
+		t.Errorf("it runs with %s", got)
+	}
 }
 
 func TestCopyOfAServerThatHasYetToMeetABadSettingStarts(t *testing.T) {

@@ -50,7 +50,7 @@ func (r reporter) reportHealth(state *engine.State) {
 	} else if why := e.access.ShutOut(); e.leading && why != nil {
 		state.Report(engine.ShutOut, why.Error())
 	} else if e.leading {
-		state.Report(engine.ShutOut, cmp.Or(e.settings.Debt.Failure(), e.logins.heldUp(), e.front.Moves.HeldUp()))
+		state.Report(engine.ShutOut, cmp.Or(e.logins.heldUp(), e.front.Moves.HeldUp()))
 		state.Opened = e.opened
 	}
 	// An archive that has begun has an alert of its own.
@@ -72,6 +72,8 @@ func (r reporter) reportHealth(state *engine.State) {
 	}
 	if why := cmp.Or(damage, e.files.Findings().Locked, stopped, s.Refusal, s.Stall, frozen); why != nil {
 		state.Report(engine.Unusable, why.Error())
+	} else if e.leading {
+		state.Report(engine.Unusable, e.settings.Debt.Failure())
 	}
 }
 

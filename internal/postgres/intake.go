@@ -37,6 +37,18 @@ type intake struct {
 	// early is the end of the log, which the stream has yet to bring.
 	early   []byte
 	drawing wal.Drawing
+	code    wal.Code
+	version int
+	// harm is why the log takes nothing more.
+	harm error
+}
+
+// majorVersion needs mu.
+func (in *intake) majorVersion() int {
+	if in.version == 0 {
+		in.version = in.e.home.Version(currentData)
+	}
+	return in.version
 }
 
 // flushed is where the stream continues.
@@ -77,6 +89,9 @@ func (in *intake) takeSome(records []byte, received wal.LSN) (left []byte, err e
 	if len(fresh) > 0 && in.suspended() {
 		fresh, left, received = nil, fresh, 0
 	}
+	if err := in.screen(fresh); err != nil {
+		return nil, err
+	}
 	in.inspect(records[:len(records)-len(left)], in.log.End()-wal.LSN(len(in.early)))
 	if err := in.store(fresh); err != nil {
 		return nil, err
@@ -87,6 +102,17 @@ func (in *intake) takeSome(records []byte, received wal.LSN) (left []byte, err e
 		return left, in.log.Sync()
 	}
 	return left, nil
+}
+
+// screen keeps the image of a harmed page out of the log, with all that follows. The server's own WAL has it, so no successor may use this disk.
+func (in *intake) screen(records []byte) error {
+	if in.harm == nil {
+		if in.harm = in.e.files.CheckImages(in.e.life, in.log.Size, records, in.log.End()); in.harm != nil {
+			in.e.opts.Log.Error("the disk has lost a write, so this replica's data will be replaced", "error", in.harm)
+			in.e.announce(func() { in.e.disk = api.Disk_DISK_DAMAGED })
+		}
+	}
+	return in.harm
 }
 
 // store needs no sync, since pg_wal has the records. Only a long one gets that, as it goes.
@@ -109,6 +135,9 @@ func (in *intake) takeEarly(tail *wal.Tail) error {
 		in.e.commits.NoteWrite()
 		return err
 	}
+	if err := in.screen(records); err != nil {
+		return err
+	}
 	if err := in.log.Append(records); err != nil {
 		return err
 	}
@@ -119,7 +148,9 @@ func (in *intake) takeEarly(tail *wal.Tail) error {
 
 func (in *intake) publish(appended []byte, received wal.LSN) {
 	e, end := in.e, in.log.End()
-	drawn, commits := in.drawing.Last(in.log.Size, appended, end-wal.LSN(len(appended)))
+	at := end - wal.LSN(len(appended))
+	in.code.Take(in.log.Size, appended, at, in.majorVersion, e.front.Code.Note)
+	drawn, commits := in.drawing.Last(in.log.Size, appended, at)
 	e.announce(func() {
 		r := &e.relaying
 		if len(r.recent) > recentBytes && len(appended) > 0 {

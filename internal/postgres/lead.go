@@ -98,6 +98,9 @@ func (e *Engine) closeTerm(v view) error {
 	}
 	end := v.log.End()
 	e.set(func() { e.end, e.replayLimit, e.relaying = end, end, relaying{} })
+	if err := e.settings.EndTerm(); err != nil {
+		e.opts.Log.Warn("an ALTER SYSTEM that the failover has lost may stay on this replica", "error", err)
+	}
 	// Data that is gone shows in the supervisor, and leaves the log usable.
 	unsignalled := e.home.Put(filepath.Join(currentData, standbyFile), nil)
 	if err := errors.Join((walDir{e.home.Dir}).dropUnfinished(written, end), unsignalled); err != nil {

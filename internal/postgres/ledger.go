@@ -75,6 +75,8 @@ type ledger struct {
 	Restores []restore.Made `json:"restores,omitempty"`
 	// Revoked is from the last of those. Each primary makes the changes that are still due.
 	Revoked restore.Revoked `json:"revoked,omitempty"`
+	// Reviewed is a boundary up to which the log has touched no role that has a note in Revoked.
+	Reviewed wal.LSN `json:"reviewed,omitempty"`
 	// Founding says that the data was adopted, and its first primary has yet to pass on its slots, settings and access rules.
 	Founding bool `json:"founding,omitempty"`
 	// Led says that the server was told to promote, so pg_wal may be ahead of the log.

@@ -199,7 +199,7 @@ func (e *Engine) Cut(index uint64) error {
 		e.set(func() { e.rewrites, e.commit = e.rewrites+1, min(e.commit, at) })
 		defer e.holdLog()()
 		err := e.amend(func(l *ledger) {
-			l.Sealed = min(l.Sealed, at)
+			l.Sealed, l.Reviewed = min(l.Sealed, at), min(l.Reviewed, at)
 			switch {
 			case at >= e.replayLimit || l.Data == lost:
 			case l.eraAt(at).Timeline == l.eraAt(e.replayLimit).Timeline:

@@ -154,12 +154,10 @@ func (p timedPort) slowSearch(ctx context.Context, caller logins.Caller, client 
 	rest, end := p.e.logins.searches.Begin(caller)
 	context.AfterFunc(ctx, func() { end(gate.use(client.Session, leading)) })
 	rested := time.Now().Add(rest)
-	// Of these waits, only a standby's rest is long enough for a client to time out, so only that counts against the port.
+	// A term change is reported as such. The rest is long enough for a client to time out, so it counts against the port.
 	client.Arrived.Pause()
-	defer client.Arrived.Resume()
-	if p.awaitTermChange(ctx); !leading {
-		client.Arrived.Resume()
-	}
+	p.awaitTermChange(ctx)
+	client.Arrived.Resume()
 	if rest > 0 {
 		p.restInRole(ctx, leading, rested)
 	}

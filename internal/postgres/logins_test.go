@@ -1,14 +1,18 @@
 package postgres
 
 import (
+	"context"
+	"net"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/arrival"
 	"cellmend/internal/engine"
 	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/logins"
 )
 
 func (n *node) awaitShutOut(words string) {
@@ -59,6 +63,31 @@ func TestAStandbyHoldsLoginsOnlyWhileAFailoverMayBeUnderWay(t *testing.T) {
 	if betweenPrimaries(&api.Status{HaltedMicros: uint64(time.Minute.Microseconds()), PrimaryDoubted: true}) || betweenPrimaries(nil) {
 		t.Error("logins would be held in a long outage, or on a primary")
 	}
+}
+
+func TestAPrimarysHoldOnASearchingCallerCountsAgainstItsPort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, meter := &Engine{logins: newLoginSteps(nil)}, new(arrival.Meter)
+		e.leading, e.moved.L = true, &e.mu
+		conn, _ := net.Pipe()
+		client := front.Client{Addr: conn.RemoteAddr()}
+		caller := callerOf(client, true)
+		for range 2 {
+			e.logins.searches.Begin(caller) // its pool
+		}
+		time.Sleep(time.Minute)
+		for range 2 {
+			_, end := e.logins.searches.Begin(caller)
+			e.logins.searches.NoteStart(time.Second)
+			end(logins.Search)
+		}
+		client.Arrived = meter.Arrive(conn)
+		time.AfterFunc(time.Second, client.Arrived.GiveUp)
+		timedPort{port{e: e}}.slowSearch(context.Background(), caller, client, new(searchGate))
+		if meter.Verdict() != arrival.Late {
+			t.Errorf("the verdict is %d", meter.Verdict())
+		}
+	})
 }
 
 func TestANewPrimaryAwaitsItsFirstClientButNoStranger(t *testing.T) {

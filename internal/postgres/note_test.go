@@ -1,13 +1,17 @@
 package postgres
 
 import (
+	"crypto/tls"
 	"errors"
+	"net"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"cellmend/internal/backupplan"
 	"cellmend/internal/engine"
+	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/shard"
 )
@@ -177,7 +181,7 @@ func TestAPrimaryThatCannotTakeOverTheLastOnesSettingsStaysShut(t *testing.T) {
 	t.Parallel()
 	a, b, obstacle := newPairWithObstacle(t)
 	failOver(a, b, 2)
-	eventually(t, "it asks to be failed over", func() bool { return strings.Contains(b.state().Why(engine.ShutOut), "ALTER SYSTEM") })
+	eventually(t, "it asks to be failed over", func() bool { return strings.Contains(b.state().Why(engine.Unusable), "ALTER SYSTEM") })
 	if _, err := b.dial(server.Superuser, ""); err == nil {
 		t.Error("it has opened")
 	}
@@ -271,4 +275,63 @@ func TestArchiveThatAwaitedARestartIsNotDroppedSilently(t *testing.T) {
 	eventually(t, "the new primary says so", func() bool { return b.alerts(archiveNeverBegan) })
 	b.run("alter system set archive_mode = off")
 	eventually(t, "the archive is given up", func() bool { return !b.alerts(archiveNeverBegan) })
+}
+
+func TestALocalSuperuserCanEndAPreparedTransactionThatHidesTheAccessRules(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	a.run("create role clerk login password '"+password+"'", "begin; lock pg_shdescription; prepare transaction 'p'")
+	stop()
+	failOver(a, b, 2)
+	b.onceOpen("it has an alert", func() bool { return b.alerts("is not in force here yet") })
+	conn := b.connect()
+	if _, err := b.dial("clerk", ""); err == nil {
+		t.Error("it has let a clerk in")
+	}
+	remote := front.Client{Addr: &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}, TLS: new(tls.ConnectionState), Parameters: map[string]string{"user": server.Superuser}}
+	if err := b.engine.access.Permit(t.Context(), remote, false); !server.Blocked(err) {
+		t.Errorf("a superuser on another machine is told %v", err)
+	}
+	query(t, conn, "rollback prepared 'p'")
+	eventually(t, "the clerk gets in", func() bool { conn, _ = b.dial("clerk", ""); return conn != nil })
+}
+
+func TestAnAlterSystemThatAFailoverLostDoesNotComeBack(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	admin := a.connect()
+	query(t, admin, "alter system set archive_timeout = '7min'")
+	stop()
+	begin(t, admin, "alter system set work_mem = '9MB'")
+	a.noted("work_mem")
+	a.stop()
+	b.lead(2)
+	a.start()
+	a.copyFrom(b)
+	stop = replicate(b, a)
+	a.hasReplayed(b)
+	a.run("alter system set deadlock_timeout = '2s'")
+	stop()
+	switchTo(t, b, a, 3)
+	const all = "select concat_ws(' ', current_setting('archive_timeout'), current_setting('work_mem'), (select count(*) from pg_file_settings where name = 'deadlock_timeout'))"
+	if got := a.run(all); got != "7min 4MB 1" {
+		t.Errorf("it has %s", got)
+	}
+}
+
+func TestARestoreKeepsAnEditByHandThatAQuorumHad(t *testing.T) {
+	t.Parallel()
+	a, b, stop, repository := newBackedUpPair(t, backupplan.Plan{})
+	_, early := a.archiveRow(repository, "early")
+	file, err := a.engine.home.ReadFile(overridesFile)
+	must(t, errors.Join(err, a.engine.home.Put(overridesFile, append(file, "work_mem = '9MB'\n"...))))
+	eventually(t, "the primary knows that a quorum has the edit", func() bool {
+		acknowledged, _ := a.engine.home.ReadFile("acknowledged-overrides")
+		return strings.Contains(string(acknowledged), "work_mem")
+	})
+	stop()
+	restoreTo(a, b, early, 2, time.Now())
+	if got := a.run("show work_mem"); got != "9MB" {
+		t.Errorf("it has %s", got)
+	}
 }

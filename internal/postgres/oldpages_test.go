@@ -1,9 +1,12 @@
 package postgres
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -88,6 +91,30 @@ func TestAnOldPageUnderAPrimaryIsFoundUnasked(t *testing.T) {
 	a.damaged(oldPage().says)
 }
 
+func TestAPrimaryKeepsTheImageOfAnOldPageOutOfItsLog(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t, "autovacuum=off", "shared_buffers=1MB")
+	undo := oldPage().prepare(a, b, a)
+	a.run("create extension pg_prewarm; create extension pg_buffercache; create table filler as select repeat('x', 1000) from generate_series(1, 2000)")
+	eventually(t, "the page is in no buffer", func() bool {
+		return a.run("select pg_prewarm('filler')", "select count(*) from pg_buffercache where relfilenode = pg_relation_filenode('account')") == "0"
+	})
+	must(t, a.engine.files.VerifyAfterCopy(t.Context()))
+	conn := a.connect()
+	undo()
+	conn.Exec(context.Background(), "update account set balance = 5 where id = 2") // It is sent at once, and never acknowledged.
+	eventually(t, "the disk is called damaged", func() (damaged bool) {
+		a.engine.get(func() { damaged = a.engine.disk == api.Disk_DISK_DAMAGED })
+		return damaged
+	})
+	stop()
+	b.catchUp(a)
+	eventually(t, "the follower has replayed all the log", func() bool { return b.state().Applied == a.state().End.Index })
+	if got := b.inside("select string_agg(balance::text, ' ' order by id) from public.account where id <= 2"); got != "7 100" {
+		t.Errorf("the follower's balances are %s", got)
+	}
+}
+
 func TestAnOldPageIsNotCopiedAndACopyKnowsIt(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t, "autovacuum=off")
@@ -123,6 +150,37 @@ func TestAStandbyThatLosesWhatFollowedItsCheckpointCannotLead(t *testing.T) {
 			for _, n := range []*node{a, b} {
 				must(t, n.engine.files.VerifyAfterCopy(t.Context()))
 			}
+			stop()
+			must(t, harm(file))
+			b.refusesToLead(2, says)
+		})
+	}
+}
+
+// The guard can ask such a server about its buffers only once it has been promoted.
+func TestAClosedStandbyThatLosesWhatFollowedItsCheckpointCannotLead(t *testing.T) {
+	t.Parallel()
+	for says, harm := range map[string]func(file string) error{
+		"pages are left": func(file string) error { return os.Truncate(file, 3*server.PageSize) },
+		// The server's own checkpoint may meet this loss first, and end it.
+		"promoting the server": os.Remove,
+	} {
+		t.Run(says, func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPair(t, "autovacuum=off", "shared_buffers=1MB")
+			query(t, a.connect(), "begin;"+strings.Repeat("savepoint s; insert into t values ('open'); release s;", 100))
+			a.run("checkpoint")
+			b.hasReplayed(a)
+			b.checkpoint()
+			b.restart(a, func(string) {})
+			eventually(t, "it is closed", func() bool { return b.alerts("subtransactions") })
+			const rows = " as select repeat('x', 1000) from generate_series(1, 5000)"
+			file := b.path(a.run("create table account"+rows, "create table evicts"+rows, accountsFile))
+			end := a.state().End.Index
+			b.onceOpen("it has replayed the tables", func() bool {
+				info, err := os.Stat(b.path(a.run("select pg_relation_filepath('evicts')")))
+				return err == nil && info.Size() > 700*server.PageSize && b.state().Applied >= end
+			})
 			stop()
 			must(t, harm(file))
 			b.refusesToLead(2, says)
@@ -245,4 +303,57 @@ func TestADatabaseWhoseDropWasCutShortDoesNotBarARelease(t *testing.T) {
 	a.stop()
 	_, err := newRelease(t, a.dir, newPlain(t).data).Run(t.Context())
 	must(t, err)
+}
+
+const commitTimes = "track_commit_timestamp=on"
+
+func TestAStandbyThatHasLostTheTimesOfCommitsCannotLead(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t, "autovacuum=off", commitTimes)
+	r := reversion{"select 'pg_commit_ts/0000'", twoPayments, "differs from the log, in the file pg_commit_ts/0000", 4} // a promotion uses up three pages
+	undo := r.prepare(a, b, b)
+	must(t, b.engine.files.VerifyAfterCopy(t.Context()))
+	b.storesExtents()
+	stop()
+	b.stop()
+	undo()
+	b.start()
+	b.refusesToLead(2, r.says)
+}
+
+// Each server removes its files of such times when a primary keeps none, and later makes them anew.
+func TestTimesOfCommitsThatWereTurnedOffAreNoLoss(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t, commitTimes)
+	for term, setting := range []string{"track_commit_timestamp=off", commitTimes, commitTimes} {
+		a.run(insert("plain"), "begin;"+insert("undone")+"; rollback", "begin; savepoint s;"+insert("prepared")+"; prepare transaction 'p'", "commit prepared 'p'",
+			fmt.Sprintf("select pg_replication_origin_create('o%d'), pg_replication_origin_session_setup('o%[1]d')", term), insert("applied"))
+		b.settle(a, a.connect())
+		for _, n := range []*node{a, b} {
+			n.storesExtents()
+			must(t, n.engine.files.VerifyAfterCopy(t.Context()))
+		}
+		stop()
+		b.stop()
+		b.settings = append(slices.Clip(b.settings), setting)
+		b.start()
+		stop = switchTo(t, a, b, uint64(term+2))
+		a, b = b, a
+		b.hasReplayed(a)
+		must(t, errors.Join(a.engine.files.VerifyAfterCopy(t.Context()), b.engine.files.VerifyAfterCopy(t.Context())))
+	}
+}
+
+func TestAdoptedDataKnowsItsCommitLogFromItsFirstStart(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	end := newPlainPrimary(t).offer(dir)
+	n := startNode(t, dir, hostCreds(t))
+	must(t, n.do(func() error { return n.engine.Seed(1) }))
+	must(t, end())
+	n.onceOpen("its server runs", func() bool { return checkedReplica{n.engine}.Snapshot().Up })
+	n.stop()
+	must(t, overwrite(n.path("pg_xact/0000"), 0, make([]byte, 512)))
+	n.start()
+	n.refusesToLead(1, "differs from the log")
 }

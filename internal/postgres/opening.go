@@ -20,7 +20,9 @@ func (p *promotion) keepOpening(ctx context.Context) {
 		return
 	}
 	e.set(func() { e.stage = termRelaying })
-	if e.await(ctx, func() bool { return e.commits.Serving() && e.objects.Ready() && e.settings.Debt.Ready() }) != nil {
+	if e.await(ctx, func() bool {
+		return e.commits.Serving() && !e.files.Owed() && e.objects.Ready() && e.settings.Debt.Ready()
+	}) != nil {
 		return
 	}
 	if p.finishFounding(ctx) != nil {

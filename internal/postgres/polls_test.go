@@ -3,7 +3,10 @@ package postgres
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -213,5 +216,28 @@ func TestSlotWhoseDropWasAcknowledgedDoesNotComeBack(t *testing.T) {
 			t.Errorf("after %s, the follower still has the slot", drop)
 		}
 		a.run(createSlot)
+	}
+}
+
+// A signal takes a backend out of its stopped call, which it makes again, so the guard judges one poll several times.
+func TestRefusalOfAPollAmidSignalsCancelsNoLaterStatement(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPairWithSlot(t)
+	a.run(insert("one"))
+	conn := a.connect()
+	backend, err := strconv.Atoi(query(t, conn, "select pg_backend_pid()"))
+	must(t, err)
+	for range 50 {
+		var signals sync.WaitGroup
+		signals.Go(func() {
+			for range 20 {
+				_ = syscall.Kill(backend, syscall.SIGUSR1) // it only wakes the backend
+				time.Sleep(100 * time.Microsecond)
+			}
+		})
+		_, err := server.Row(t.Context(), conn, fmt.Sprintf(changesOf, "get"))
+		refusedAsPoll(t, "a poll", err)
+		query(t, conn, "select pg_sleep(0.01)")
+		signals.Wait()
 	}
 }

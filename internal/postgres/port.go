@@ -184,6 +184,9 @@ func (p port) awaitOpen(ctx context.Context) error {
 		case e.leading && !serving:
 			refusal = errors.New("this primary has no write quorum")
 			return false
+		case serving && e.files.Owed():
+			refusal = errors.New("this primary is checking its files")
+			return false
 		case serving && e.ledger.Founding:
 			refusal = errors.New("this primary is passing its adopted slots, settings and access rules on to its standbys")
 			return false

@@ -52,5 +52,6 @@ func (g sessionGate) Explain(said *pgproto3.ErrorResponse) bool {
 	if g.e.get(func() { process = g.e.server.process }); process == nil {
 		return false
 	}
-	return unlogged.Explain(said) || slots.ExplainPlugin(said) || explainPoll(process, g.session.Backend(), said) || g.e.room.Explain(said)
+	return unlogged.Explain(said) || slots.ExplainPlugin(said) || explainPoll(process, g.session.Backend(), said) ||
+		g.e.spills.Explain(int(g.session.Backend()), said) || g.e.room.Explain(said)
 }

@@ -70,6 +70,7 @@ func (p *promotion) promote(ctx context.Context) (err error) {
 		p.takeOver,
 		p.e.slots.Open,
 		p.startLeading,
+		p.e.files.VerifyPromoted,
 	} {
 		if err = step(ctx); err != nil {
 			break

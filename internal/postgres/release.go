@@ -12,6 +12,7 @@ import (
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/slots"
 	"cellmend/internal/postgres/wal"
+	"cellmend/internal/shard"
 )
 
 // OpenStopped reads the ledger and the log of a replica that is not running, for an adopt.Release.
@@ -37,18 +38,28 @@ func OpenStopped(home *server.Home) (adopt.Stopped, error) {
 		return lossy && v.Slots.AnyValid(), restoreStoppedSlots(home, v, lossy)
 	}
 	stopped.Damage = func(ctx context.Context) (string, error) { return stoppedDamage(ctx, home, v) }
+	stopped.Written = func(ctx context.Context) (shard.Position, error) {
+		_, end, err := stoppedTail(ctx, home, v)
+		return book.position(end), err
+	}
 	return stopped, nil
+}
+
+// stoppedTail returns a stopped primary's own WAL, and where that ends.
+func stoppedTail(ctx context.Context, home *server.Home, v view) (*wal.Files, wal.LSN, error) {
+	tail := &wal.Files{Dir: home.Path(serverWALDir), Size: v.SegmentSize, Timeline: v.Eras[len(v.Eras)-1].Timeline}
+	end, err := tail.Walk(v.end, func([]byte) error { return ctx.Err() })
+	return tail, end, err
 }
 
 func stoppedDamage(ctx context.Context, home *server.Home, v view) (string, error) {
 	now := integrity.Snapshot{Log: v.log, End: v.end, Eras: v.ledger, Sound: v.Data == sound, Measured: v.Measured, HasLosses: v.HasLosses}
 	if v.Led && v.log != nil {
-		now.Tail = &wal.Files{Dir: home.Path(serverWALDir), Size: v.SegmentSize, Timeline: v.Eras[len(v.Eras)-1].Timeline}
-		end, err := now.Tail.Walk(v.end, func([]byte) error { return ctx.Err() })
+		tail, end, err := stoppedTail(ctx, home, v)
 		if err != nil {
 			return "", err
 		}
-		now.TailFrom, now.End = v.end, end
+		now.Tail, now.TailFrom, now.End = tail, v.end, end
 	}
 	return integrity.StoppedDamage(ctx, home, currentData, now)
 }

@@ -10,6 +10,7 @@ import (
 	"cellmend/internal/postgres/adopt"
 	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/sealed"
+	"cellmend/internal/shard"
 )
 
 func TestDamagedDataIsReleasedOnlyAsTheLastThatIsLeft(t *testing.T) {
@@ -41,5 +42,22 @@ func releaseDamaged(t *testing.T, losses integrity.Losses) {
 	r.Promotion.Against = []string{"a=lost", "c=lost"}
 	if released, err := r.Run(t.Context()); err != nil || !released.Primary || !strings.Contains(released.DataDamage, halfGone) {
 		t.Errorf("as the last replica, it gave %+v, %v", released, err)
+	}
+}
+
+func TestAPrimaryWhoseLogEndsBeforeItsWitnessIsNotReleased(t *testing.T) {
+	t.Parallel()
+	a, _, stop := newPair(t)
+	stop()
+	end := a.state().End
+	a.stop()
+	r := newRelease(t, a.dir, newPlain(t).data)
+	r.Reached = shard.Position{Term: end.Term, Index: end.Index + 1<<30}
+	if _, err := r.Run(t.Context()); !strings.Contains(fmt.Sprint(err), "may have lost acknowledged writes") {
+		t.Fatalf("behind its witness, it gave %v", err)
+	}
+	r.Reached = end
+	if released, err := r.Run(t.Context()); err != nil || !released.Primary {
+		t.Errorf("level with its witness, it gave %+v, %v", released, err)
 	}
 }

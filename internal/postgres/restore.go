@@ -67,7 +67,7 @@ func restoredLedger(result *restore.Result, lineage restore.Lineage, made restor
 	made.Left = lineage.Timeline
 	book := &ledger{
 		System: result.Cluster.System, SegmentSize: result.SegmentSize, Ancestry: result.Ancestry + made.Comment(),
-		Sealed: result.End, Data: sound, Restores: lineage.With(made),
+		Sealed: result.End, Reviewed: result.End, Data: sound, Restores: lineage.With(made),
 		// The old history's timelines look skipped from this one. The archive must keep their true history files.
 		Archived: archive.Mark{Segment: result.SegmentSize.Floor(result.End), Timeline: taken, Checked: true},
 	}

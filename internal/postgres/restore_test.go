@@ -173,6 +173,15 @@ func TestAPromotedSiteTakesNoTimelineOfARegionThatReopenedItsOwnStore(t *testing
 	}
 }
 
+func TestARegionThatMissedAPromotionTakesNoTimelineOfThatSite(t *testing.T) {
+	start := func(era, epoch uint64) uint64 { return shard.EpochStart(shard.InEra(era, epoch)) }
+	site := timelineAfter(5, 4, start(1, 0)+1)
+	site = timelineAfter(site, start(1, 0)+1, start(1, 1)+epochGap) // It has reopened its store, and gone on.
+	if back := timelineAfter(5, 4, start(2, 0)+1); back <= site {
+		t.Errorf("the region comes back at timeline %d, and the site has got to %d", back, site)
+	}
+}
+
 func TestARestoreBringsBackADatabaseThatWasDroppedWithNoCommitInBetween(t *testing.T) {
 	t.Parallel()
 	a, b, stop, _ := newBackedUpPair(t, backupplan.Plan{})

@@ -13,11 +13,15 @@ import (
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/restore"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 )
 
 // compareLoginsTimeout leaves time to answer the request that is waiting.
 const compareLoginsTimeout = time.Second
+
+// reviewBytes is about how much of the log is read at once.
+const reviewBytes = 1 << 20
 
 // A revocation that fails is tried again after revokeRetry. A client that waits for one looks every revokePoll.
 const revokeRetry, revokePoll = time.Second, 50 * time.Millisecond
@@ -37,11 +41,47 @@ func (k *backupKeeper) compareLogins(report *api.Preparation) {
 	if err != nil {
 		return
 	}
+	digest, made, err := k.e.objects.LoginsMade(ctx, session)
+	if err != nil {
+		return
+	}
 	prepared := maps.Clone(result.Logins)
-	maps.DeleteFunc(prepared, func(role server.RoleKey, _ server.RoleLogin) bool { return k.e.objects.Password(role.Name()) != "" })
-	revoked, spared := restore.CompareLogins(prepared, k.revoked().Over(present, prepared))
+	yetToBeMade := func(role server.RoleKey, _ server.RoleLogin) bool {
+		return k.e.objects.Password(role.Name()) != "" && !slices.Contains(made, role)
+	}
+	maps.DeleteFunc(prepared, yetToBeMade)
+	maps.DeleteFunc(present, yetToBeMade)
+	earlier := k.reviewNotes(k.e.look())
+	present = earlier.Over(present, prepared)
+	revoked, spared := restore.CompareLogins(prepared, present)
+	revoked.KeepNotes(earlier, present)
+	for _, role := range made {
+		if !slices.Contains(spared, role) {
+			revoked.Overrule(digest, role, present[role])
+		}
+	}
 	k.preparer.NoteRevoked(result, revoked, report)
 	report.RevokedLogins, report.ReturningLogins, report.LoginsCompared = roleNames(revoked.Roles()), roleNames(spared), true
+}
+
+// reviewNotes returns the last restore's changes, without the notes of the roles that a log has touched since. Only the log shows a role that
+// was made again and dropped. If some of it can't be read, no note stands.
+func (k *backupKeeper) reviewNotes(v view) restore.Revoked {
+	if v.ledger == nil {
+		return nil
+	}
+	revoked, version := v.Revoked, func() int { return k.e.home.Version(currentData) }
+	for at := v.Reviewed; at < v.end && revoked.HasNotes(); {
+		records, err := v.log.Records(at, v.end, reviewBytes)
+		if err != nil || at < v.log.Start() || k.e.unchanged(v) != nil {
+			return revoked.EndNotes(func(uint32) bool { return true })
+		}
+		if v.SegmentSize.LastRoleChange(records, at, version) != 0 {
+			revoked = revoked.EndNotes(func(name uint32) bool { return v.SegmentSize.ChangesRole(records, at, version, name) })
+		}
+		at += wal.LSN(len(records))
+	}
+	return revoked.EndNotes(func(uint32) bool { return false })
 }
 
 func roleNames(roles []server.RoleKey) (names []string) {
@@ -71,7 +111,8 @@ func (k *backupKeeper) revokeAgain(ctx context.Context) {
 	for {
 		maps.DeleteFunc(due, func(role server.RoleKey, change server.LoginChange) bool {
 			// The declaration gives such a role its password, which this must not overwrite.
-			return k.e.objects.Password(role.Name()) != "" || session.ChangeLogin(ctx, role, change) == nil
+			declared := k.e.objects.Password(role.Name()) != "" && change.Overrules != k.e.objects.Digest()
+			return declared || session.ChangeLogin(ctx, role, change) == nil
 		})
 		if len(due) == 0 || !sched.Rest(ctx, revokeRetry) {
 			return

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -166,6 +167,38 @@ func TestARestoreKeepsALateAlterSystemAndTheLoginsThatWereRevoked(t *testing.T) 
 	}
 }
 
+func TestAnUndoBringsBackOnlyTheLoginsThatNobodyHasTouchedSince(t *testing.T) {
+	t.Parallel()
+	a, b, stop, repository := newBackedUpPair(t, backupplan.Plan{})
+	early := a.commitTime("early")
+	create := func(roles ...string) {
+		for _, role := range roles {
+			a.run("create role " + role + " login password '" + password + "'")
+		}
+	}
+	create("barred", "dropped", "untouched")
+	_, before := a.archiveRow(repository, "before")
+	a.archiveRow(repository, "later")
+	compared := func(to int64) (said *api.Preparation) {
+		eventually(t, "the logins are compared", func() bool {
+			said = a.restoreStep(api.RestoreStep_RESTORE_STEP_PREPARE, to)
+			return said.GetLoginsCompared()
+		})
+		return said
+	}
+	compared(early)
+	stop()
+	restoreTo(a, b, early, 2, time.Now())
+	create("dropped", "other")
+	a.run("drop role dropped, other", "select pg_switch_wal()")
+	eventually(t, "the ledger has lost a note", func() bool { return len(a.engine.backups.revoked()) == 2 })
+	create("barred")
+	a.run("alter role barred nologin")
+	if got := compared(before).GetRevokedLogins(); !slices.Equal(got, []string{"barred", "dropped"}) {
+		t.Errorf("the logins that stay revoked are %q", got)
+	}
+}
+
 func TestARestoredStandbyTakesNoPasswordThatTheDeclarationHasWithdrawn(t *testing.T) {
 	t.Parallel()
 	a, b, stop, repository := newBackedUpPair(t, backupplan.Plan{})
@@ -190,6 +223,60 @@ func TestARestoredStandbyTakesNoPasswordThatTheDeclarationHasWithdrawn(t *testin
 		_, err := b.dial("app", "")
 		return err != nil && strings.Contains(err.Error(), "password authentication failed")
 	})
+}
+
+func TestARestoreKeepsTheDeclaredLoginsThatWereRevoked(t *testing.T) {
+	t.Parallel()
+	for _, declaredAgain := range []bool{false, true} {
+		t.Run(fmt.Sprint("declared again: ", declaredAgain), func(t *testing.T) {
+			t.Parallel()
+			a, b, stop, repository := newBackedUpPair(t, backupplan.Plan{})
+			hash := func(text string) string {
+				return a.run("drop role if exists other", "create role other password '"+text+"'", "select rolpassword from pg_authid where rolname = 'other'")
+			}
+			first, second := hash("first"), hash("second")
+			has := func(want string) {
+				eventually(t, "the logins are "+want, func() bool {
+					return want == a.run(`select string_agg(rolname || case rolpassword when '`+first+`' then '1' when '`+second+`' then '2' else '?' end,
+						' ' order by rolname) from pg_authid where rolcanlogin and rolname in ('app', 'barred', 'changed', 'dropped')`)
+				})
+			}
+			declare := func(revision uint64, app *api.DeclaredRole) {
+				roles := []*api.DeclaredRole{app, {Name: "barred", Verifier: first}, {Name: "changed", Verifier: first}, {Name: "dropped", Verifier: first}}
+				for _, n := range []*node{a, b} {
+					must(t, n.do(func() error {
+						return n.engine.Features().Declarer.Declare(&api.Declaration{Revision: revision, Objects: &api.Objects{Roles: roles}})
+					}))
+				}
+				eventually(t, "it is made", func() bool {
+					return a.run("select shobj_description(oid, 'pg_database') from pg_database where datname = 'template0'") == a.engine.objects.Digest()
+				})
+			}
+			declare(1, &api.DeclaredRole{Name: "app", Verifier: first})
+			a.run("alter role app password 'by hand'")
+			to, want := a.commitTime("kept"), "app1 changed2"
+			a.run("alter role app password '" + first + "'")
+			if declaredAgain {
+				// The restored data lacks this role, so its membership fails.
+				a.run("create role refunds")
+				declare(2, &api.DeclaredRole{Name: "app", Verifier: second, MemberOf: []string{"refunds"}})
+				want = "app2 changed2"
+			}
+			a.run("alter role barred nologin; drop role dropped; alter role changed password '" + second + "'")
+			a.archiveRow(repository, "wrong")
+			eventually(t, "the logins are named", func() bool {
+				return slices.Equal(a.restoreStep(api.RestoreStep_RESTORE_STEP_PREPARE, to).GetRevokedLogins(), []string{"app", "barred", "changed", "dropped"})
+			})
+			stop()
+			restoreTo(a, b, to, 2, time.Now())
+			has(want)
+			if declaredAgain {
+				a.run("alter role app nologin; create role refunds")
+				eventually(t, "the next try gives the membership", func() bool { return a.run("select pg_has_role('app', 'refunds', 'member')") == "t" })
+				has("changed2")
+			}
+		})
+	}
 }
 
 func TestOnlyATermThatMayHaveLostWritesForksTheArchive(t *testing.T) {

@@ -133,6 +133,37 @@ func TestRestartKeepsAPreparedTransactionWhoseFileIsNewerThanItsCheckpoint(t *te
 	b.shows("prepared")
 }
 
+// A server that ends amid a checkpoint leaves the file empty. Replay makes it again only if it begins before the PREPARE.
+func TestRestartOnATornFileOfAPreparedTransaction(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	conn, admin := a.connect(), a.connect()
+	query(t, conn, "begin; insert into t values ('prepared')")
+	b.settle(a, admin)
+	query(t, conn, "prepare transaction 'transfer'")
+	b.hasReplayed(a)
+	stop()
+	a.checkpoint()
+	files, err := os.ReadDir(a.path("pg_twophase"))
+	if err != nil || len(files) != 1 {
+		t.Fatalf("the primary has %v: %v", files, err)
+	}
+	tear := func(string) {
+		name := "pg_twophase/" + files[0].Name()
+		must(t, errors.Join(os.WriteFile(b.path(name), nil, 0o600), b.engine.home.Give(currentData+"/"+name)))
+	}
+	b.restart(a, tear)
+	stop = replicate(a, b)
+	b.settle(a, conn)
+	if got := b.inside("select size > 0 from pg_stat_file('pg_twophase/" + files[0].Name() + "')"); got != "t" {
+		t.Fatalf("replay has not made the file again: %q", got)
+	}
+
+	stop()
+	b.restart(a, tear)
+	b.damaged("pg_twophase")
+}
+
 // within runs statements in a database, past the front, and returns the first value.
 func (n *node) within(database, sql string) string {
 	n.t.Helper()

@@ -52,6 +52,16 @@ func (p roomPrimary) Changed() {
 	p.e.announce(func() {})
 }
 
+// spiller is the engine as a room.Spiller.
+type spiller struct {
+	e       *Engine
+	process *server.Process
+}
+
+func (s spiller) FreeSpace() (uint64, error) { return s.e.opts.FreeSpace(s.e.home.Name()) }
+func (s spiller) Spilled() map[int]uint64    { return s.e.home.Spills(currentData) }
+func (s spiller) Cancel(backend int) bool    { return s.process.CancelStatement(backend) }
+
 // reportRoom adds to a primary's state what is filling its disks.
 func (r reporter) reportRoom(state *engine.State) {
 	why, holds := r.e.room.Trouble()

@@ -33,6 +33,7 @@ func (e *Engine) openSettings() (err error) {
 	e.objects = objects.New(objects.Options{
 		Home: e.home, Session: e.session, Wanted: e.settings.Objects, NoneWanted: e.settings.DeclaresNoObjects,
 		AwaitQuorum: settingsReplica{e}.AwaitQuorum, Changed: settingsReplica{e}.Changed, Log: e.opts.Log,
+		Revoked: func() map[server.RoleKey]server.LoginChange { return e.backups.revoked() },
 	})
 	return err
 }

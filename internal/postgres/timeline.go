@@ -51,10 +51,8 @@ func (l *ledger) lastNumbered() (number uint32, term uint64) {
 // timelineAfter returns the number of a later term, given that of an earlier one.
 func timelineAfter(number uint32, earlier, later uint64) uint32 {
 	if epoch := shard.Epoch(later); epoch != shard.Epoch(earlier) {
-		gaps := uint32(2)
-		if shard.Era(epoch) != shard.Era(shard.Epoch(earlier)) {
-			gaps += 3 // the region that was given up may have reopened its own store
-		}
+		// Each era has its own numbers, even one that this log has missed. A region that was given up may have reopened its store in it.
+		gaps := uint32(max(2, 5*(shard.Era(epoch)-shard.Era(shard.Epoch(earlier)))))
 		number, earlier = (number/epochGap+gaps)*epochGap, shard.EpochStart(epoch)
 	}
 	return number + uint32(later-earlier)

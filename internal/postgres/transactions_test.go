@@ -57,7 +57,7 @@ func TestPassingOverTransactionsCountsAsAPromotionsProgress(t *testing.T) {
 	t.Parallel()
 	a, _, _ := newPair(t)
 	before := a.engine.recovered()
-	must(t, a.engine.commits.PassOverTransactions(t.Context(), a.engine.advance))
+	must(t, (&promotion{e: a.engine}).prepareForClients(t.Context()))
 	if steps := a.engine.recovered() - before; steps < 8 {
 		t.Errorf("over a thousand transactions counted as %d steps", steps)
 	}

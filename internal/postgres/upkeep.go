@@ -71,7 +71,11 @@ func (h housekeeper) tendLog() error {
 	if v.end > v.Sealed+wal.LSN(v.SegmentSize) || v.archived != v.Archived {
 		// The log is kept from the stored mark, so that waits until what it passes has been set aside.
 		followed, unfollowed := e.archive.FollowAside(v.forArchive(), v.archived)
+		revoked := e.backups.reviewNotes(v)
 		err := e.amend(func(l *ledger) {
+			if e.rewrites == v.rewrites && l.lastRestore() == v.lastRestore() && l.Revoked.HasNotes() {
+				l.Revoked, l.Reviewed = revoked, v.end
+			}
 			if free() {
 				l.Sealed = max(l.Sealed, v.end)
 			}

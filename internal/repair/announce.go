@@ -35,7 +35,22 @@ func (c *termChange) announce(next *api.Record) error {
 		return round.Answers[m.GetId()].GetUnconfirmed() == ""
 	})
 	c.round(parked, tell).Linger(c.grace())
+	c.attachNeglected(next, round, tell)
 	return nil
+}
+
+// attachNeglected repeats the announcement to the followers that their cells could have attached in the last term, and did not.
+// One lost packet can park such a follower, and only another term change would then try again.
+func (c *termChange) attachNeglected(next *api.Record, told *Round, tell func(*api.Member) (*api.Status, error)) {
+	left := slices.DeleteFunc(c.seen.of(shard.Eligible(next)), func(m *api.Member) bool { return !c.seen[m.GetId()].GetConfirmable() })
+	for end := c.Sched.Now().Add(c.stepDeadline()); len(left) > 0; told = c.round(left, tell) {
+		told.Await(end.Sub(c.Sched.Now()), func() bool { return len(told.Answers.of(left)) == len(left) })
+		left = slices.DeleteFunc(told.Answers.of(left), func(m *api.Member) bool { return told.Answers[m.GetId()].GetUnconfirmed() == "" })
+		if len(left) == 0 || end.Sub(c.Sched.Now()) < c.grace() {
+			return
+		}
+		c.Sched.Sleep(c.Timing.Turn)
+	}
 }
 
 // awaitPromotion watches a new primary for a time, and for as long as its database gets on with a recovery. It reports

@@ -1,9 +1,14 @@
 package repair
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"time"
 
 	"cellmend/api"
+	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 )
 
 // founder names the replica that has an adopted primary's data, while no other may lead. Its slots, settings and access rules
@@ -33,4 +38,62 @@ func (p *Plan) awaitsFounder(answers Answers) *Blocked {
 		return &Blocked{Why: why + ": keep it out of never-promote until the shard runs, and then switch over"}
 	}
 	return nil
+}
+
+// keepAdoptions keeps a shard from starting empty while its adopted data may be on a replica that its first cohort leaves out.
+func (c *termChange) keepAdoptions(timeout time.Duration) *Blocked {
+	if c.plan.Record != nil || c.plan.founder(c.seen) != "" {
+		return nil
+	}
+	if blocked := c.askOutsiders(timeout); blocked != nil {
+		return blocked
+	}
+	return c.askHostsOfOthers(timeout)
+}
+
+// askOutsiders waits for each member that has become an observer, since nobody has agreed to give its data up.
+func (c *termChange) askOutsiders(timeout time.Duration) *Blocked {
+	outsiders := c.Directory.Spec(c.plan.Shard).GetOutsiders()
+	if len(outsiders) == 0 {
+		return nil
+	}
+	round := c.Ask(c.plan.Shard, outsiders, timeout)
+	round.Linger(timeout)
+	for _, m := range outsiders {
+		switch id := m.GetId(); {
+		case !round.Answers.has(id):
+			why := "a former member may have adopted data: if it has none, apply a fleet file that has no place for it, with --retire"
+			return &Blocked{Why: why, Awaited: []string{id}}
+		case round.Answers[id].GetFounder() || round.Answers[id].GetDataBytes() > 0:
+			return &Blocked{Why: id + " has adopted data, but is no longer a member: apply a fleet file that keeps it one until the shard runs"}
+		}
+	}
+	return nil
+}
+
+// askHostsOfOthers looks for an adoption on every replica outside the first cohort. `adopt` can't tell that its replica has been retired or
+// replaced. The hosts are asked since those replicas may not run yet. A silent one is not waited for: an operator has given its replica up.
+func (c *termChange) askHostsOfOthers(timeout time.Duration) *Blocked {
+	spec := c.Directory.Spec(c.plan.Shard)
+	if c.Adopts == nil || !c.Adopts(spec.GetEngine()) || len(c.plan.Options) == 0 {
+		return nil
+	}
+	registered, _ := c.Global.Registered(c.plan.Shard) // a cell that was given up may have no store
+	others := Union(spec.GetCohort(), Members(registered))
+	for _, m := range c.plan.Options[0].Team.Cohort {
+		others = Without(others, m.GetId())
+	}
+	var first *Blocked
+	sched.Each(c.Sched, others, func(m *api.Member) {
+		host, process := c.FindHost(m.GetHost()), new(api.Process)
+		if host == nil {
+			host, _ = c.Global.Host(m.GetCell(), m.GetHost()) // it may have joined another cell since this agent started
+		}
+		request := &api.ProcessRequest{Target: shard.Identity(c.Fleet, c.plan.Shard, m), WantsAdoption: true}
+		if host != nil && c.Net.Call(HostEndpoint(host), request, process, timeout) == nil && process.GetAdoption() != "" {
+			first = cmp.Or(first, &Blocked{Why: fmt.Sprintf("%s is adopting data, but has been retired or replaced: adopt into a member of a new shard. "+
+				"To let this one start empty, stop `adopt`, and move %s away on %s", m.GetId(), process.GetAdoption(), m.GetHost())})
+		}
+	})
+	return first
 }

@@ -36,6 +36,8 @@ type Tools struct {
 	Hosts []*api.Host
 	// FindHost, if set, returns a host of any cell as it was last heard of, or nil. It must not yield.
 	FindHost func(name string) *api.Host
+	// Adopts, if set, reports whether an engine's replicas may be given data before their shard's first record.
+	Adopts func(engine string) bool
 	// Heard, if set, is told how long each status took to come. It must not yield.
 	Heard func(from *api.Member, took time.Duration)
 	// Slack, if set, is how much longer a change takes now for want of processors. It must not yield.

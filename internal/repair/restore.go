@@ -42,14 +42,23 @@ func (p Planner) restore(order *api.RestoreRequest) *Plan {
 				waiver.Replicas = append(waiver.Replicas, m.GetId())
 			}
 		}
-		joiners := slices.DeleteFunc(slices.Clone(p.Registered), func(reg *api.Registration) bool {
-			return !waiver.waives(reg.GetReplaces()) || !answers[reg.GetMember().GetId()].GetBackups().GetPrepared()
-		})
-		team.Cohort = Union(Without(team.Cohort, waiver.Replicas...), withoutFormer(p.Record, Members(joiners), p.Registered))
+		team.Cohort = Union(Without(team.Cohort, waiver.Replicas...), p.preparedReplacements(waiver))
 	}
 	plan := p.begin(command(shard.RestoreCause, fault.Elect), false, team)
 	plan.Waiver, plan.Options = waiver, slices.DeleteFunc(plan.Options, func(o Option) bool { return o.WholeCopy })
 	return plan
+}
+
+// preparedReplacements picks one for each waived member, which may have several. One that an interrupted restore has given the data comes first.
+func (p Planner) preparedReplacements(waiver *Waiver) []*api.Member {
+	status := func(reg *api.Registration) *api.Status { return p.Answers[reg.GetMember().GetId()] }
+	ready := slices.DeleteFunc(slices.Clone(p.Registered), func(reg *api.Registration) bool {
+		return !waiver.waives(reg.GetReplaces()) || !status(reg).GetBackups().GetPrepared() || shard.Former(p.Record, reg.GetMember().GetId(), p.Registered)
+	})
+	slices.SortStableFunc(ready, func(a, b *api.Registration) int {
+		return cmp.Or(cmp.Compare(a.GetReplaces(), b.GetReplaces()), position(status(b)).Compare(position(status(a))))
+	})
+	return Members(slices.CompactFunc(ready, func(a, b *api.Registration) bool { return a.GetReplaces() == b.GetReplaces() }))
 }
 
 // Restore puts the data that a shard's members have prepared in the place of the shard's. The stores of the unlisted cells did not list its replicas.
@@ -131,8 +140,12 @@ func (r *restore) checkPrepared(order *api.RestoreRequest) error {
 	if i := slices.IndexFunc(members, func(m *api.Member) bool { return r.seen[m.GetId()].GetBackups() == nil }); i >= 0 {
 		return fmt.Errorf("the program of %s knows no restores", members[i].GetId())
 	}
-	if len(members) > 0 && r.seen[members[0].GetId()].GetBackups().GetRestored().GetTerm() != order.GetLastRestore() {
-		return errors.New("the shard has been restored meanwhile")
+	if len(members) > 0 {
+		// A replacement with no data has not heard of the last restore, which the operator may know from an observer.
+		highest := r.seen[members[0].GetId()]
+		if last := highest.GetBackups().GetRestored().GetTerm(); last != order.GetLastRestore() && (last != 0 || position(highest).Term != 0) {
+			return errors.New("the shard has been restored meanwhile")
+		}
 	}
 	preparations := r.askPreparations(members)
 	for _, m := range members {

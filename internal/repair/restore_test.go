@@ -126,6 +126,14 @@ func TestARestoreReplacesNoLogUntilEveryWriteQuorumIsFenced(t *testing.T) {
 		}, "[] []", "reopened"},
 		"the members are silent":   {replaceMembers, "[] []", "too few"},
 		"the members are given up": {func(f *restoringFleet) { replaceMembers(f); f.order.Lost = true }, "[a2 b2] [a2 b2] leads", "<nil>"},
+		"a member has two replacements": {func(f *restoringFleet) {
+			replaceMembers(f)
+			f.order.Lost, f.scene.Answers["a3"], f.prepared["a3"] = true, f.scene.Answers["a2"].CloneVT(), 3
+			f.scene.Registered = append(f.scene.Registered, &api.Registration{Member: member("a3"), Replaces: "a1"})
+		}, "[a2 b2] [a2 b2] leads", "<nil>"},
+		"only an observer knows of the last restore": {
+			func(f *restoringFleet) { replaceMembers(f); f.order.Lost, f.order.LastRestore = true, 1 }, "[a2 b2] [a2 b2] leads", "<nil>",
+		},
 		"another restore came first": {func(f *restoringFleet) {
 			for _, a := range f.scene.Answers {
 				a.Backups.Restored = &api.Restored{Term: 1}

@@ -49,6 +49,14 @@ func (p Planner) Promote(site *api.Region, order *Waiver, asked []*api.Member) (
 	return plan, nil
 }
 
+// FinishedCause is that of the term which follows a promotion whose announcement was lost.
+const FinishedCause = "finish-promotion"
+
+// FinishPromotion plans that term.
+func (p Planner) FinishPromotion() *Plan {
+	return p.plan(command(FinishedCause, fault.Renew), false, p.presentTeam())
+}
+
 // HoldEveryWrite reports whether the answers cover a record, and that is sure to be the newest. It is exposed if the global store is down,
 // or may have forgotten a later one. Members that are silent may then have gone on by themselves, and under a waiver any one of them can.
 // So every member must answer, be proven, and have promised no later term.

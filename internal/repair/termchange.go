@@ -84,7 +84,7 @@ func (t *Tools) ChangeTerm(entry *api.Repair, plan *Plan, try Attempt, seen Answ
 	if c.awaitReseeds() && try.StillWanted != nil && !try.StillWanted() {
 		return nil, ErrOvertaken
 	}
-	if blocked := cmp.Or(c.keepFormerOut(), c.askEveryone(c.Timing.Answer())); blocked != nil {
+	if blocked := cmp.Or(c.keepFormerOut(), c.askEveryone(c.Timing.Answer()), c.keepAdoptions(c.Timing.Answer())); blocked != nil {
 		return nil, blocked
 	}
 	if err := c.keepConfirmation(); err != nil {
@@ -107,7 +107,7 @@ func (t *Tools) Blocker(plan *Plan, seen Answers, timeout time.Duration) *Blocke
 	if blocked != nil && unlisted != nil {
 		blocked.Why, blocked.Awaited = blocked.Why+"; "+unlisted.Why, append(blocked.Awaited, unlisted.Awaited...)
 	}
-	return cmp.Or(blocked, unlisted, c.keepFormerOut())
+	return cmp.Or(blocked, unlisted, c.keepFormerOut(), c.keepAdoptions(timeout))
 }
 
 // run takes the six steps of rule 5 in docs/protocol.md, after the checks that are its step 0.

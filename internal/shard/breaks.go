@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -10,8 +11,8 @@ import (
 // A break is a term that a restore, a promotion or a waiver began with no proof that it had every acknowledged write.
 // Sessions, logical slots, the archive and later restores all learn of them here.
 
-// maxBreaks bounds the entries in a record. The oldest are merged, so none is forgotten.
-const maxBreaks = 16
+// MaxBreaks bounds the entries in a record. The oldest are merged, so none is forgotten.
+const MaxBreaks = 16
 
 // Breaks lists a shard's breaks, oldest first.
 func Breaks(r *api.Record) []*api.Break {
@@ -49,6 +50,14 @@ func BrokeBetween(breaks []*api.Break, low, high uint64) bool {
 	return slices.ContainsFunc(breaks, func(b *api.Break) bool { return b.GetLow() <= high && low <= b.GetHigh() })
 }
 
+// Watched returns the terms of which Breaks leaves out no waiver. An older agent's record shows only its own.
+func Watched(r *api.Record) *api.Watched {
+	if w := r.GetWatched(); w != nil && w.GetLast() == r.GetTerm() {
+		return w
+	}
+	return &api.Watched{First: r.GetTerm(), Last: r.GetTerm(), FirstUnixMs: r.GetCommittedUnixMs()}
+}
+
 // NoteBreaks gives a record that is about to be committed the breaks of the one before, and its own if its cause may be one.
 // lossless says that its primary's log is known to have every acknowledged write.
 func NoteBreaks(old, next *api.Record, primary *api.Status, lossless bool) {
@@ -73,9 +82,10 @@ func NoteBreaks(old, next *api.Record, primary *api.Status, lossless bool) {
 			breaks = append(breaks, old.GetBreaks()[i])
 		}
 	}
-	for ; len(breaks) > maxBreaks; breaks = breaks[1:] {
+	for ; len(breaks) > MaxBreaks; breaks = breaks[1:] {
 		a, b := breaks[0], breaks[1]
 		breaks[1] = &api.Break{Term: b.GetTerm(), Low: min(a.GetLow(), b.GetLow()), High: max(a.GetHigh(), b.GetHigh())}
 	}
-	next.Breaks = breaks
+	since := Watched(cmp.Or(old, next))
+	next.Breaks, next.Watched = breaks, &api.Watched{First: since.GetFirst(), Last: next.GetTerm(), FirstUnixMs: since.GetFirstUnixMs()}
 }

@@ -62,7 +62,18 @@ func TestNoNumberOfPromotionsHidesTheFirst(t *testing.T) {
 	if Abandoned(record, Position{Term: 1, Index: 101}) == nil || Abandoned(record, Position{Term: 1, Index: 100}) != nil || len(record.GetForks()) > maxForks {
 		t.Errorf("the forks are %v", record.GetForks())
 	}
-	if breaks := Breaks(record); !BrokeBetween(breaks, 90, 110) || BrokeBetween(breaks, 4910, 4990) || len(breaks) > maxBreaks {
+	if breaks := Breaks(record); !BrokeBetween(breaks, 90, 110) || BrokeBetween(breaks, 4910, 4990) || len(breaks) > MaxBreaks {
 		t.Errorf("the breaks are %v", breaks)
+	}
+}
+
+func TestARecordVouchesForNoTermBeforeAnOlderAgentsLast(t *testing.T) {
+	record := after(after(&api.Record{Term: 1}, "switchover", 10, true), "switchover", 20, true)
+	if got := Watched(record); got.GetFirst() != 1 {
+		t.Errorf("it vouches for %v", got)
+	}
+	record.Term += 2
+	if got := Watched(after(record, "switchover", 30, true)); got.GetFirst() != 5 || got.GetLast() != 6 {
+		t.Errorf("after an older agent's terms it vouches for %v", got)
 	}
 }

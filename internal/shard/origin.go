@@ -6,8 +6,8 @@ import (
 	"cellmend/api"
 )
 
-// Inherit gives a record that is about to be committed what lasts from term to term: its shard's origin, and the check of hosts. The
-// spec may be nil. A shard that was made with no id takes its primary's boot id, which is random, for one.
+// Inherit gives a record that is about to be committed what lasts from term to term: its shard's origin, the check of hosts and the retired
+// observers. The spec may be nil. A shard that was made with no id takes its primary's boot id, which is random, for one.
 func Inherit(next *api.Record, spec *api.Spec, first bool, primaryBoot uint64) {
 	if next.GetOrigin() == nil {
 		next.Origin = &api.Origin{Id: cmp.Or(spec.GetOriginId(), primaryBoot), Since: next.GetTerm()}
@@ -16,6 +16,7 @@ func Inherit(next *api.Record, spec *api.Spec, first bool, primaryBoot uint64) {
 		}
 	}
 	next.HostsChecked = next.GetHostsChecked() || spec.GetHostsChecked()
+	next.RetiredObservers = LatestRetired(next, spec)
 	if o := next.GetOrigin(); o.GetGroup() == "" {
 		o.Group, o.Engine, o.Slot, o.Slots = spec.GetGroup(), spec.GetEngine(), spec.GetSlot(), spec.GetSlots()
 	}

@@ -50,7 +50,7 @@ func Demoted(r *api.Record, id string) bool {
 
 // Observer reports whether a replica keeps its place while it is outside the cohort.
 func Observer(r *api.Record, replica *api.Registration) bool {
-	return replica.GetObserver() || Demoted(r, replica.GetMember().GetId())
+	return replica.GetObserver() && !RetiredAmong(r.GetRetiredObservers(), r.GetGeneration(), replica) || Demoted(r, replica.GetMember().GetId())
 }
 
 // Pending reports whether agents are to work toward a spec's cohort and policy. They take

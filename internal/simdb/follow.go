@@ -3,7 +3,6 @@ package simdb
 import (
 	"errors"
 	"fmt"
-	"math"
 	"path/filepath"
 
 	"cellmend/api"
@@ -21,7 +20,7 @@ func (db *DB) Read(after uint64, maxBytes int) (*api.Chunk, error) {
 		return nil, db.damage
 	}
 	st := db.store
-	run, last, err := st.read(after, math.MaxUint64, maxBytes)
+	run, last, err := st.readBatch(after, maxBytes)
 	if err := db.afterRead(st, err); err != nil {
 		return nil, err
 	}

@@ -19,6 +19,8 @@ const (
 type leadership struct {
 	// quorumRoom is the memory limit of the followers that a write quorum needs, or 0 if that is not known.
 	quorumRoom int64
+	// cohortHolds is the least capacity of any member that follows, or 0.
+	cohortHolds int64
 
 	term uint64
 	// origin is that of the term's record, once a request has needed it.

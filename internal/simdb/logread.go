@@ -3,6 +3,7 @@ package simdb
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -40,6 +41,21 @@ func (l *log) read(after, until uint64, maxBytes int) (run []byte, last uint64, 
 			return run, last, err
 		}
 	}
+}
+
+// readBatch is read, but goes on past the end of a file. A follower syncs each batch, so on a slow disk a short one costs it as much as a full one.
+func (l *log) readBatch(after uint64, maxBytes int) (run []byte, last uint64, err error) {
+	run, last, err = l.read(after, math.MaxUint64, maxBytes)
+	run = slices.Clip(run) // it may be an entry of the cache
+	for rewinds, end := l.rewinds, l.end.Index; err == nil && last < end && len(run) < maxBytes; {
+		var more []byte
+		more, last, err = l.read(last, end, maxBytes-len(run))
+		if rewinds != l.rewinds {
+			return l.readBatch(after, maxBytes)
+		}
+		run = append(run, more...)
+	}
+	return run, last, err
 }
 
 func (l *log) readSegment(g *segment, after, until uint64, maxBytes int) (run []byte, last uint64, err error) {

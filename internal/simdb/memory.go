@@ -22,7 +22,7 @@ const (
 
 // memory keeps the data within its limit. Only a primary refuses anything: a
 // follower must apply whatever is committed, the deletes that make room included.
-// So a primary also keeps within the limits of the followers that a write quorum needs.
+// So a primary also keeps within the limits of the followers that a write quorum needs, and within every member's capacity.
 type memory struct {
 	// limit is the lower of that and its own.
 	limit, own memlimit.Limit
@@ -48,11 +48,26 @@ func (db *DB) memoryLimit(bytes int64) int64 {
 	if m.limit = m.own; db.lead != nil && db.lead.quorumRoom > 0 && db.lead.quorumRoom < m.own.Bytes {
 		m.limit = memlimit.Limit{Bytes: db.lead.quorumRoom, Source: "that of the followers which its write quorum needs"}
 	}
+	if db.lead != nil && db.lead.cohortHolds > 0 && db.lead.cohortHolds < m.limit.Bytes {
+		m.limit = memlimit.Limit{Bytes: db.lead.cohortHolds, Source: "that of the follower with the least memory"}
+	}
 	return m.limit.Bytes
 }
 
 // Features implements engine.Engine.
-func (db *DB) Features() engine.Features { return engine.Features{Streamer: db, RoomKeeper: db} }
+func (db *DB) Features() engine.Features {
+	return engine.Features{Streamer: db, RoomKeeper: db, CapacityKeeper: db}
+}
+
+// Capacity implements engine.CapacityKeeper.
+func (db *DB) Capacity() uint64 { return uint64(db.memory.own.Capacity) }
+
+// CohortHolds implements engine.CapacityKeeper.
+func (db *DB) CohortHolds(bytes uint64) {
+	if db.lead != nil {
+		db.lead.cohortHolds = int64(min(bytes, math.MaxInt64))
+	}
+}
 
 // RoomUntil implements engine.RoomKeeper, in bytes of data.
 func (db *DB) RoomUntil() uint64 {

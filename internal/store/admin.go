@@ -9,6 +9,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 	"cellmend/internal/timing"
 )
 
@@ -23,13 +24,16 @@ type Admin struct {
 	cellNames []string
 	timing    timing.Policy
 	home      home
+	place     Place
+	// members reaches the global store through each of its addresses alone. It is set only for an operator's reopening.
+	members []KV
 	// ownCell is an agent's own cell's store as it was last opened, or nil.
 	ownCell func(*Txn) (Result, error)
 }
 
 // NewAdmin returns an Admin. Its calls yield.
 func NewAdmin(s sched.Scheduler, fleet string, global KV, cells map[string]KV) *Admin {
-	return &Admin{s, fleet, global, cells, slices.Sorted(maps.Keys(cells)), timing.Default(), "", nil}
+	return &Admin{s, fleet, global, cells, slices.Sorted(maps.Keys(cells)), timing.Default(), "", Place{}, nil, nil}
 }
 
 func (a *Admin) kv(cell string) (KV, error) {
@@ -182,7 +186,7 @@ func (a *Admin) prepare(unknown func(owner) error) error {
 		}
 		switch {
 		case seen:
-			_, err = o.reopen(a.s, a.global, nil, max(told.epoch, a.mirroredEpoch()))
+			_, err = o.reopen(a.s, a.global, nil, max(told.epoch, a.mirroredEpoch()), a.place)
 		case unanswered != nil:
 			err = fmt.Errorf("it is empty, and only the cells can tell whether it is new: %w", unanswered)
 		default:
@@ -256,17 +260,19 @@ func (a *Admin) Reopen(cell string) (epoch uint64, err error) {
 			highest, err = max(highest, old.epoch), o.check(old)
 		}
 		// Agents close their store for a move. That may be taken back, or be to another address of the same store.
-		if closedForMove := errors.Is(err, ErrLeftBehind) && moving; err != nil && !closedForMove {
+		closed := errors.Is(err, ErrLeftBehind)
+		tookOver := closed && !moving && shard.Era(highest) == shard.Era(old.epoch) && a.hasSuccessorsAddresses(old, told)
+		if mayOpen := closed && moving || tookOver; err != nil && !mayOpen {
 			return 0, inStore(cell, err)
 		}
 		// A move that was cut short may not have reached every cell.
-		if a.home.apart(told.home) || told.id == movingID || old != nil && old.id == restoredID && a.home.differs(told.home) {
+		if tookOver || a.home.apart(told.home) || told.id == movingID || old != nil && old.id == restoredID && a.home.differs(told.home) {
 			if highest, err = a.moveTo(old, told, highest, unanswered); err != nil {
 				return 0, err
 			}
 			told, moving = memory{}, true
 		}
-		if m, err := o.reopen(a.s, kv, old, highest); err != nil {
+		if m, err := o.reopen(a.s, kv, old, highest, a.place); err != nil {
 			return 0, inStore(cell, err)
 		} else if m != nil {
 			return m.epoch, nil

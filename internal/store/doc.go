@@ -27,6 +27,7 @@
 //	newest/SHARD                global  the epoch in which a record was confirmed to be the newest, and its term
 //	recall/REPLICA              cell    the term and number of the last exclusion that was revoked
 //	faults/AGENT                cell    the ages of an agent's open faults, for its next run
+//	gateways/AGENT              cell    an agent's last word of the gateways that announce themselves, likewise
 //	blocks                      cell    the last seq of any standing lock
 //	view/record/SHARD           both    Record
 //	view/spec/SHARD             both    Spec

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,6 +22,13 @@ func homeOf(addrs []string) home { return home(strings.Join(slices.Sorted(slices
 func (h home) apart(other home) bool {
 	own := strings.Split(string(h), ",")
 	return h != "" && other != "" && !slices.ContainsFunc(strings.Split(string(other), ","), func(addr string) bool { return slices.Contains(own, addr) })
+}
+
+// hasMostOf reports whether a home has a majority of another's addresses.
+func (h home) hasMostOf(other home) bool {
+	own, theirs := strings.Split(string(h), ","), strings.Split(string(other), ",")
+	lacked := slices.DeleteFunc(slices.Clone(theirs), func(addr string) bool { return slices.Contains(own, addr) })
+	return 2*len(lacked) < len(theirs)
 }
 
 // differs reports whether two homes are known, and are not the very same.
@@ -52,6 +60,23 @@ const movingID = "moving"
 func (a *Admin) At(addrs []string) *Admin {
 	a.home = homeOf(addrs)
 	return a
+}
+
+// Through gives an Admin a way to its global store through each address alone.
+func (a *Admin) Through(members []KV) *Admin {
+	a.members = members
+	return a
+}
+
+// hasSuccessorsAddresses reports whether a closed store answers at every address, though the store that it was closed for had a majority of its members at those.
+// That is how a fleet's only store looks once its disks have gone back to before a restore and a change of address.
+// With fewer, the other may still have a quorum that no agent reaches, and so none would close it.
+func (a *Admin) hasSuccessorsAddresses(closed *storeIdentity, told memory) bool {
+	showsAnother := func(member KV) bool {
+		m, _, err := readMark(member)
+		return err != nil || m == nil || !bytes.Equal(m.value, closed.value)
+	}
+	return a.home.differs(told.home) && a.home.hasMostOf(told.home) && len(a.members) > 0 && !slices.ContainsFunc(a.members, showsAnother)
 }
 
 // checkHome refuses a store that the fleet has left, or has not been moved to. The mark is nil if it is empty.

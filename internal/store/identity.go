@@ -138,8 +138,8 @@ const epochOrigin = 1_767_225_600
 // global store, where it numbers terms, that needs two things. The second must be
 // over before a term is reserved in it. And the clock must be read after the
 // latest restore, which a key written beforehand proves, since two restores of
-// one backup look the same.
-func (o owner) reopen(s sched.Scheduler, kv KV, old *storeIdentity, seen uint64) (*storeIdentity, error) {
+// one backup look the same. The seconds of other regions' epochs are waited out too.
+func (o owner) reopen(s sched.Scheduler, kv KV, old *storeIdentity, seen uint64, place Place) (*storeIdentity, error) {
 	if o.cell != "" {
 		return o.replaceMark(s, kv, old, max(seen+1, clockEpoch(s.Wall())))
 	}
@@ -149,10 +149,15 @@ func (o owner) reopen(s sched.Scheduler, kv KV, old *storeIdentity, seen uint64)
 	}
 	now := s.Wall()
 	byClock := shard.InEra(shard.Era(seen), clockEpoch(now))
+	least := max(seen+1, byClock)
+	wait := time.Duration(place.skips(least)) * time.Second
 	if byClock > seen {
-		s.Sleep(time.Second - time.Duration(now.Nanosecond()))
+		wait += time.Second - time.Duration(now.Nanosecond())
 	}
-	return o.replaceMark(s, kv, old, max(seen+1, byClock), Is(proof.Key, proof.Value))
+	if wait > 0 {
+		s.Sleep(wait)
+	}
+	return o.replaceMark(s, kv, old, least+place.skips(least), Is(proof.Key, proof.Value))
 }
 
 // clockEpoch is 0 for a clock that is far ahead, so that it can't use up the epochs.

@@ -63,11 +63,17 @@ func TestTheBackupOfAnotherFleetIsRefused(t *testing.T) {
 }
 
 func (r *rig) startAt(name string, global *store.Memory, addr string) *agent {
+	return r.startIn(nil, name, global, addr)
+}
+
+// startIn is startAt, in a fleet that has regions.
+func (r *rig) startIn(regions []*api.Region, name string, global *store.Memory, addr string) *agent {
 	a := &agent{r: r, process: r.world.NewProcess()}
 	a.do(func() {
 		a.Session = store.Join(store.Options{
 			Sched: a.process, Fleet: fleet, Agent: &api.Agent{Name: name, Cell: name[:1], Addr: name + ":1"},
 			Global: global.Client(a.process, name), GlobalAt: []string{addr}, Cells: r.clients(a.process, name),
+			Place: store.PlaceOf(regions, name[:1]),
 		})
 	})
 	return a

@@ -53,6 +53,7 @@ const (
 	placedPrefix     = Root + "placed/"
 	revocationPrefix = Root + "recall/"
 	faultsPrefix     = Root + "faults/"
+	gatewaysPrefix   = Root + "gateways/"
 	blocksKey        = Root + "blocks"
 	serialPrefix     = Root + "serial/"
 	historyPrefix    = Root + "history/"

@@ -23,8 +23,8 @@ const complainEvery = 30 * time.Second
 // pace is how closely a link follows its store.
 type pace struct {
 	timing.Policy
-	// lease is renewed when a quarter of it has passed.
-	lease time.Duration
+	// lease is renewed once it is as old as renew.
+	lease, renew time.Duration
 	// probe is the time between probes of a store that is up, retry of one that is not.
 	probe, retry time.Duration
 	// write is how long the store may go without showing that it takes writes. A
@@ -34,11 +34,11 @@ type pace struct {
 
 func agentPace(t timing.Policy) pace {
 	s := t.Store()
-	return pace{Policy: t, lease: s.AgentLease(), probe: s.Probe(), retry: s.Redial() * 14 / 15, write: 5 * s.Probe() / 2}
+	return pace{Policy: t, lease: s.AgentLease(), renew: s.AgentLease() / 4, probe: s.Probe(), retry: s.Redial() * 14 / 15, write: 5 * s.Probe() / 2}
 }
 
 func hostPace(t timing.Policy) pace {
-	return pace{Policy: t, lease: t.Store().HostLease(), probe: 2 * t.Store().Probe(), retry: t.Store().Probe() / 2}
+	return pace{Policy: t, lease: t.Store().HostLease(), renew: t.Store().HostLease() / 4, probe: 2 * t.Store().Probe(), retry: t.Store().Probe() / 2}
 }
 
 // lease is one grant.
@@ -52,6 +52,9 @@ type lease struct {
 // link is one process's standing with one store. It verifies the store's mark,
 // reopens it if it went backward, keeps a lease, and knows whether it is up.
 type link struct {
+	// place is that of the agent's region, in its link to the global store.
+	place Place
+
 	s     sched.Scheduler
 	kv    KV
 	log   *slog.Logger
@@ -206,7 +209,7 @@ func (l *link) round() error {
 	// On a slow disk a check can take most of the lease, so renewals go on beside it.
 	renew := func() error {
 		err := l.renew()
-		for err == nil && !sched.Until(l.s, &checked, l.pace.lease/8, func() bool { return !checking }) {
+		for err == nil && !sched.Until(l.s, &checked, l.pace.renew/2, func() bool { return !checking }) {
 			err = l.renew()
 		}
 		return err
@@ -236,7 +239,7 @@ func (l *link) check() error {
 
 func (l *link) renew() error {
 	held, sent := l.lease, l.s.Now()
-	if held == nil || held.ended || sent.Sub(held.renewed) < l.pace.lease/4 {
+	if held == nil || held.ended || sent.Sub(held.renewed) < l.pace.renew {
 		return nil
 	}
 	switch err := l.kv.Renew(held.id); {
@@ -386,7 +389,7 @@ func (l *link) reopen(found *storeIdentity) error {
 	if found != nil {
 		highest = max(highest, found.epoch)
 	}
-	m, err := l.owner.reopen(l.s, l.kv, found, highest)
+	m, err := l.owner.reopen(l.s, l.kv, found, highest, l.place)
 	if m != nil && used {
 		l.log.Warn("reopened a store that was restored or emptied", "epoch", m.epoch)
 	}

@@ -90,10 +90,13 @@ func TestFrozenAgentLosesItsLocksAndKnowsIt(t *testing.T) {
 	}
 	one.process.Pause()
 	r.world.Run(4100 * time.Millisecond)
-	if peers := two.Directory().Peers(); len(peers) != 1 || lock.Held() || reservation.Held() {
-		t.Fatalf("peers %v, held %v and %v", peers, lock.Held(), reservation.Held())
+	if peers := two.Directory().Peers(); len(peers) != 1 || lock.Held() {
+		t.Fatalf("peers %v, held %v", peers, lock.Held())
 	}
 	two.mustLock("r", 0)
+	if r.world.Run(4 * time.Second); reservation.Held() {
+		t.Fatal("it holds the global lock after 8.1 s")
+	}
 	two.change("s")
 	one.process.Resume()
 	_, err := one.commit("s", reservation)

@@ -30,6 +30,8 @@ type Options struct {
 	Cells  map[string]KV
 	// GlobalAt is the global store's addresses.
 	GlobalAt []string
+	// Place is that of the agent's region.
+	Place Place
 	// LoneCellStore is set if the store of the agent's cell has one member.
 	LoneCellStore bool
 	Log           *slog.Logger
@@ -53,7 +55,7 @@ func Join(o Options) *Session {
 	local := newLink(s, o.Cells[o.Agent.GetCell()], owner{o.Fleet, o.Agent.GetCell()}, agentPace(policy), o.Log)
 	local.presence = Put(peerPrefix+o.Agent.GetName(), encodeMessage(0, o.Agent))
 	remote := newLink(s, o.Global, owner{fleet: o.Fleet}, agentPace(policy), o.Log)
-	remote.home = homeOf(o.GlobalAt)
+	remote.home, remote.place, remote.pace.lease = homeOf(o.GlobalAt), o.Place, policy.Store().GlobalLease()
 	d := newDirectory(o.Agent, local, remote)
 	d.proofs = newProofs(placement.Signer{Notary: o.Notary, Fleet: o.Fleet}, local.log)
 	remote.used, local.reader = d.used, &holdReader{side: d.sides[cellSide]}
@@ -64,7 +66,7 @@ func Join(o Options) *Session {
 	c.history = &historyWriter{link: local, batcher: c.batcher, holder: holder}
 	g := &global{
 		link: remote, batcher: newTxnBatcher(remote, cmp.Or(o.InFlight, globalInFlight), cmp.Or(o.Pack, globalPack)), holder: holder,
-		directory: d, admin: NewAdmin(s, o.Fleet, o.Global, o.Cells).At(o.GlobalAt),
+		directory: d, admin: NewAdmin(s, o.Fleet, o.Global, o.Cells).At(o.GlobalAt).From(o.Place),
 	}
 	g.admin.timing, remote.fleet = policy, g.admin
 	local.onChange = func() {

@@ -13,12 +13,13 @@ import (
 // A global store may still run after another has taken its place. Terms of a later epoch then reach its agents, just as they
 // do when a store has gone backward. Only the home at which that epoch was seen tells the two apart (docs/protocol.md, rule 6).
 
-// leftID is the id in the mark of a store that was left behind. Only a move that is being taken back reopens such a store.
+// leftID is the id in the mark of a store that was left behind. Only a move back to it reopens such a store.
 const leftID = "left"
 
 // ErrLeftBehind means that another global store has taken this one's place.
 var ErrLeftBehind = fmt.Errorf("%w: it was left behind when the fleet went on with another global store. "+
-	"Stop it, and restart the agents with the configuration that names the present one. Once emptied, it can be moved to again", ErrForeign)
+	"Stop it, and restart the agents with the configuration that names the present one. Once emptied, it can be moved to again. "+
+	"If the fleet has no other, start all of its members and run `cellmend store reopen`", ErrForeign)
 
 func (l *link) sightings() []memory { return append(l.memories(), l.reported) }
 

@@ -205,3 +205,55 @@ func TestACopyWaitsForACellThatAnswersAndIsNotTold(t *testing.T) {
 	r.cells["b"].SetCondition(store.Up)
 	r.within(2*moving, "the copy opens", moved.up)
 }
+
+// reopenThrough is an operator's reopening of the first of some stores, each of which answers at one of the addresses.
+func (r *rig) reopenThrough(addrs string, stores ...*store.Memory) (err error) {
+	var members []store.KV
+	for _, m := range stores {
+		members = append(members, m.Client(r.operator, "operator"))
+	}
+	admin := store.NewAdmin(r.operator, fleet, members[0], r.clients(r.operator, "operator")).At([]string{addrs}).Through(members)
+	r.world.Do(r.operator, func() { _, err = admin.Reopen("") })
+	return err
+}
+
+func TestAClosedStoreIsReopenedOnlyIfItAnswersAtEveryAddress(t *testing.T) {
+	r := newRig(t)
+	for _, a := range r.atOldHome("a1", "b1") {
+		a.process.Stop()
+	}
+	restored := r.restoredCopy()
+	other := r.startAt("a1", restored, "old:1")
+	r.within(moving, "the copy opens", other.up)
+	r.world.Run(moving)
+	late := r.startAt("a2", r.global, "new:1,old:1")
+	r.world.Run(moving)
+	r.wantOldStoreClosed()
+
+	r.wantError("a reopening while another store has one address", r.reopenThrough("new:1,old:1", r.global, restored), store.ErrLeftBehind)
+	r.wantError("a reopening", r.reopenThrough("new:1,old:1", r.global, r.global), nil)
+	if other.globalUp() {
+		t.Error("both stores are open")
+	}
+	if r.world.Run(moving); !late.up() || other.globalUp() {
+		t.Errorf("the store is %v, and the other %v", late.Global().Health(), other.Global().Health())
+	}
+}
+
+func TestAClosedStoreStaysSoIfItsSuccessorMayHaveAQuorumOrHasBegunAnEra(t *testing.T) {
+	for successor, promoted := range map[string]bool{"old:1,west:1,west:2": false, "old:1": true} {
+		r := newRig(t)
+		for _, a := range r.atOldHome("a1", "b1") {
+			a.process.Stop()
+		}
+		other := r.startAt("a1", r.restoredCopy(), successor)
+		if r.within(moving, "the copy opens", other.up); promoted {
+			other.beginEra()
+		}
+		r.world.Run(moving)
+		r.startAt("a2", r.global, "old:1,old:2")
+		r.world.Run(moving)
+		r.wantOldStoreClosed()
+		r.wantError("a reopening beside "+successor, r.reopenThrough("old:1,old:2", r.global, r.global), store.ErrLeftBehind)
+	}
+}

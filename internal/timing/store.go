@@ -42,6 +42,10 @@ func (t Store) Election() time.Duration { return 3 * t.policy.Turn }
 // AgentLease is how long an agent's locks and its share outlive it. Nothing waits for that, since locks are seized.
 func (t Store) AgentLease() time.Duration { return 4 * t.Probe() }
 
+// GlobalLease takes its place in the global store, and leaves time for the slowest renewal. A lease that runs out costs each member
+// two syncs, during which it applies nothing else. So on slow disks the end of one lease would bring about the end of all.
+func (t Store) GlobalLease() time.Duration { return t.Slowest() * 4 / 3 }
+
 // HoldBinds is how long after a cell's store has taken a hold every agent there either knows of it, or
 // has stopped repairing replicas. It leaves room for clocks that drift.
 func (t Store) HoldBinds() time.Duration { return t.AgentLease() * 9 / 8 }

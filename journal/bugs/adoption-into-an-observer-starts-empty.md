@@ -15,8 +15,7 @@ A shard's first term asks only its members for data, and neither `adopt` looked 
 ## Fix
 
 Both read the replica's placement, and refuse an observer before anything stops. My first fix let a standby become one, and a second tester showed that the shard then did not wait for the primary's `adopt`.
-Still open: an `apply` that makes a member an observer after its `adopt` is ready (`adopting-member-made-an-observer-starts-empty`).
-The first term could ask observers too, but the old server would have stopped by then, for a shard that no observer can lead.
+An `apply` that makes a member an observer afterwards [was fixed later](adopting-member-made-an-observer-starts-empty.md).
 
 ## Test
 

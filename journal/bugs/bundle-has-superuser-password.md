@@ -27,3 +27,12 @@ It added about 150 lines, and removed 15.
 ## Tests
 
 `TestABundleHoldsOnlyItsMachinesKeys`, `TestAVerifierAdmitsOnlyItsPassword`, and the runbook's scripts, which run from bundles.
+
+## What is left: a host sees the password at a login
+
+`cases/open/host-learns-the-password` is expected to fail. No fix was made, for these reasons:
+
+- A Redis client sends `AUTH` with the password itself, and may connect to a replica's port. MySQL's and PostgreSQL's servers choose the method, and a stock client sends the password to one that asks.
+  So a host that is broken into gets whatever those clients hold, and no change to cellmend prevents it.
+- The simdb gateway and Go client could answer a challenge instead. But released replicas know only `AUTH`, and any host can claim to be one, so that needs a last step in an upgrade, as placements did.
+- A password for each shard would bound the harm. But the documented login at every port is the fleet's, and would stop working.

@@ -15,12 +15,15 @@ That needs two machines, and no agent that has counted from the start.
 
 The first version took a hold that ran out while it was being spread for one that another operator had changed, and failed. `TestRunbook` found that, and `TestAHoldThatRunsOutBeforeItHasSpreadIsNotGivenAgain` shows it.
 
+**It came back.** A later outside check paused every other agent while one with a slow clock took the hold. They learned of it from a store, and so ended it by its date, 16 s in.
+Any hold that comes after an agent has read its store now counts as seen from the start (`TestAgentsThatLearnOfANewHoldFromAStoreCountItsWholeTime`, and the case `slow-clock-and-a-pause-end-a-hold`).
+
 **Not taken.** Refusing the hold when clocks disagree misses a clock that jumps later. Writing the remaining time to the stores now and then misses the time for which every agent was down.
 
-**What is left.** A hold that an agent of `92c9a090` took, and that agent itself, still go by the wall clock. So does a fleet whose agents have all restarted, and whose clocks are all wrong.
+**What is left.** A hold that an agent of `92c9a090` took, and that agent itself, still go by the wall clock. So does a fleet whose agents have all restarted, and whose clocks are all wrong, or whose only agent to answer as the hold was given had a slow one.
 
 **Other uses of a wall clock.** Versions and epochs take the higher of the clock and all that can be read. A restore goes by the database's clock. A certificate's validity has to go by the clock.
-A term's age goes by two agents' clocks. It only paces moves, so a wrong one can cost a needless term change, and that is not fixed. The rest are ages in reports.
+A term's age goes by two agents' clocks. It only paces moves, so a wrong one can cost a needless term change, and that was [fixed later](wrong-clock-misjudges-a-terms-age.md). The rest are ages in reports.
 
 **Cost.** One write to each store as a hold ends. `status` still shows the time left by wall clocks.
 

@@ -23,6 +23,7 @@ epoch in which it gave that term out (`mayHaveJoined` in agent/ordered.go).
 
 If the global store is reopened between a failed bootstrap and the next try, and a replica exits then, it stays down in `observe-only`.
 `cellmend faults` says that it waits for the mode. While the global store is down, such a replica waits too, but no term change could take it in then.
+This stays, and has no case. To the agent, a term that failed and one whose record was forgotten look the same, and only the first allows the start.
 
 ## Test
 

@@ -31,7 +31,7 @@ Agents and `apply` ignore unsigned registrations that no record names, and agent
 A replica of 0.3 can show nothing, and a host could claim to be one. So the checks are a property of the shard. `apply` gives it to new shards, and to older ones once every agent,
 host and observer is upgraded and it has signed their placements. Marking new certificates instead would have left fleets with their own authority unprotected.
 
-A placement for joining ends with the record that settles it. Nothing in a record shows that an observer has been retired, so that one lasts until its host's certificate is revoked.
+A placement for joining ends with the record that settles it. An observer's [ends only if an `apply` retires it](retired-observer-reads-its-shard.md).
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# An interrupted restore of a held shard is not finished by the same command
+# An interrupted restore of a held shard was not finished by the same command
 
 ## Found by
 
@@ -10,16 +10,16 @@ The agents were killed as the data was put in place. The command then gave up wa
 
 ## Cause
 
-Inferred: the second run waits for a failover, which the hold forbids.
+The next term change finishes such a restore, and the hold forbade that.
 
 ## Fix
 
-Not attempted.
+The command orders that term change itself, if a hold or the mode is what the agents wait for, and no primary has yet been told of the restore.
 
 ## Test
 
-`cases/open/interrupted-restore-of-a-held-shard-stays-down` is expected to fail.
+`TestTheSameCommandFinishesTheRestoreOfAHeldShard`, and the case of this name.
 
 ## Cost
 
-None yet.
+None.

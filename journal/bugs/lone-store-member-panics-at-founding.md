@@ -17,6 +17,8 @@ A lone member's election timer is wound forward, so a delay of one tick, 100 ms,
 
 A lone member takes no such snapshot, since it has nobody to send one to. In a larger store the same gap would have to last a whole election timeout.
 
+That gap is left. The snapshot must be asked for before the server starts, since etcd keeps the request in an unguarded flag, and a leader with no snapshot can panic too.
+
 ## Test
 
 None: the gap is inside etcd, and was not hit again.

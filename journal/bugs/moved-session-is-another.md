@@ -29,7 +29,7 @@ Rejected: reading all of a database's code at each login. That would end fewer s
 
 ## What is left
 
-PostgreSQL lists no custom settings, so names are still found in text. One that [an extension's compiled code makes](moved-session-loses-a-librarys-setting.md) ends the session. One is missed if it is set by a function or view that another session both makes and drops between this one's login and its move. I tried the server's count of dropped functions for that. It lags by up to ten seconds, and counts every session's temporary functions too, so I took it out.
+PostgreSQL lists no custom settings, so names are still found in text. One that [an extension's compiled code makes](moved-session-loses-a-librarys-setting.md) ends the session. So does one of [a function or view that is made and dropped](moved-session-loses-a-dropped-functions-setting.md).
 
 A survey has no bound on its time. With a thousand functions that call each other and one that asks for `currval`, a tester's client waited 4 s behind one.
 

@@ -1,25 +1,23 @@
-# A moved session loses a setting that a view's stored query made
+# A moved session lost a setting that a view's stored query made
 
-## Found by
-
-A tester, a model.
+Found by an outside check, by a model.
 
 ## How it showed
 
-A view or a check calls `ts_stat`, `ts_rewrite` or `query_to_xml` with SQL that calls `set_config`. The setting is gone after a switchover, with no error.
+A view or a check calls `ts_stat`, `ts_rewrite` or `query_to_xml` with SQL that calls `set_config`. The setting was gone after a switchover, with no error.
 
 ## Cause
 
-Stored expressions are searched only for `set_config` and `setseed` themselves.
+Stored expressions were searched only for `set_config` and `setseed` themselves.
 
 ## Fix
 
-Not attempted.
+Stored expressions and operators are searched for every function that requests are searched for.
 
 ## Test
 
-`cases/open/moved-session-loses-a-views-setting` is expected to fail.
+`TestMoves/doubtful_sessions`.
 
 ## Cost
 
-None yet.
+No session moves in a database whose view, check or operator calls one of those.

@@ -4,3 +4,5 @@ A tester, a model, found it. An applier stores every event as `REPLICA_SIDE_DISA
 
 An event also stores the id of the server that its statement came from. The feeder now gives a statement that says `DISABLE` an id that no server has, and such events raise no alert.
 `TestOnlyEnabledEventsRaiseAnAlertAfterAFailover` shows it. An event that was disabled earlier, or is altered later, needs `ALTER EVENT ... DISABLE` again. The cost was not measured.
+
+A tester later found that `adopt` still took such an event for enabled, in a follower's backup. Both now use one query. `TestAFollowersBackupWithADisabledEventIsAdopted` shows it.

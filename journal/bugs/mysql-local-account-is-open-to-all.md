@@ -14,3 +14,4 @@ Speed was not measured.
 A remote client still passed for a local one at a gateway that reached the replica over loopback. The gateway passes TLS through, so it can't see the account.
 It now marks the client's request for TLS, in a byte of the filler, which an older port ignores. `TestTheReplicaIsToldOfARemoteClient` and a second part of the test above show it.
 Another proxy on the replica's machine makes its clients local, as it does for a plain server.
+The case `mysql-proxy-makes-clients-local` shows that. Such a connection has nothing by which the port could tell it from a local one.

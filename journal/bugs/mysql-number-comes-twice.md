@@ -9,3 +9,6 @@ The first fix logged `ALTER TABLE ... AUTO_INCREMENT = n`. A tester, a model, sh
 `TestAPlannedMoveGivesNoNumberTwice` shows both. The cost was not measured.
 
 A failover can still give such a value again. To prevent that, the log would need the counter before a client hears the value. But the statement that logs a counter needs a lock which that client's own transaction withholds.
+
+A second attempt was to have each new primary skip its counters ahead, by a reserve that the log would state in such a comment. It fails at its last step.
+The `ALTER TABLE` that raises a counter ended with error 1205 beside a prepared XA transaction on the table, which a new primary inherits and can't end. No other statement sets a counter without a valid row.

@@ -2,6 +2,8 @@
 
 An outside check, by a model, found it. A shard allows a function with no characteristics, and a plain server refused it with error 1418.
 
-The steps now name the settings that the plain server needs. No code changed, and no Go test shows it.
+Readers now get such a function with `READS SQL DATA`, which MySQL takes only as advice. The shard's own replicas keep the definition as it was written.
+`TestAPlainServerTakesTheFunctionsThatAConsumerGets` shows it. The cost is that the recovered function shows that label.
 
-Speed was not measured.
+A function that says `MODIFIES SQL DATA` is left alone, since another label would be false. It still needs `log_bin_trust_function_creators`, as the steps say.
+The log could set that variable, but a source should not change its readers' rules for privileges.

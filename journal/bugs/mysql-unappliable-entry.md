@@ -11,6 +11,8 @@ The tests are in `internal/mysql/unappliable_test.go`.
 
 **A wrong guess** was that the same holds for rows: what the primary's files lack was never acknowledged. InnoDB answers before it writes a commit of rows, even to the kernel.
 The guard could record each acknowledgement first, but a stalled disk would then stop the guard. And to force rows in, under `IDEMPOTENT`, silently drops an update whose row is missing.
-So a transaction of rows that no server can apply still needs the waiver, if no replica has committed it. The one that is known is an `UPDATE` whose trigger deletes the row's own parent.
+The one such transaction that is known is an `UPDATE` whose trigger deletes the row's own parent. So a statement that deletes from one table and then updates another is now treated like DDL,
+unless it is in an XA transaction. Each costs the primary one more sync. Any other rows that no server can apply would still need the waiver.
 
 Each entry that is passed over costs two more starts of the server.
+The case `mysql-unappliable-xa-transaction-ends-the-shard` shows the XA transaction that is left.

@@ -42,19 +42,18 @@ A damaged primary was now deposed so soon that `cellmend backup` followed the fa
 
 ## What can't be closed
 
-- The server reads a page without asking the guard. If that comes before the guard's next reading, a client gets the old page, and a primary that changes it logs it whole, for every follower. Only a check within the server could prevent that.
-  Likewise, replay of a later record can give a page that lost a change since the checkpoint a new LSN.
-- A promotion reads for 5 s at most, since no reading of a terabyte fits the promise of a repair.
+- The server reads a page without asking the guard. If that comes before the guard's next reading, a client gets the old page. A primary's image of it is [now mostly kept out of the log](primary-passes-on-a-harmed-page.md).
+  Replay of a later record can give a page that lost a change since the checkpoint a new LSN.
 - Without checksums, nothing but a second replay could say what a page's body should be.
 
 ## Not done
 
-The buffers of `pg_xact` and `pg_multixact` are not read, so under a running server those are judged only up to its checkpoint. `pg_commit_ts` is not checked.
+The buffers of `pg_xact` and `pg_multixact` are not read, so under a running server those are judged only up to its checkpoint. `pg_commit_ts` [came later](commit-times-are-unchecked.md).
 
 ## Cost
 
 The guard keeps 8 bytes for each page that the log has changed, which is 1 MB for each GB. Extents of over 8 MiB are stored less often, which keeps that much more log. Changed files are read with about 2% of a core.
-A promotion takes up to 5 s longer. On four crowded cores and tmpfs, four runs of `cellmend switchover` went from 0.2 s to 0.4 s on an empty shard, and from 0.24–0.45 s to 0.4–1.4 s after a load of 256 MiB.
+A promotion took up to 5 s longer, until [that limit was removed](promotion-skips-its-check.md). On four crowded cores and tmpfs, four runs of `cellmend switchover` went from 0.2 s to 0.4 s on an empty shard, and from 0.24–0.45 s to 0.4–1.4 s after a load of 256 MiB.
 Write throughput was not measured.
 
 ## Test

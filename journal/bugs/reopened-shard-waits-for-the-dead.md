@@ -33,3 +33,9 @@ About 70 lines were added. A waiver can no longer make up a write quorum with a 
 ## Test
 
 `TestExposedShardFailsOverThoughFormerMembersAreDead` and `TestWaiverTakesNoFormerMemberBack` in internal/lab/sim.
+
+## What is left
+
+An exposed shard still waits for every cell's store, and for all but one of its replicas. `cases/open/reopened-shard-waits-for-a-cells-store` is expected to fail.
+A forgotten record may name replicas that only the silent cell's store lists, and they could form a write quorum out of reach. The rest of the fleet looks the same whether or not they exist.
+To go on without that store could thus lose acknowledged writes, so no attempt was made.

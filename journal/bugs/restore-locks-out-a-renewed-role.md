@@ -1,4 +1,4 @@
-# A restore does not keep a password that replaced a missing or expired one
+# A restore did not keep a password that replaced a missing or expired one
 
 ## Found by
 
@@ -6,20 +6,20 @@ A tester, a model.
 
 ## How it showed
 
-The role's present password is refused after the restore, and the command does not name it.
+The role's present password was refused after the restore, and the command did not name it.
 
 ## Cause
 
-The comparison of logins skips a role that has no valid password in the restored data.
+The comparison of logins skipped a role that had no valid password in the restored data.
 
 ## Fix
 
-Not attempted.
+It skips one only if it has none now either.
 
 ## Test
 
-`cases/open/restore-locks-out-a-renewed-role` is expected to fail.
+`TestAPasswordThatReplacedAMissingOrExpiredOneIsKept`, and the case of this name.
 
 ## Cost
 
-None yet.
+None.

@@ -21,7 +21,7 @@ Of two sites' stores, the one with the lower epoch is closed, and the id breaks 
 **Not taken.** The new store's agent could dial the old addresses and close that store itself. It would then write to addresses that its configuration does not name, and has no keys for an external etcd that was left.
 Waiting for every cell would rule out the restore that follows the loss of a region.
 
-**What is left.** Across a partition nothing can tell the old side, which is why a promotion needs the operator's word. Two sites whose stores were opened in the same second give out the same terms, and a shard that both promoted then needs an operator.
+**What is left.** Across a partition nothing can tell the old side, which is why a promotion needs the operator's word. Two sites whose stores were opened in the same second [gave out the same terms](two-sites-give-out-the-same-terms.md).
 Agents of `92c9a090` leave the old store once their cell is told, but do not close it, and their cells' stores take that news only from an operator or their own agents.
 
 **Cost.** A copy at new addresses opens 4 s later, and more if a cell is silent. An agent may now write `view/global` in another cell's store.

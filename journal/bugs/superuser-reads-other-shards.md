@@ -6,10 +6,9 @@
 
 **Why.** All of a host's servers are one user's.
 
-**The fix.** Each server and each run of pgBackRest is [confined](../confined-servers.md), under root or with `--confine`.
+**The fix.** Each server and each run of pgBackRest is [confined](../confined-servers.md).
 
-**Still open.** An ordinary user's servers are not confined by default, since that stopped `ssh`.
-With the flag, these remain. Other shards' archives and backups are not hidden: a replica does not know where other groups keep theirs, and a cover over a mount that comes and goes could swallow WAL.
+**Still open.** Other shards' archives and backups are not hidden: a replica does not know where other groups keep theirs, and a cover over a mount that comes and goes could swallow WAL.
 Nor are the witnesses, other servers' segments in `/dev/shm`, or a host's `orders` file or a password's hash that is written anew after the server's start. A server can still signal the others. The guard is not confined, and has not been hardened against links that a server plants in its own directory.
 Nothing is confined where user namespaces are forbidden.
 

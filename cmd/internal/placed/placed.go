@@ -16,6 +16,7 @@ import (
 	"cellmend/internal/host"
 	"cellmend/internal/replica"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 )
 
 // Replica is one on this machine.
@@ -24,6 +25,9 @@ type Replica struct {
 	Layout host.Layout
 	// Record is the newest that it has of its shard, or nil if it has been in no term.
 	Record *api.Record
+	// Reached and LostData are as promise.Copies.Reached has them. A log that ends before Reached has gone back in time.
+	Reached  shard.Position
+	LostData bool
 	// CannotFound is why its shard would not start from its data, or nil.
 	CannotFound error
 	// Running is why it could not be locked. If that is nil, it can't start until Unlock is called.
@@ -85,10 +89,22 @@ func (r *Replica) read() {
 	defer turns.Stop()
 	_ = turns.Enter(func() { // it has not been stopped
 		files := disk.NewOS(turns)
+		launch, _ := replica.ReadLaunch(r.Layout.LaunchFile(r.Name))
+		r.Reached, r.LostData = promise.Copies{Data: files, Witness: files, DataDir: r.DataDir(), WitnessPath: launch.WitnessPath}.Reached()
 		promise, _ := promise.Read(files, r.Layout.PromiseDir(r.Name))
 		registration, _ := host.Placement(files, r.Layout, r.Name)
-		if r.Record = promise.GetRecord(); registration.GetObserver() {
-			r.CannotFound = fmt.Errorf("%s is an observer, and a shard starts only from a member's data: place a member on this machine", r.Name)
-		}
+		r.Record, r.CannotFound = promise.GetRecord(), cannotFound(registration)
 	})
+}
+
+// cannotFound says why a shard's first term may begin without a replica, and so without the data that it has adopted.
+func cannotFound(replica *api.Registration) error {
+	const remedy = "a shard starts only from a member's data: have `cellmend apply` place a member on this machine"
+	switch id := replica.GetMember().GetId(); {
+	case replica.GetObserver():
+		return fmt.Errorf("%s is an observer, and %s", id, remedy)
+	case replica.GetReplaces() != "":
+		return fmt.Errorf("%s is a replacement for %s, and %s", id, replica.GetReplaces(), remedy)
+	}
+	return nil
 }

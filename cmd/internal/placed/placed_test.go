@@ -31,17 +31,18 @@ func place(layout host.Layout, replica *api.Registration) error {
 }
 
 func TestOnlyAMemberCanFoundItsShard(t *testing.T) {
-	for _, observer := range []bool{false, true} {
+	for kind, replica := range map[string]*api.Registration{"member": {}, "observer": {Observer: true}, "replacement": {Replaces: "s0001-a2"}} {
+		replica.Member = &api.Member{Id: "s0001-a1"}
 		layout := host.Layout{Data: t.TempDir()}
-		if err := place(layout, &api.Registration{Member: &api.Member{Id: "s0001-a1"}, Observer: observer}); err != nil {
+		if err := place(layout, replica); err != nil {
 			t.Fatal(err)
 		}
 		var found Replica
 		cmd := new(cobra.Command)
 		RunOn(cmd, func(r Replica, _ string) error { found = r; return nil })
 		cmd.SetArgs([]string{"data", "--data-dir", layout.Data, "--replica", "s0001-a1"})
-		if err := cmd.Execute(); err != nil || (found.CannotFound != nil) != observer {
-			t.Errorf("as an observer: %v; got %v, and the error %v", observer, found.CannotFound, err)
+		if err := cmd.Execute(); err != nil || (found.CannotFound == nil) != (kind == "member") {
+			t.Errorf("for the %s, got %v, and the error %v", kind, found.CannotFound, err)
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"cellmend/internal/engine/kind"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 	"cellmend/internal/transport"
 )
 
@@ -33,6 +34,8 @@ const (
 	triesPerList = 4
 	// An announced gateway is down after silentAfter, which is several of its beats. It is forgotten after forgetAfter.
 	silentAfter, forgetAfter = 10 * time.Second, 24 * time.Hour
+	// A gateway is up for wordLasts after an answer or a beat, which allows for one beat that is lost.
+	wordLasts = 5 * time.Second
 	// maxAnnounced bounds those gateways, and maxText each thing that they say.
 	maxAnnounced, maxText = 1024, 300
 )
@@ -48,7 +51,8 @@ type Options struct {
 
 // Roster has the gateways. It is safe for concurrent use, and only Run waits.
 type Roster struct {
-	opts Options
+	opts    Options
+	started time.Time
 
 	mu        sync.Mutex
 	listed    []*listed
@@ -57,13 +61,15 @@ type Roster struct {
 
 type listed struct {
 	config.Gateway
-	// answered says that a try has ever succeeded. Failures counts those that have failed since, the first of them at since.
-	answered bool
+	// answered is when any agent's try is last known to have succeeded.
+	answered time.Time
+	// failures counts this agent's tries that have failed in a row. The first of them began at since.
 	failures int
 	since    time.Time
 	problem  string
 }
 
+// announced is a gateway's last beat. A farewell is kept too, so that it overrules an earlier beat that another agent passes on.
 type announced struct {
 	beat  *api.GatewayBeat
 	heard time.Time
@@ -71,7 +77,7 @@ type announced struct {
 
 // NewRoster returns a Roster that knows the given gateways, and nothing yet of their state.
 func NewRoster(opts Options, first []config.Gateway) *Roster {
-	r := &Roster{opts: opts, announced: map[string]announced{}}
+	r := &Roster{opts: opts, started: time.Now(), announced: map[string]announced{}}
 	r.list(first)
 	return r
 }
@@ -118,7 +124,7 @@ func (r *Roster) try(ctx context.Context, l *listed) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err == nil {
-		l.answered, l.failures = true, 0
+		l.answered, l.failures = time.Now(), 0
 		return
 	}
 	if l.failures++; l.failures == 1 {
@@ -149,22 +155,30 @@ func (r *Roster) hear(_ transport.Peer, beat *api.GatewayBeat) (*api.GatewayHear
 	if beat.GetFleet() != r.opts.Fleet {
 		return nil, api.Refuse(api.Code_CODE_WRONG_IDENTITY, "this agent belongs to the fleet %q", r.opts.Fleet)
 	}
-	texts := []string{beat.GetName(), beat.GetCell(), beat.GetAddr(), beat.GetEngine()}
-	if beat.GetName() == "" || slices.ContainsFunc(texts, unprintable) {
-		return nil, api.Refuse(api.Code_CODE_INVALID, "a gateway needs a name, and at most %d printable bytes in each field", maxText)
+	if err := checkBeat(beat); err != nil {
+		return nil, err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if beat.GetLeaving() {
-		delete(r.announced, beat.GetName())
-		return new(api.GatewayHeard), nil
-	}
-	if _, known := r.announced[beat.GetName()]; !known && len(r.announced) >= maxAnnounced {
-		oldest := slices.MinFunc(slices.Collect(maps.Values(r.announced)), func(a, b announced) int { return a.heard.Compare(b.heard) })
-		delete(r.announced, oldest.beat.GetName())
-	}
-	r.announced[beat.GetName()] = announced{beat, time.Now()}
+	r.note(beat, time.Now())
 	return new(api.GatewayHeard), nil
+}
+
+func (r *Roster) note(beat *api.GatewayBeat, heard time.Time) {
+	if r.announced[beat.GetName()] = (announced{beat, heard}); len(r.announced) > maxAnnounced {
+		least := slices.MinFunc(slices.Collect(maps.Values(r.announced)), func(a, b announced) int {
+			return cmp.Or(shard.Prefer(a.beat.GetLeaving(), b.beat.GetLeaving()), a.heard.Compare(b.heard))
+		})
+		delete(r.announced, least.beat.GetName())
+	}
+}
+
+func checkBeat(beat *api.GatewayBeat) error {
+	texts := []string{beat.GetName(), beat.GetCell(), beat.GetAddr(), beat.GetEngine()}
+	if beat.GetName() == "" || slices.ContainsFunc(texts, unprintable) {
+		return api.Refuse(api.Code_CODE_INVALID, "a gateway needs a name, and at most %d printable bytes in each field", maxText)
+	}
+	return nil
 }
 
 func unprintable(text string) bool {
@@ -177,19 +191,24 @@ func (r *Roster) Lines() (lines []*api.GatewayLine) {
 	defer r.mu.Unlock()
 	for _, l := range r.listed {
 		line := &api.GatewayLine{Name: l.Name, Cell: l.Cell, Addr: l.Addr, Engine: listedEngine()}
-		if l.failures >= tries {
-			line.Reach, line.SinceUnixMs, line.Problem = api.Reach_REACH_DOWN, l.since.UnixMilli(), l.problem
-		} else if l.answered {
+		// Another agent may reach it while this one can't.
+		switch recent := time.Since(l.answered) <= wordLasts; {
+		case recent && (l.failures == 0 || l.answered.After(l.since)):
 			line.Reach = api.Reach_REACH_UP
+		case l.failures >= tries:
+			line.Reach, line.SinceUnixMs, line.Problem = api.Reach_REACH_DOWN, l.since.UnixMilli(), l.problem
 		}
 		lines = append(lines, line)
 	}
-	maps.DeleteFunc(r.announced, func(_ string, a announced) bool { return time.Since(a.heard) > forgetAfter })
-	byName := func(a, b announced) int { return cmp.Compare(a.beat.GetName(), b.beat.GetName()) }
-	for _, a := range slices.SortedFunc(maps.Values(r.announced), byName) {
+	for _, a := range r.remembered() {
 		beat := a.beat
 		line := &api.GatewayLine{Name: beat.GetName(), Cell: beat.GetCell(), Addr: beat.GetAddr(), Engine: beat.GetEngine()}
-		if line.Reach = api.Reach_REACH_UP; time.Since(a.heard) > silentAfter {
+		switch silence := time.Since(a.heard); {
+		case beat.GetLeaving():
+			continue
+		case silence <= wordLasts:
+			line.Reach = api.Reach_REACH_UP
+		case silence > silentAfter && time.Since(r.started) > wordLasts: // until then, it may be that no agent was listening
 			line.Reach, line.SinceUnixMs, line.Problem = api.Reach_REACH_DOWN, a.heard.UnixMilli(), "it fell silent without being stopped"
 		}
 		lines = append(lines, line)

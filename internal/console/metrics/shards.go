@@ -32,7 +32,7 @@ func ShardCatalogue() []Metric {
 	return []Metric{
 		of(replicaWorking, "1 if a replica serves or follows. The role is the last that it reported, and the version is its database server's.",
 			"shard", "replica", "host", "role", "version"),
-		of(replicaLag, "Age of the oldest entry that a follower or an observer is known to have yet to apply. Absent while it does not answer.",
+		of(replicaLag, "Age of the oldest entry that a follower or an observer is known to have yet to apply. Absent while it does not answer, or has applied all that it knows of and does not hear its primary.",
 			"shard", "replica"),
 		of(copyLeft, "Bytes still to do of the whole copy that a replica takes.", "shard", "replica"),
 		of(copyTimeLeft, "Time left of that copy, at its recent speed. It is 0 while that is unknown.", "shard", "replica"),
@@ -62,8 +62,8 @@ func (g shardGauges) Collect(out chan<- prometheus.Metric) {
 	for _, r := range reading.Replicas {
 		m := r.GetMember()
 		s.gauge(replicaWorking, r.GetShard(), m.GetId(), m.GetHost(), r.Role, r.GetStatus().GetDatabaseVersion()).Set(truth(r.Working))
-		if r.GetStatus() != nil && r.GetUnreachable() == "" && !r.GetStatus().GetLeading() {
-			s.gauge(replicaLag, r.GetShard(), m.GetId()).Set(float64(r.GetLagMs()) / 1000)
+		if r.LagKnown {
+			s.gauge(replicaLag, r.GetShard(), m.GetId()).Set(r.Lag.Seconds())
 		}
 		if c := r.GetStatus().GetCopy(); c != nil && r.GetUnreachable() == "" {
 			s.gauge(copyLeft, r.GetShard(), m.GetId()).Set(float64(max(c.GetTotalBytes(), c.GetDoneBytes()) - c.GetDoneBytes()))

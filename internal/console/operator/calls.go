@@ -50,8 +50,10 @@ func (c *Client) History(ctx context.Context, filter *api.HistoryRequest) (*api.
 
 const (
 	followInterval = 500 * time.Millisecond
-	// followOverlap allows for clocks that differ, and for entries that are stored late.
+	// followOverlap allows for entries that are stored late.
 	followOverlap = 10 * time.Second
+	// followMemory is how many entries are remembered, so that the window can go back with a clock and repeat none.
+	followMemory = 100_000
 )
 
 // Follow calls each with what History returns, and then with what is new, until
@@ -67,7 +69,7 @@ func (c *Client) Follow(ctx context.Context, filter *api.HistoryRequest, each fu
 	if page.GetTruncated() {
 		filter.AfterUnixNs = page.GetRepairs()[0].Ended()
 	}
-	seen := map[string]int64{}
+	seen, floor := map[string]int64{}, filter.GetAfterUnixNs()
 	for {
 		fresh := &api.History{IncompleteCells: page.GetIncompleteCells()}
 		for _, entry := range page.GetRepairs() {
@@ -80,10 +82,16 @@ func (c *Client) Follow(ctx context.Context, filter *api.HistoryRequest, each fu
 			return err
 		}
 		// While a cell is missing the window stays, so that its entries come when it does.
+		after := filter.GetAfterUnixNs()
 		if n := len(page.GetRepairs()); n > 0 && (len(page.GetIncompleteCells()) == 0 || page.GetTruncated()) {
-			newest := min(page.GetRepairs()[n-1].Ended(), time.Now().UnixNano())
-			filter.AfterUnixNs = max(filter.GetAfterUnixNs(), newest-int64(followOverlap))
-			maps.DeleteFunc(seen, func(_ string, ended int64) bool { return ended <= filter.GetAfterUnixNs() })
+			after = max(after, min(page.GetRepairs()[n-1].Ended(), time.Now().UnixNano())-int64(followOverlap))
+		}
+		if slowest := page.GetSlowestClockUnixNs(); slowest != 0 {
+			after = min(after, slowest-int64(followOverlap))
+		}
+		if filter.AfterUnixNs = max(after, floor); len(seen) > followMemory {
+			floor = filter.GetAfterUnixNs()
+			maps.DeleteFunc(seen, func(_ string, ended int64) bool { return ended <= floor })
 		}
 		for page = nil; page == nil; {
 			select {

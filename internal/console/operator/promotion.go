@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"cellmend/api"
@@ -56,6 +57,21 @@ func (p *Promotion) Continue(ctx context.Context) (more *api.SiteSurvey, err err
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// Finish has the agents give a primary to each shard whose promotion was committed and then cut short.
+func (p *Promotion) Finish(ctx context.Context) error {
+	for began := time.Now(); ; {
+		err := p.client.changeEach(ctx, Unfinished(p.survey), promotionsAtOnce, p.order, api.SiteState_SITE_STATE_PROMOTED)
+		if len(Unfinished(p.survey)) == 0 || time.Since(began) >= p.patience || !sched.Rest(ctx, promotionInterval) {
+			return err
+		}
+	}
+}
+
+// Unfinished lists those shards. They are the promoted ones for which a survey gives a reason.
+func Unfinished(survey *api.SiteSurvey) []*api.SiteShard {
+	return slices.DeleteFunc(InState(survey, api.SiteState_SITE_STATE_PROMOTED), func(line *api.SiteShard) bool { return line.GetReason() == "" })
 }
 
 func (p *Promotion) left() int { return Unpromoted(p.survey) }

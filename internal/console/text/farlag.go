@@ -3,19 +3,29 @@ package text
 import (
 	"cmp"
 	"fmt"
+	"math"
 
 	"cellmend/api"
-	"cellmend/internal/shard"
 )
 
-func lagSeconds(micros uint64) string { return fmt.Sprintf("%.1f", float64(micros)/1e6) }
+// lagFigures writes a lag's bytes and seconds. It rounds up, so that only no lag at all reads as zero.
+func lagFigures(lag *api.FarLag) (bytes, seconds string) {
+	const leastShown = 100 // bytes, which is 0.1KiB
+	known, lacks := lag.GetUnknown() == 0, lag.GetBytes()
+	if lacks > 0 {
+		lacks = max(lacks, leastShown)
+	}
+	return figure(lacks, known, size),
+		figure(lag.GetMicros(), known, func(micros uint64) string { return fmt.Sprintf("%.1f", math.Ceil(float64(micros)/1e5)/10) })
+}
 
 // farCells writes how far behind the cells of far sites are.
 func (p *page) farCells(o *api.Overview) {
 	var rows [][]string
 	for _, c := range o.GetCells() {
 		if lag := c.GetFarLag(); lag != nil {
-			rows = append(rows, []string{c.GetName(), number(lag.GetReplicas()), size(lag.GetBytes()), lagSeconds(lag.GetMicros()), lag.GetFurthest()})
+			bytes, seconds := lagFigures(lag)
+			rows = append(rows, []string{c.GetName(), number(lag.GetReplicas()), bytes, seconds, lag.GetFurthest()})
 		}
 	}
 	p.table("FAR-CELL ANSWERING LAG-BYTES LAG-SECONDS FURTHEST-BEHIND", rows)
@@ -24,20 +34,18 @@ func (p *page) farCells(o *api.Overview) {
 // farReplicas writes the same of one shard's replicas, and where each takes the log from.
 func (p *page) farReplicas(r *api.ShardReport) {
 	var rows [][]string
-	for _, s := range r.GetInspection().GetReplicas() {
-		status, vitals := s.GetStatus(), s.GetStatus().GetVitals()
-		if s.GetUnreachable() != "" || !shard.Far(status.GetRecord(), s.GetMember()) {
+	for _, line := range r.GetReplicas() {
+		if line.GetFarLag() == nil {
 			continue
 		}
-		source := "nobody"
-		if status.GetStreaming() {
-			source = cmp.Or(vitals.GetFeeder(), status.GetRecord().GetPrimary())
+		s, source := sighting(r, line.GetReplica()), "nobody"
+		if status := s.GetStatus(); s.GetUnreachable() != "" {
+			source = "unknown"
+		} else if status.GetStreaming() {
+			source = cmp.Or(status.GetVitals().GetFeeder(), status.GetRecord().GetPrimary())
 		}
-		seconds := lagSeconds(vitals.GetLagMicros())
-		if vitals.GetLagUnknown() {
-			seconds = "unknown"
-		}
-		rows = append(rows, []string{s.GetMember().GetId(), size(vitals.GetLagBytes()), seconds, source})
+		bytes, seconds := lagFigures(line.GetFarLag())
+		rows = append(rows, []string{line.GetReplica(), bytes, seconds, source})
 	}
 	p.table("FAR-REPLICA LAG-BYTES LAG-SECONDS FED-BY", rows)
 }

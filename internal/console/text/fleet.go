@@ -36,8 +36,12 @@ func Overview(o *api.Overview) string {
 		if len(answering) == 0 || c.GetUnknownReplicas() > 0 && c.GetUnknownReplicas() == c.GetReplicas() {
 			healthy, faults = "?", "?"
 		}
+		replicas := number(c.GetReplicas())
+		if c.GetIncomplete() {
+			replicas += "+"
+		}
 		cells = append(cells, []string{
-			c.GetName(), fmt.Sprintf("%d/%d", len(answering), len(c.GetAgents())), fmt.Sprintf("%s/%d", healthy, c.GetReplicas()),
+			c.GetName(), fmt.Sprintf("%d/%d", len(answering), len(c.GetAgents())), healthy + "/" + replicas,
 			number(c.GetPrimaries()), faults, cellView(c, o.GetNowUnixMs()),
 		})
 	}
@@ -142,7 +146,7 @@ func storeRow(s *api.StoreLine, nowMs int64) []string {
 	case api.Reach_REACH_PARTIAL:
 		return []string{s.GetName(), "PARTIAL", age(nowMs, s.GetSinceUnixMs()), strings.Join(append([]string{"down for " + some(s.GetDownFor()) + ": " + s.GetProblem()}, members...), "; ")}
 	default:
-		return []string{s.GetName(), "UNKNOWN", "", "its cell's agents are unreachable"}
+		return []string{s.GetName(), "UNKNOWN", "", strings.Join(append([]string{cmp.Or(s.GetProblem(), "its cell's agents are unreachable")}, members...), "; ")}
 	}
 }
 

@@ -47,11 +47,12 @@ func (p *page) shard(r *api.ShardReport) {
 	p.shardBackups(r)
 
 	var rows [][]string
-	for _, s := range r.GetInspection().GetReplicas() {
-		m, status := s.GetMember(), s.GetStatus()
-		row := []string{m.GetId(), m.GetCell(), m.GetHost(), role(r, m.GetId()), "", "", "", state(r, s)}
-		if status != nil && s.GetUnreachable() == "" {
-			row[4], row[5], row[6] = shard.FormatTerm(status.GetToken().GetTerm()), shard.PositionOf(status.GetPosition()).String(), lag(r, status)
+	for _, line := range replicaLines(r) {
+		s := sighting(r, line.GetReplica())
+		row := []string{line.GetReplica(), line.GetCell(), line.GetHost(), line.GetRole(), "", "", "", state(r, s)}
+		if status := s.GetStatus(); status != nil && s.GetUnreachable() == "" {
+			row[4], row[5] = shard.FormatTerm(status.GetToken().GetTerm()), shard.PositionOf(status.GetPosition()).String()
+			row[6] = figure(line.GetLag(), line.GetLagKnown(), number)
 		}
 		rows = append(rows, row)
 	}
@@ -116,18 +117,37 @@ func copyProgress(r *api.ShardReport, status *api.Status) string {
 
 func role(r *api.ShardReport, id string) string { return shard.Role(r.GetInspection().GetRecord(), id) }
 
-// lag is how far a replica's applied index is behind the end of its primary's log.
-func lag(r *api.ShardReport, status *api.Status) string {
-	if status.GetAppliedIndex() == 0 {
-		return "" // its database has not said how far it is
-	}
-	end := max(status.GetSourceIndex(), status.GetAppliedIndex())
-	for _, s := range r.GetInspection().GetReplicas() {
-		if role(r, s.GetMember().GetId()) == "primary" {
-			end = max(end, s.GetStatus().GetPosition().GetIndex())
+// replicaLines returns the agent's verdicts on the replicas. An older agent gives none, so their lags are then unknown.
+func replicaLines(r *api.ShardReport) []*api.ReplicaLine {
+	lines := r.GetReplicas()
+	if len(lines) == 0 {
+		for _, s := range r.GetInspection().GetReplicas() {
+			m := s.GetMember()
+			lines = append(lines, &api.ReplicaLine{Replica: m.GetId(), Cell: m.GetCell(), Host: m.GetHost(), Role: role(r, m.GetId())})
 		}
 	}
-	return number(end - status.GetAppliedIndex())
+	return lines
+}
+
+// sighting returns what a replica answered. One that is only remembered was not asked.
+func sighting(r *api.ShardReport, id string) *api.Sighting {
+	for _, s := range r.GetInspection().GetReplicas() {
+		if s.GetMember().GetId() == id {
+			return s
+		}
+	}
+	return &api.Sighting{Member: &api.Member{Id: id}, Unreachable: "no agent of its cell answers for it"}
+}
+
+// figure writes a measure that, unless it is known, is only the least that it can be.
+func figure(n uint64, known bool, write func(uint64) string) string {
+	switch {
+	case known:
+		return write(n)
+	case n == 0:
+		return "unknown"
+	}
+	return write(n) + "+"
 }
 
 func state(r *api.ShardReport, s *api.Sighting) string {

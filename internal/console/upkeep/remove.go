@@ -11,10 +11,24 @@ import (
 // removalReason marks the drain of a host that is being removed.
 const removalReason = "being removed"
 
+// refuseUnstarted keeps a host that has a replica of a shard with no cohort yet. That replica may be adopting data, and the shard waits for it.
+func refuseUnstarted(fleet *api.Placement, host string) error {
+	for _, s := range fleet.GetShards() {
+		onHost := slices.ContainsFunc(s.GetReplicas(), func(r *api.PlacedReplica) bool { return r.GetHost() == host })
+		if onHost && !s.GetRemoved() && !slices.ContainsFunc(s.GetReplicas(), (*api.PlacedReplica).GetMember) {
+			return fmt.Errorf("%s has a replica of %s, which is not known to have started: see `cellmend explain %[2]s`", host, s.GetName())
+		}
+	}
+	return nil
+}
+
 // RemoveHost replaces a host's replicas elsewhere, waits for it to be stopped, and has its cell forget it.
 func (j *Job) RemoveHost(ctx context.Context, fleet *api.Placement, host *api.PlacedHost) (moved []Move, err error) {
 	name := host.GetName()
 	if host.GetAlive() {
+		if err := refuseUnstarted(fleet, name); err != nil {
+			return nil, err
+		}
 		if !host.GetDrained() {
 			if err := j.drain(ctx, host, &api.HoldRequest{Reason: removalReason, MachinesStay: true}); err != nil {
 				return nil, err

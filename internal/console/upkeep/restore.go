@@ -31,6 +31,8 @@ type Restoring struct {
 	Again bool
 	// Lost says that the members which do not answer are gone for good, so that their replacements are restored.
 	Lost bool
+	// PrepareOnly leaves alone a held shard that an earlier run has left without a primary.
+	PrepareOnly bool
 }
 
 // ShardRestore says how the restore of one shard stands.
@@ -91,6 +93,7 @@ func (r *Restoring) prepareShard(ctx context.Context, name string) (*ShardRestor
 		unfinished := stuck && s.lastRestore > now.GetInspection().GetRecord().GetTerm()
 		s.Already = r.isOwn(restoredOf(now)) && !r.Again && !unfinished
 		if s.Already && serving(now) == nil {
+			r.finishHeld(ctx, name, now)
 			return waitFor("%s to serve the data of an earlier run: see `cellmend explain %[1]s`, or add --again", name)
 		}
 		return nil
@@ -106,6 +109,67 @@ func (r *Restoring) prepareShard(ctx context.Context, name string) (*ShardRestor
 	}
 	r.archive(ctx, name)
 	return s, r.prepareChecked(ctx, s, report)
+}
+
+// finishHeld orders the term change that finishes a restore which was cut short, if a hold or the mode keeps the agents from making it.
+func (r *Restoring) finishHeld(ctx context.Context, name string, report *api.ShardReport) {
+	forbidden := slices.ContainsFunc(report.GetFaults(), func(open *api.OpenFault) bool {
+		f := open.GetFault()
+		return f.GetScope() == api.Scope_SCOPE_SHARD && (f.GetWait() == api.Wait_WAIT_HELD || f.GetWait() == api.Wait_WAIT_MODE)
+	})
+	record, restored := report.GetInspection().GetRecord(), restoredOf(report).GetTerm()
+	primary := answersOf(report.GetInspection())[record.GetPrimary()]
+	unannounced := record.GetTerm() == restored && primary != nil && primary.GetRecord().GetTerm() < restored
+	if r.PrepareOnly || !forbidden || record.GetTerm() >= restored && !unannounced {
+		return
+	}
+	if _, err := r.Client.Failover(ctx, name, nil); err != nil {
+		r.say("%s can't be given a primary yet: %v", name, err)
+	}
+}
+
+// unrecordedWaivers returns those that the history of repairs has, and the record has not. It does without a cell whose store is down.
+func (r *Restoring) unrecordedWaivers(ctx context.Context, name string, record *api.Record) (waivers []*api.PastWaiver, err error) {
+	if r.Point.Latest() {
+		return nil, nil
+	}
+	history, err := r.history(ctx, &api.HistoryRequest{About: name, Fault: shard.WaivedCause})
+	for _, entry := range history.GetRepairs() {
+		term := entry.GetToken().GetTerm()
+		if term != 0 && !slices.ContainsFunc(record.GetBreaks(), func(b *api.Break) bool { return b.GetTerm() == term }) {
+			// One that failed may have been committed all the same. With no time, it counts only if a log has its term.
+			waiver := &api.PastWaiver{Term: term}
+			if waivers = append(waivers, waiver); entry.GetError() == "" {
+				waiver.UnixMs = time.Unix(0, entry.GetStartedUnixNs()).UnixMilli()
+			}
+		}
+	}
+	return waivers, err
+}
+
+// ordinaryTerms returns the terms that the history of repairs shows to be no waiver's, among those that the record does not vouch for.
+func (r *Restoring) ordinaryTerms(ctx context.Context, name string, watched *api.Watched) (terms []uint64, err error) {
+	if r.Point.Latest() || watched.GetFirst() <= 1 {
+		return nil, nil
+	}
+	history, err := r.history(ctx, &api.HistoryRequest{About: name})
+	for _, entry := range history.GetRepairs() {
+		term := entry.GetToken().GetTerm()
+		if term != 0 && term < watched.GetFirst() && entry.GetLock() == "global" && entry.GetFault() != shard.WaivedCause {
+			terms = append(terms, term)
+		}
+	}
+	return terms, err
+}
+
+func (r *Restoring) history(ctx context.Context, request *api.HistoryRequest) (history *api.History, err error) {
+	err = r.await(ctx, func() (err error) {
+		if history, err = r.Client.History(ctx, request); err != nil {
+			return waitFor("the history of %s (%v)", request.GetAbout(), err)
+		}
+		return nil
+	})
+	return history, err
 }
 
 // prepareChecked is prepare, with the checks that a restore to the end of the archive needs.
@@ -222,6 +286,15 @@ func (r *Restoring) prepare(ctx context.Context, s *ShardRestore, report *api.Sh
 	if record == nil {
 		return errors.New("it has never had a primary")
 	}
+	waivers, err := r.unrecordedWaivers(ctx, s.Shard, record)
+	if err != nil {
+		return err
+	}
+	watched := shard.Watched(record)
+	ordinary, err := r.ordinaryTerms(ctx, s.Shard, watched)
+	if err != nil {
+		return err
+	}
 	if r.Lost {
 		record = &api.Record{Policy: record.GetPolicy()}
 		for _, seen := range shard.Answering(report.GetInspection().GetReplicas()) {
@@ -231,7 +304,9 @@ func (r *Restoring) prepare(ctx context.Context, s *ShardRestore, report *api.Sh
 	if len(record.GetCohort()) <= shard.K(record) {
 		return errors.New("too few of its replicas answer: wait for the lost ones to be replaced, or run `cellmend replace` for each")
 	}
-	request := &api.RestoreStepRequest{Step: api.RestoreStep_RESTORE_STEP_PREPARE, Id: rand.Uint64(), Point: r.Point}
+	request := &api.RestoreStepRequest{
+		Step: api.RestoreStep_RESTORE_STEP_PREPARE, Id: rand.Uint64(), Point: r.Point, Waivers: waivers, Watched: watched, OrdinaryTerms: ordinary,
+	}
 	return r.await(ctx, func() error {
 		said, errs := r.stepAll(ctx, s.Shard, record.GetCohort(), request)
 		var working, failure, silence error
@@ -366,6 +441,9 @@ func (r *Restoring) awaitOutcome(ctx context.Context, s *ShardRestore) error {
 		s.Restored = installed && primary.GetStatus().GetBackups().GetRestored().EqualVT(made)
 		if s.Restored || !installed && (primary != nil || time.Since(began) > outcomeTime) {
 			return nil
+		}
+		if installed {
+			r.finishHeld(ctx, s.Shard, report)
 		}
 		wait := waitFor("%s to take writes: see `cellmend explain %[1]s`", s.Shard)
 		for _, seen := range report.GetInspection().GetReplicas() {

@@ -11,6 +11,7 @@ import (
 	"cellmend/internal/console/operator"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 	"cellmend/internal/store/storetest"
 	"cellmend/internal/transport"
 	"cellmend/internal/transport/mtls"
@@ -29,6 +30,10 @@ type restoringAgent struct {
 	ids       []uint64
 	prepared  *api.Prepared
 	installed *api.Prepared
+	// faults are the shard's, history has its repairs, and waivers are those that the last preparation was told of.
+	faults  []*api.OpenFault
+	history []*api.Repair
+	waivers []*api.PastWaiver
 }
 
 func (a *restoringAgent) report(transport.Peer, *api.ShardRequest) (*api.ShardReport, error) {
@@ -37,7 +42,7 @@ func (a *restoringAgent) report(transport.Peer, *api.ShardRequest) (*api.ShardRe
 	for _, m := range record.GetCohort() {
 		seen.Replicas = append(seen.Replicas, &api.Sighting{Member: m, Status: a.status})
 	}
-	return &api.ShardReport{Inspection: seen}, nil
+	return &api.ShardReport{Inspection: seen, Faults: a.faults}, nil
 }
 
 func (a *restoringAgent) step(_ transport.Peer, relay *api.RelayRestoreStepRequest) (*api.Preparation, error) {
@@ -46,6 +51,7 @@ func (a *restoringAgent) step(_ transport.Peer, relay *api.RelayRestoreStepReque
 		if request.GetStep() == api.RestoreStep_RESTORE_STEP_PREPARE {
 			a.prepared = &api.Prepared{Point: request.GetPoint(), Index: uint64(a.ends[0]), LastCommitUnixMicros: a.ends[0]}
 			a.prepared.LastRestore = a.status.GetBackups().GetRestored().GetTerm()
+			a.waivers = request.GetWaivers()
 			a.ends = a.ends[min(1, len(a.ends)-1):]
 		}
 	}
@@ -78,6 +84,14 @@ func (a *restoringAgent) run(t *testing.T, point *api.RestorePoint) error {
 	transport.Handle(mux, a.report, transport.RoleOperator)
 	transport.Handle(mux, a.step, transport.RoleOperator)
 	transport.Handle(mux, a.restore, transport.RoleOperator)
+	transport.Handle(mux, func(transport.Peer, *api.HistoryRequest) (*api.History, error) {
+		return &api.History{Repairs: a.history}, nil
+	}, transport.RoleOperator)
+	transport.Handle(mux, func(transport.Peer, *api.FailoverRequest) (*api.Repair, error) {
+		a.status = a.status.CloneVT()
+		a.status.Serving = true
+		return new(api.Repair), nil
+	}, transport.RoleOperator)
 	creds, err := pki.Load(fleet.Config.Certs, fleet.Config.Fleet, self.GetName())
 	must(err)
 	server, err := mtls.Listen(self.GetAddr(), creds)
@@ -116,5 +130,22 @@ func TestARestoreThatNoAgentCanFinishIsMadeAgain(t *testing.T) {
 	a := &restoringAgent{status: restoredIn(2, latest, false), awaited: []string{"a1", "b1"}, ends: []int64{5}}
 	if err := a.run(t, latest); err != nil || a.installed == nil {
 		t.Errorf("%v was installed, with %v", a.installed, err)
+	}
+}
+
+func TestTheSameCommandFinishesTheRestoreOfAHeldShard(t *testing.T) {
+	point := &api.RestorePoint{UnixMicros: 5}
+	held := &api.OpenFault{Fault: &api.Fault{Scope: api.Scope_SCOPE_SHARD, Wait: api.Wait_WAIT_HELD}}
+	a := &restoringAgent{status: restoredIn(2, point, false), faults: []*api.OpenFault{held}}
+	if err := a.run(t, point); err != nil || !a.status.GetServing() || a.installed != nil {
+		t.Errorf("it ended with %v, and the status %v", err, a.status)
+	}
+}
+
+func TestAPreparationIsToldOfWaiversThatTheRecordHasForgotten(t *testing.T) {
+	waiver := &api.Repair{Fault: shard.WaivedCause, Token: &api.Token{Term: 3}}
+	a := &restoringAgent{status: &api.Status{Serving: true}, ends: []int64{5}, history: []*api.Repair{waiver}}
+	if err := a.run(t, &api.RestorePoint{UnixMicros: 5}); err != nil || len(a.waivers) != 1 || a.waivers[0].GetTerm() != 3 {
+		t.Errorf("it was told of %v, and ended with %v", a.waivers, err)
 	}
 }

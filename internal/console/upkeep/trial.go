@@ -177,6 +177,8 @@ func (t *Trial) restart(shard, id string) error {
 type Spread struct {
 	// Later counts the replicas that are held or do not answer, and that take theirs afterwards.
 	Later int
+	// LaterShards names the shards whose primaries are among those.
+	LaterShards []string
 	// AwaitRestart counts those with a setting that needs a restart, and Settings names those settings.
 	AwaitRestart int
 	Settings     []string
@@ -184,31 +186,44 @@ type Spread struct {
 
 // AwaitDeclared returns once each replica that agents may change is as its shard's spec declares, or has said why it can't be.
 func (j *Job) AwaitDeclared(ctx context.Context, specs map[string]*api.Spec) (spread Spread, err error) {
-	_, err = j.awaitFleet(ctx, func(fleet *api.Placement) error {
-		spread = Spread{}
-		var behind []string
-		for _, s := range fleet.GetShards() {
-			wanted := specs[s.GetName()].GetDeclaration()
-			for _, r := range s.GetReplicas() {
-				has := r.GetDeclared()
-				switch taken := has.GetRevision() >= wanted.GetRevision() && has.GetChecked() && len(has.GetDrift()) == 0; {
-				case wanted == nil:
-				case !taken && (!r.GetAnswers() || s.GetRestraint() != ""):
-					spread.Later++
-				case !taken:
-					behind = append(behind, r.GetId())
-				case len(has.GetObjections()) > 0:
-					return fmt.Errorf("%s is not as declared: %s", r.GetId(), strings.Join(has.GetObjections(), "; "))
-				case len(has.GetAwaitsRestart()) > 0:
-					spread.AwaitRestart++
-					spread.Settings = slices.Compact(slices.Sorted(slices.Values(append(spread.Settings, has.GetAwaitsRestart()...))))
-				}
-			}
-		}
-		if len(behind) > 0 {
-			return pending{fmt.Sprintf("%d replicas to take their settings: see `cellmend explain %s`", len(behind), behind[0]), ^uint64(len(behind))}
-		}
-		return nil
+	_, err = j.awaitFleet(ctx, func(fleet *api.Placement) (err error) {
+		spread, err = spreadOf(fleet, specs)
+		return err
 	})
 	return spread, err
+}
+
+// spreadOf judges one look at the fleet. It returns pending while there is a replica to wait for.
+func spreadOf(fleet *api.Placement, specs map[string]*api.Spec) (spread Spread, err error) {
+	var behind []string
+	for _, s := range fleet.GetShards() {
+		wanted := specs[s.GetName()].GetDeclaration()
+		for _, r := range s.GetReplicas() {
+			has := r.GetDeclared()
+			switch taken := has.GetRevision() >= wanted.GetRevision() && has.GetChecked() && len(has.GetDrift()) == 0; {
+			case wanted == nil || r.GetReplaced():
+			case !taken && takesLater(s, r):
+				if spread.Later++; r.GetId() == s.GetPrimary() {
+					spread.LaterShards = append(spread.LaterShards, s.GetName())
+				}
+			case !taken:
+				behind = append(behind, r.GetId())
+			case len(has.GetObjections()) > 0:
+				return spread, fmt.Errorf("%s is not as declared: %s", r.GetId(), strings.Join(has.GetObjections(), "; "))
+			case len(has.GetAwaitsRestart()) > 0:
+				spread.AwaitRestart++
+				spread.Settings = slices.Compact(slices.Sorted(slices.Values(append(spread.Settings, has.GetAwaitsRestart()...))))
+			}
+		}
+	}
+	if len(behind) > 0 {
+		return spread, pending{fmt.Sprintf("%d replicas to take their settings: see `cellmend explain %s`", len(behind), behind[0]), ^uint64(len(behind))}
+	}
+	return spread, nil
+}
+
+// takesLater reports whether a replica is not to be waited for. A primary that serves clients is, even if no agent has word of it just now.
+func takesLater(s *api.PlacedShard, r *api.PlacedReplica) bool {
+	serves := r.GetId() == s.GetPrimary() && s.GetHealth() == api.Health_HEALTH_DEGRADED
+	return s.GetRestraint() != "" && !r.GetUnrestrained() || !r.GetAnswers() && !serves
 }

@@ -61,6 +61,8 @@ type Follower struct {
 	// confirmed is a repair's confirmation, for the next stream to use up.
 	confirmed *confirm.Confirmation
 	streaming bool
+	// attachments counts the requests that have confirmed a primary, and pointed the replica at it.
+	attachments uint64
 	// unconfirmed says why the last confirmation failed. confirmable is set once a parked replica has found that one would succeed.
 	unconfirmed string
 	confirmable bool
@@ -246,7 +248,7 @@ const confirmAttempts = 3
 
 // Attach points the replica at the record's primary if it can confirm it, and parks it if not. early may be nil.
 func (f *Follower) Attach(gr promise.Grant, asked time.Time, early *confirm.Early) error {
-	record := f.Promise.Record()
+	record, attachments := f.Promise.Record(), f.attachments
 	for attempt := 1; ; attempt, early = attempt+1, nil {
 		confirmed, why := f.Confirmer.Finish(early, record, gr, asked)
 		err := f.DB.Under(gr, func() error {
@@ -255,11 +257,17 @@ func (f *Follower) Attach(gr promise.Grant, asked time.Time, early *confirm.Earl
 					return why
 				}
 			}
+			if why != nil && f.attachments != attachments {
+				// A repeat of this request has attached it meanwhile. It keeps that source, and confirms it again before it streams.
+				f.confirmed = nil
+				return nil
+			}
 			if why != nil {
 				f.confirmed, f.unconfirmed, f.confirmable = nil, why.Error(), false
 				return f.DB.ConfigureFollower("")
 			}
 			f.confirmed, f.unconfirmed, f.confirmable = confirmed, "", false
+			f.attachments++
 			return f.DB.ConfigureFollower(shard.Primary(record).GetDbAddr())
 		})
 		if !errors.Is(err, confirm.ErrOld) {

@@ -3,6 +3,7 @@ package follower
 import (
 	"cellmend/api"
 	"cellmend/internal/engine"
+	"cellmend/internal/guard/env"
 )
 
 // These methods say how following is going. None of them yields.
@@ -13,12 +14,15 @@ func (f *Follower) Describe(status *api.Status) {
 	status.NeedsReseed, status.Backlogged = f.NeedsReseed(), f.backlogged
 }
 
-// DescribeLag fills in how far it is behind, and where its entries come from.
+// DescribeLag fills in how far it is behind, how old its word of that is, and where its entries come from.
 func (f *Follower) DescribeLag(vitals *api.Vitals) {
-	index, inTouch := f.Promise.Position().Index, f.streaming && f.Detector.Verdict() == api.Contact_CONTACT_OK
+	index, inTouch := f.Promise.Position().Index, f.streaming && f.Detector.Verdict() == api.Contact_CONTACT_OK && !f.Detector.Suspected()
 	age, known := f.lag.Age(index, inTouch, f.Sched.Now())
 	vitals.LagBytes, vitals.LagMicros, vitals.LagUnknown = f.lag.Bytes(index), uint64(age.Microseconds()), !known
 	vitals.Feeder = f.latestTaker.Feeder()
+	if heard := f.Detector.Settled(); !heard.IsZero() && f.Detector.Verdict() == api.Contact_CONTACT_OK {
+		vitals.UnheardMs = env.Millis(f.Sched.Now().Sub(env.Latest(heard, f.Receiver.ReceivedAt())))
+	}
 }
 
 // KeepsUpIn is that of site.Follower.

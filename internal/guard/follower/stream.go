@@ -199,6 +199,9 @@ func (s *stream) fetch(by *fetcher, among *pipeline) (transfer.Request, *api.Bat
 	if keeper := s.DB.Features.RoomKeeper; keeper != nil {
 		r.RoomUntil = keeper.RoomUntil()
 	}
+	if keeper := s.DB.Features.CapacityKeeper; keeper != nil {
+		r.Capacity = keeper.Capacity()
+	}
 	if s.taker != nil {
 		r.Feeding = s.taker.Feeding()
 	}
@@ -238,7 +241,7 @@ func (s *stream) noteBatch(made transfer.Request, position shard.Position, batch
 	if s.noteAgreement(batch); s.agrees() && batch.GetCommit() > 0 && !batch.GetCutOff() && !batch.GetDiverged() {
 		s.horizon = engine.Horizon{Commit: batch.GetCommit(), At: made.Began.Add(env.FromMicros(batch.GetHeldMicros()))}
 		s.Staleness.Note(s.horizon.Commit, s.horizon.At)
-		s.lag.Confirm(end, now)
+		s.lag.Confirm(end, now, s.Timing.Heartbeat()/2)
 	} else {
 		s.lag.Doubt()
 	}

@@ -9,6 +9,7 @@ import (
 
 	"cellmend/internal/disk"
 	"cellmend/internal/guard/env"
+	"cellmend/internal/sched"
 )
 
 // probeFile is written in the data directory, to time its disk.
@@ -32,6 +33,9 @@ type Disk struct {
 	// stalled is what the monitor found at judgedAt.
 	stalled  bool
 	judgedAt time.Time
+	// probeEnded is broadcast as each probe ends, and probeTook is the outcome of the last.
+	probeEnded sched.Signal
+	probeTook  time.Duration
 }
 
 // Stalled reports whether a write has been under way for too long.
@@ -152,6 +156,19 @@ func (d *Disk) Probe() (took time.Duration) {
 		took = d.Awake(d.probingSince)
 		d.TimeSync(d.probingSince)
 	}
-	d.probingSince = time.Time{}
+	d.probingSince, d.probeTook = time.Time{}, took
+	d.probeEnded.Broadcast()
 	return took
+}
+
+// ProbeOrJoin is Probe, but takes the outcome of one that is under way. If that does not end in time, it returns how long it has run.
+func (d *Disk) ProbeOrJoin(timeout time.Duration) time.Duration {
+	since := d.probingSince
+	if since.IsZero() {
+		return d.Probe()
+	}
+	if sched.Until(d.Sched, &d.probeEnded, timeout, func() bool { return !d.probingSince.Equal(since) }) {
+		return d.probeTook
+	}
+	return d.Awake(since)
 }

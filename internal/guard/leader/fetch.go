@@ -36,6 +36,7 @@ func (l *Leader) fetch(request *api.FetchRequest, answer *transfer.BatchBuffer) 
 	}
 	if shard.Member(l.Promise.Record(), f.member.GetId()) != nil {
 		l.Peers.Distances.Note(f.member.GetId(), env.FromMicros(request.GetRoundTripMicros()))
+		l.hearCapacity(f, request.GetCapacity())
 		l.Memory.Hear(revert.Mark{
 			Replica: f.member.GetId(), BootID: request.GetBootId(), Term: l.term, Position: shard.PositionOf(request.GetPosition()),
 		})

@@ -32,6 +32,8 @@ type follower struct {
 	roomUntil uint64
 	// heard is when a fetch or probe of its last came or was answered.
 	heard time.Time
+	// spoke is when a request last came from it. Unlike heard, it does not move when a held one is answered.
+	spoke time.Time
 	// listed is set from a fetch until the next is overdue. fetching counts those that are held,
 	// the last of which was answered at answeredAt.
 	listed     bool
@@ -138,6 +140,7 @@ func (l *Leader) heardFrom(f *follower) {
 		return
 	}
 	f.heard = l.Sched.Now()
+	f.spoke = f.heard
 	if l.cutOff && f.heard.Sub(l.quorumHeard()) < l.cutOffAfter() {
 		l.cutOff = false
 		l.meter.outageEnded()
@@ -157,11 +160,16 @@ func (l *Leader) HoldQuestion(request *api.ConfirmRequest) {
 
 // quorumHeard returns the latest time since which k eligible followers have been heard.
 func (l *Leader) quorumHeard() time.Time {
+	return l.quorumTime(func(f *follower) time.Time { return f.heard })
+}
+
+// quorumTime returns the latest instant that a time of each follower in some write quorum has reached.
+func (l *Leader) quorumTime(of func(*follower) time.Time) time.Time {
 	if len(l.eligible) < l.k || l.k == 0 {
 		return time.Time{}
 	}
-	byAge := slices.SortedFunc(slices.Values(l.eligible), func(a, b *follower) int { return b.heard.Compare(a.heard) })
-	return byAge[l.k-1].heard
+	byAge := slices.SortedFunc(slices.Values(l.eligible), func(a, b *follower) int { return of(b).Compare(of(a)) })
+	return of(byAge[l.k-1])
 }
 
 // portWatchedFor reports whether a follower need not try the primary's database port, since an earlier one does and gets in.

@@ -83,6 +83,8 @@ type Leader struct {
 	news, roused sched.Signal
 	synced       sched.Signal // wakes witnessSyncs
 	readable     sched.Signal // wakes reads
+	// capacities has the most data that each member can hold, as it last said.
+	capacities map[*follower]uint64
 }
 
 // Start begins to lead in a record's term, before the engine has opened it. It does not yield.

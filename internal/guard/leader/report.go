@@ -75,6 +75,14 @@ func (l *Leader) StillFor() time.Duration {
 	return longest
 }
 
+// QuorumUnheard is how long ago it last heard from a whole write quorum, or zero if it needs none or has had none.
+func (l *Leader) QuorumUnheard() time.Duration {
+	if heard := l.quorumTime(func(f *follower) time.Time { return f.spoke }); !heard.IsZero() {
+		return l.Sched.Now().Sub(heard)
+	}
+	return 0
+}
+
 // HaltedSince dates an outage that has just been found, or returns zero if it can't.
 func (l *Leader) HaltedSince() time.Time {
 	switch {

@@ -34,6 +34,8 @@ type Keeper struct {
 
 	// current is the latest admitted, which the files may not have yet.
 	current *api.Promise
+	// recordSince is when this run was given that promise's record, or zero.
+	recordSince time.Time
 	// proven means that this run has all that any run acknowledged, and lost that it is known not to.
 	// With neither, nothing is known. damaged means that the data can't be used at all.
 	proven, lost, damaged bool
@@ -126,11 +128,15 @@ func (k *Keeper) Bind(next *api.Promise) {
 	if k.current = next; !newRecord {
 		return
 	}
+	k.recordSince = k.Sched.Now()
 	k.waiverServed = k.waiverServed && k.listedAsWaived()
 	if shard.Synced(k.Record(), k.ID(), k.BootID()) {
 		k.Prove()
 	}
 }
+
+// RecordSince is when this run was given its record, or zero if it has had it from the start.
+func (k *Keeper) RecordSince() time.Time { return k.recordSince }
 
 // Prove marks the replica proven. It counts once a save has reached the witness.
 func (k *Keeper) Prove() { k.proven, k.lost, k.unbroken = true, false, false }

@@ -18,6 +18,10 @@ type Lag struct {
 	// end is the latest that was heard, and confirmed says that no doubt has come since one was confirmed.
 	end       uint64
 	confirmed bool
+	// quiet says that the confirmed end has stood for long enough since movedAt. Until it has, more writes may be on their way.
+	quiet        bool
+	confirmedEnd uint64
+	movedAt      time.Time
 	// bytes and indexes are those of the latest chunks, since an index need not count bytes.
 	bytes, indexes uint64
 }
@@ -33,8 +37,12 @@ func (l *Lag) Begin(now time.Time) {
 func (l *Lag) Hear(end uint64) { l.end = end }
 
 // Confirm takes the end of a primary that has a write quorum, and of whose log the follower's is a prefix.
-func (l *Lag) Confirm(end uint64, now time.Time) {
-	l.confirmed = true
+// A busy primary also repeats its end, as when it passes on a commit. So it is idle only once the end has stood for quietAfter.
+func (l *Lag) Confirm(end uint64, now time.Time, quietAfter time.Duration) {
+	if end != l.confirmedEnd {
+		l.confirmedEnd, l.movedAt = end, now
+	}
+	l.confirmed, l.quiet = true, now.Sub(l.movedAt) >= quietAfter
 	l.ends.Note(end, now)
 }
 
@@ -59,12 +67,12 @@ func (l *Lag) Bytes(index uint64) uint64 {
 }
 
 // Age is how long ago the primary was last known to have nothing beyond an index. It is zero for a follower
-// that has all and is in touch, and grows for one that is out of touch, since the primary may be writing.
+// that has all of an idle primary's log and is in touch, and grows for one that is out of touch, since the primary may be writing.
 // If it is not known, it is the least that it can be.
 func (l *Lag) Age(index uint64, inTouch bool, now time.Time) (age time.Duration, known bool) {
-	if l.since.IsZero() || inTouch && l.confirmed && index >= l.end {
+	if l.since.IsZero() || inTouch && l.confirmed && l.quiet && index >= l.end {
 		return 0, l.confirmed
 	}
 	age = l.ends.Staleness(index, now)
-	return min(age, now.Sub(l.since)), age != staleness.Unknown
+	return max(min(age, now.Sub(l.since)), time.Microsecond), age != staleness.Unknown
 }

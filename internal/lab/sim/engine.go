@@ -171,3 +171,14 @@ func (o opening) holds(p shard.Position) bool {
 	i := slices.IndexFunc(o.terms, func(first shard.Position) bool { return first.Term == p.Term })
 	return i >= 0 && p.Index <= o.end.Index && (i == len(o.terms)-1 || p.Index < o.terms[i+1].Index)
 }
+
+// Read gives old entries a few at a time, so that faults can strike in the middle of a catch-up. While a disk is
+// slow, each batch costs its follower seconds, so batches then have the size that the product asks for.
+func (e *watchedEngine) Read(after uint64, maxBytes int) (*api.Chunk, error) {
+	const recentEntries = 8
+	slow := slices.ContainsFunc(e.replica.shard.replicas, func(r *replica) bool { return r.slowDisk > 0 })
+	if !slow && after+recentEntries < e.DB.State().Applied {
+		maxBytes = min(maxBytes, int(simdb.Tiny().SegmentBytes))
+	}
+	return e.DB.Read(after, maxBytes)
+}

@@ -111,6 +111,26 @@ func TestNoFailoverBelievesAnExclusionThatWasRevoked(t *testing.T) {
 	}
 }
 
+// Here only b1 has the last write, and a1 is back without it.
+func TestNoFailoverDoesWithoutAFollowerWhoseExclusionWasRevoked(t *testing.T) {
+	for name, harm := range map[string]func(story){
+		"its cell's store is sound":   func(story) {},
+		"its cell's store is emptied": func(s story) { s.cells[1].store.Empty() },
+		"its cell's store is down":    func(s story) { s.hit(CellOutage, "b1", down) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, spread("abc"), func(s story) {
+				s.returnAlone()
+				s.hit(PowerOff, "b1", 0)
+				s.hit(OldMachine, "a1", 0)
+				harm(s)
+				s.run(25 * time.Second)
+				s.expect(s.term() == 1, "the shard failed over")
+			})
+		})
+	}
+}
+
 func TestFollowerThatIsBackNeedsNoTermChangeIfTheOtherOnlyStallsOnItsDisk(t *testing.T) {
 	tell(t, spread("abc"), func(s story) {
 		s.run(3 * time.Second)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/transport"
 )
 
 func TestPrimaryIsMovedToAMemberWhoseQuorumNeedsACopyThatNoCellBegins(t *testing.T) {
@@ -90,5 +91,42 @@ func TestStalledPrimaryThatNoAgentReachesIsLeftThoughAFollowerIsUnrepaired(t *te
 		s.hit(Misconfigure, "d1", ackOff)
 		s.hit(StallDisk, "a1", 0)
 		s.writesWithin(25 * time.Second)
+	})
+}
+
+func TestAnnouncementIsRepeatedToAFollowerThatItsCellNeglects(t *testing.T) {
+	t.Parallel()
+	// The shorter loss fails only the first confirmation, which ends after that of the repeated request.
+	for _, loss := range []time.Duration{950 * time.Millisecond, 2500 * time.Millisecond} {
+		endure(t, spread("ab"), func(s story) {
+			follower, deafUntil := s.followers()[0], s.world.Elapsed()+3*time.Second
+			s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+				_, asks := p.Request.(*api.ConfirmRequest)
+				return nil, asks && s.net.nodes[p.Caller.Name] == s.net.nodes[follower.id()] && s.world.Elapsed() < deafUntil
+			})
+			s.hitFor(GlobalOutage, "a1", 0, 6*time.Second)
+			s.hit(Misconfigure, follower.id(), noSource)
+			s.run(2 * time.Second)
+			s.hit(KillAgents, follower.id(), 0)
+			s.until(20*time.Second, "the term is renewed", func() bool { return s.term() == 2 })
+			deafUntil = s.world.Elapsed() + loss
+			s.until(7*time.Second, "the follower is attached", s.follows(follower.id()))
+			s.expect(s.term() == 2, "it took term %d", s.term())
+		})
+	}
+}
+
+func TestOpenTermOfOneFollowerIsReferredByACellWithoutTheGlobalStore(t *testing.T) {
+	t.Parallel()
+	endure(t, spread("abc"), func(s story) {
+		s.hit(KillAgents, "a1", 0)
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			fence, is := p.Request.(*api.FenceRequest)
+			return nil, is && fence.GetChange().GetToken().GetTerm() == 2 && p.Server.Name != "b1"
+		})
+		s.hit(Failover, "b1", 0)
+		s.until(5*time.Second, "b1 is fenced", func() bool { return s.replica("b1").status().GetToken().GetTerm() == 2 })
+		s.hit(CutFromGlobal, "b1", 0)
+		s.until(25*time.Second, "the term is renewed", s.servesAfter(2))
 	})
 }

@@ -331,3 +331,22 @@ func TestMachineThatIsKnownToBeSilentIsSentNoMend(t *testing.T) {
 		s.run(5 * time.Second)
 	})
 }
+
+func TestTwoAgentsThatAskAtOnceAreBothToldThatADiskIsSlow(t *testing.T) {
+	t.Parallel()
+	tell(t, spread("abc"), func(s story) {
+		r, slow := s.followers()[0], 0
+		undo := s.slowDisks([]*replica{r}, 150*time.Millisecond)
+		for _, node := range s.agents[:2] {
+			node.command(func(a *agent.Agent) (*api.Repair, error) {
+				round := a.AskWith(&api.StatusRequest{WaitMs: 1, TimeSync: true}, s.name, []*api.Member{r.member()}, time.Second)
+				if round.Linger(time.Second); round.Answers[r.id()].GetVitals().GetSyncMicros() > 70_000 {
+					slow++
+				}
+				return nil, nil
+			})
+		}
+		s.until(time.Second, "both are told", func() bool { return slow == 2 })
+		undo()
+	})
+}

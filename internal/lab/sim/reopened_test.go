@@ -150,8 +150,8 @@ func TestWaiverTakesNoFormerMemberBack(t *testing.T) {
 		s.run(15 * time.Second)
 		waiver := s.shown("a1")
 		waiver.Shown = append(waiver.Shown, s.replica("b1").member())
-		refused := s.waive("a1", waiver) != nil
-		if !refused {
+		refusal := s.waive("a1", waiver)
+		if refusal == nil {
 			s.until(5*time.Second, "writes", s.servesAfter(1))
 			s.mustWrite()
 		}
@@ -163,6 +163,6 @@ func TestWaiverTakesNoFormerMemberBack(t *testing.T) {
 		s.hit(CellRestore, "a1", 0)
 		s.hit(GlobalEmpty, "a1", 0)
 		s.until(time.Minute, "a failover", s.servesAfter(term))
-		s.expect(refused, "b1 joined again")
+		s.expect(refusal != nil && strings.Contains(refusal.Error(), "would have a write quorum"), "the waiver was not refused for want of b1: %v", refusal)
 	})
 }

@@ -128,3 +128,24 @@ func TestFormerReplacementIsReplacedByAnAgentThatNeverSawItWork(t *testing.T) {
 		})
 	}
 }
+
+func TestAgentThatAloneMissesAMachineDoesNotKeepReplacingIt(t *testing.T) {
+	for name, run := range map[string]struct {
+		missed []string
+		most   int
+	}{
+		"it reaches the followers": {[]string{"a1"}, 0},
+		"it reaches no member":     {[]string{"a1", "b1", "c1"}, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, Shape{Cohort: "abc", K: 1, Agents: 2, Spares: true}, func(s story) {
+				cut := s.net.nodes[s.cells[0].agents[0].name]
+				for _, id := range run.missed {
+					s.undo = append(s.undo, s.net.partition(func(from, to *node) bool { return from == cut && to == s.net.nodes[id] }))
+				}
+				s.run(2 * time.Minute)
+				s.expect(len(s.replicas)-3 <= run.most, "%d replacements were made", len(s.replicas)-3)
+			})
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 	"cellmend/internal/simdb"
+	"cellmend/internal/simdb/memlimit"
 	"cellmend/internal/transport"
 )
 
@@ -56,6 +58,8 @@ type replica struct {
 	// guard is nil until the present run serves.
 	guard  *guard.Guard
 	engine *watchedEngine
+	// memoryLimit, if set, bounds its data.
+	memoryLimit memlimit.Limit
 }
 
 // image is a replica's disk and its host's at one instant.
@@ -179,6 +183,7 @@ func (r *replica) run(byHand bool) {
 			Engine: func(gate engine.Gate) (engine.Engine, error) {
 				options := simdb.Tiny()
 				options.Timeout = requestTimeout
+				options.MemoryLimit = func(int64) memlimit.Limit { return cmp.Or(r.memoryLimit, memlimit.Limit{Bytes: 1 << 40}) }
 				if every := sh.shape.RequestEvery; every > 0 {
 					// The log holds as many seconds as at the usual pace.
 					options.RetainBytes *= int64(requestEvery / every)

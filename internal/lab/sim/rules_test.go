@@ -8,6 +8,7 @@ import (
 	"cellmend/internal/agent"
 	"cellmend/internal/repair"
 	"cellmend/internal/shard"
+	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 )
 
@@ -146,7 +147,7 @@ func TestCommitAfterTheLeaseRanOutIsRefused(t *testing.T) {
 		// No other agent raises the counter, so only the lock's test stands in the way.
 		s.hit(KillAgent, "b1", 0)
 		s.hit(KillAgent, "a1", 0)
-		s.schedule(Event{Aim: Rechecked, Skip: 1, Action: LateWrite, Target: Involved, For: 5 * time.Second})
+		s.schedule(Event{Aim: Rechecked, Skip: 1, Action: LateWrite, Target: Involved, For: timing.Default().Store().GlobalLease() + time.Second})
 		s.hit(PowerOff, "a1", 0)
 		s.until(20*time.Second, "a failover", s.servesAfter(1))
 		s.expect(s.judge.recordOf(2) == nil, "term 2 was committed")

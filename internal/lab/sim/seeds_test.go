@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"regexp"
@@ -60,6 +61,27 @@ func TestSeedsThatOnceWaitedForEver(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			passes(t, Run(Generate(seed), true))
+		})
+	}
+}
+
+var openBugs = flag.Bool("open", false, "also run the tests of open bugs, which are expected to fail")
+
+// Any change of the product's timing changes which of these fail, so only cases/open/simulated-histories-fail-in-other-timings runs them.
+func TestSeedsThatStillFailInSomeTimings(t *testing.T) {
+	if !*openBugs {
+		t.Skip("it is expected to fail, and runs only with -open")
+	}
+	for _, seed := range []uint64{20082906, 20334845, 840000172} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			for timing := range uint64(12) {
+				scenario := Generate(seed)
+				scenario.Seed += timing
+				if v := Run(scenario, false).Violation; v != nil {
+					t.Errorf("%d+%d: %s: %s", seed, timing, v.Check, v.Detail)
+				}
+			}
 		})
 	}
 }

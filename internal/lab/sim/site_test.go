@@ -132,3 +132,35 @@ func TestHungFollowersAreAllRestartedWhileTheirPrimariesRegionIsOff(t *testing.T
 		{At: 1200 * time.Millisecond, Action: HangMachine, Target: Follower, Pick: 1, Stands: true},
 	}}, true))
 }
+
+func TestAHeldShardsPromotionThatWasCutShortIsFinished(t *testing.T) {
+	for _, primaryIsTold := range []bool{false, true} {
+		tell(t, farSite(SiteLoss{}).Shape, func(s story) {
+			s.run(3 * time.Second)
+			spec := s.spec.CloneVT()
+			spec.Revision, spec.Mode = spec.Revision+1, api.Mode_MODE_OBSERVE_ONLY
+			s.applySpec(spec)
+			s.run(3 * time.Second)
+			d := newDisaster(s.simShard, SiteLoss{})
+			heal := s.cutCells(d.atHome, 0)
+			s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+				_, announces := p.Request.(*api.MendRequest)
+				return nil, announces && s.judge.newest().GetCause() == shard.PromotedCause && (!primaryIsTold || p.Server.Name != s.primary().id())
+			})
+			operator := d.agentsIn(d.site)[0]
+			operator.command(func(a *agent.Agent) (*api.Repair, error) { return s.promoteSite(a, d.site, d.home, 0) })
+			s.run(15 * time.Second)
+			s.expect(s.judge.newest().GetSite() != nil && !s.primary().status().GetServing(), "the promotion was not cut short")
+			operator.command(func(a *agent.Agent) (*api.Repair, error) {
+				survey, _ := a.Sites().Survey(&api.SiteRequest{Site: d.site, Lost: d.home})
+				s.expect(survey.GetShards()[0].GetReason() != "", "the survey found %v", survey)
+				return a.Sites().Promote(&api.PromoteRequest{Shard: firstShard, Site: d.site}, operatorName)
+			})
+			s.until(10*time.Second, "the site serves", s.servesAfter(s.term()))
+			heal()
+			spec = spec.CloneVT()
+			spec.Revision, spec.Mode = spec.Revision+1, api.Mode_MODE_EVERYTHING
+			s.applySpec(spec)
+		})
+	}
+}

@@ -121,12 +121,12 @@ func (e Event) Unsummed() Event {
 // NextFile is the name that a Rotate gives.
 func (e Event) NextFile() string { return string(e.body()[min(8, len(e.body())):]) }
 
-// magicBytes come before a file's first event.
-const magicBytes = 4
+// MagicBytes come before a file's first event.
+const MagicBytes = 4
 
 // NewRotate returns the event by which a source says that it goes on in a new file.
 func NewRotate(serverID uint32, file string) Event {
-	return newEvent(Rotate, serverID, 0, append(binary.LittleEndian.AppendUint64(nil, magicBytes), file...))
+	return newEvent(Rotate, serverID, 0, append(binary.LittleEndian.AppendUint64(nil, MagicBytes), file...))
 }
 
 // NewHeartbeat returns the event by which a source says where its file ends.
@@ -151,7 +151,7 @@ func ReadFormat(file io.Reader, serverID uint32) (Event, error) {
 	if err != nil {
 		return nil, err
 	}
-	e, err := First(head[min(magicBytes, len(head)):])
+	e, err := First(head[min(MagicBytes, len(head)):])
 	if err != nil || e.Type() != Format || len(e.body()) < startedAt+4 {
 		return nil, errors.New("the binlog does not begin with its format")
 	}

@@ -1,7 +1,6 @@
 package binlog
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"iter"
@@ -73,27 +72,37 @@ func payloadOf(body []byte) []byte {
 	return body[min(len(body), 1):]
 }
 
+// A table map and an event with rows begin alike, with the id that the map gives its table, and then with flags.
+const rowFlagsAt, rowsHeadBytes, endsStatement = 6, 8, 0x01
+
+type tableID [rowFlagsAt]byte
+
+// readTable takes a table map, after its head. Each name has its length before it, and a zero after it.
+func readTable(c *wire.Fields) Table {
+	name := func() string {
+		defer c.Take(1)
+		return string(c.Take(c.Packed()))
+	}
+	return Table{name(), name()}
+}
+
 // Changes yields that of each event with rows, and whether the event is the last of its statement.
 func (c Contents) Changes() iter.Seq2[Change, bool] {
-	const idBytes, schemaAt, endsStatement = 6, 9, 0x01
 	return func(yield func(Change, bool) bool) {
-		tables := map[[idBytes]byte]Table{}
+		tables := map[tableID]Table{}
 		for header, body := range c {
 			kind := header.Type()
-			if len(body) < schemaAt {
+			if len(body) <= rowsHeadBytes {
 				continue
 			}
 			if kind == partialUpdate {
 				kind = Update
 			}
-			switch id := [idBytes]byte(body); kind {
+			switch id := tableID(body); kind {
 			case tableMap:
-				// Each name has its length before it, and a zero after it.
-				schema, rest, _ := bytes.Cut(body[schemaAt:], []byte{0})
-				name, _, _ := bytes.Cut(rest[min(len(rest), 1):], []byte{0})
-				tables[id] = Table{string(schema), string(name)}
+				tables[id] = readTable(&wire.Fields{Rest: body[rowsHeadBytes:]})
 			case Insert, Update, Delete:
-				if !yield(Change{tables[id], kind}, body[idBytes]&endsStatement != 0) {
+				if !yield(Change{tables[id], kind}, body[rowFlagsAt]&endsStatement != 0) {
 					return
 				}
 			}

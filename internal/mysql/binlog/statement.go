@@ -15,6 +15,8 @@ type Statement struct {
 	Schema, Text string
 	// UsesSession says that it has used a temporary table, or its session's id.
 	UsesSession bool
+	// Framed says that it comes after a BEGIN.
+	Framed bool
 }
 
 // A statement's event has some of its session's values, then its schema, and then its text.
@@ -27,6 +29,7 @@ func statusEnd(body []byte) int {
 // Statement returns the first that does more than frame a transaction, or false if rows come before any.
 func (c Contents) Statement() (Statement, bool) {
 	const threadSpecific = 0x04
+	var framed bool
 	for header, body := range c {
 		if header.Type() == tableMap {
 			break
@@ -35,8 +38,9 @@ func (c Contents) Statement() (Statement, bool) {
 			continue
 		}
 		if schema, text, _ := bytes.Cut(body[statusEnd(body):], []byte{0}); !onlyFrames(text) {
-			return Statement{binary.LittleEndian.Uint32(body), string(schema), string(text), header[flagsAt]&threadSpecific != 0}, true
+			return Statement{binary.LittleEndian.Uint32(body), string(schema), string(text), header[flagsAt]&threadSpecific != 0, framed}, true
 		}
+		framed = true
 	}
 	return Statement{}, false
 }
@@ -68,6 +72,9 @@ type XID string
 func NewXID(global, branch, format string) XID {
 	return XID(fmt.Sprintf("X'%x',X'%x',%s", global, branch, format))
 }
+
+// FormatID is the last of its parts.
+func (x XID) FormatID() string { return string(x[strings.LastIndexByte(string(x), ',')+1:]) }
 
 // XID returns that of an XA statement, or "" for any other.
 func (s Statement) XID() XID {

@@ -4,26 +4,16 @@ import (
 	"encoding/binary"
 )
 
-const zoneCode = 5
-
 // findZone returns the time zone of a statement's event, or else "" and where among its session's values one belongs.
 func findZone(body []byte) (zone string, at int) {
-	const flags, mode, increment, charset, catalog = 0, 1, 3, 4, 6
-	for at = statusAt; at+1 < statusEnd(body); {
-		switch body[at] {
-		case flags, increment:
-			at += 1 + 4
-		case mode:
-			at += 1 + 8
-		case charset:
-			at += 1 + 6
-		case catalog:
-			at += 2 + int(body[at+1])
-		case zoneCode:
-			return string(body[at+2 : min(len(body), at+2+int(body[at+1]))]), at
-		default:
-			return "", at
+	at = statusAt
+	for place, value := range sessionValues(body) {
+		if value[0] == zoneCode {
+			return string(value[2:]), place
+		} else if value[0] > catalogCode {
+			break
 		}
+		at = place + len(value)
 	}
 	return "", at
 }

@@ -53,6 +53,17 @@ func (path fileAt) ReadAt(into []byte, offset int64) (int, error) {
 	return file.ReadAt(into, offset)
 }
 
+// AddBranches lists a replica's home.Branches, if it has one.
+func AddBranches(offer *fileset.Offer, path string) error {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return offer.AddBytes(home.Branches, content)
+}
+
 // AddLog lists the entries after one index and up to another.
 func AddLog(offer *fileset.Offer, log *txlog.Log, after, upTo uint64) error {
 	history, _ := json.Marshal(log.State().Until(after)) // It has only plain fields.

@@ -162,7 +162,7 @@ func (t *Tracker) MayBeInTransaction() bool { return t.inTransaction || t.failed
 
 // AwaitsRowWork reports whether the server has yet to begin its answer to a read or a write of rows.
 func (t *Tracker) AwaitsRowWork() bool {
-	return t.stage == result && (t.class == reads || t.class == writes)
+	return t.stage == result && (t.class == reads || t.class == writes || t.class == queries)
 }
 
 // MayCommit reports whether the command that is being answered may commit a transaction. Outside one, even a SELECT may,

@@ -16,11 +16,17 @@ const (
 	writes
 	// begins commits the transaction before it, if there is one.
 	begins
+	// queries has as little trust as other, but is known to work only on rows. A WITH may lead to a read or to a write.
+	queries
 )
 
 func classOf(statement []byte) class {
 	for {
 		statement = bytes.TrimLeft(statement, " \t\r\n(")
+		if bytes.HasPrefix(statement, []byte("#")) || bytes.HasPrefix(statement, []byte("--")) {
+			_, statement, _ = bytes.Cut(statement, []byte("\n"))
+			continue
+		}
 		// A comment that begins with ! is run.
 		if !bytes.HasPrefix(statement, []byte("/*")) || bytes.HasPrefix(statement, []byte("/*!")) {
 			break
@@ -37,6 +43,8 @@ func classOf(statement []byte) class {
 		return writes
 	case "begin", "start":
 		return begins
+	case "with", "table", "values":
+		return queries
 	}
 	return other
 }

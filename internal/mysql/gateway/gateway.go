@@ -1,11 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -53,10 +54,13 @@ type Gateway struct {
 	MaxSessions int64
 
 	sessions atomic.Int64
+	seeding  sync.Once
+	seed     maphash.Seed
 }
 
 // Serve takes a route's clients until ctx ends, and then ends their sessions.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener, route Route) {
+	g.seeding.Do(func() { g.seed = maphash.MakeSeed() })
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -76,7 +80,7 @@ func (g *Gateway) serve(ctx context.Context, conn net.Conn, route Route) {
 		wire.Refuse(conn, wire.TooManyConnections, fmt.Errorf("this gateway has its limit of %d sessions", g.MaxSessions))
 		return
 	}
-	to, err := g.connect(ctx, route)
+	to, err := g.connect(ctx, route, conn)
 	if err != nil {
 		wire.Refuse(conn, wire.Unavailable, err)
 		return
@@ -138,7 +142,7 @@ type link struct {
 	greeting []byte
 }
 
-func (g *Gateway) connect(ctx context.Context, route Route) (*link, error) {
+func (g *Gateway) connect(ctx context.Context, route Route, from net.Conn) (*link, error) {
 	ctx, cancel := context.WithTimeout(ctx, g.Wait)
 	defer cancel()
 	for trouble := errors.New("no answer"); ; {
@@ -149,7 +153,7 @@ func (g *Gateway) connect(ctx context.Context, route Route) (*link, error) {
 		var to *link
 		if err != nil {
 			sched.Rest(ctx, retryPause)
-		} else if to, err = g.try(ctx, route, at); to != nil {
+		} else if to, err = g.try(ctx, route, at, from); to != nil {
 			return to, nil
 		}
 		if err != nil {
@@ -162,7 +166,7 @@ func (g *Gateway) connect(ctx context.Context, route Route) (*link, error) {
 }
 
 // try goes round a location's replicas until one greets, or the location is superseded. With no link it returns the latest failure, if any.
-func (g *Gateway) try(ctx context.Context, route Route, at *client.Location) (_ *link, trouble error) {
+func (g *Gateway) try(ctx context.Context, route Route, at *client.Location, from net.Conn) (_ *link, trouble error) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -175,7 +179,13 @@ func (g *Gateway) try(ctx context.Context, route Route, at *client.Location) (_ 
 		}
 	})
 	members := slices.DeleteFunc(slices.Clone(at.Record.GetCohort()), func(m *api.Member) bool { return !route.suits(at.Record, m.GetId()) })
-	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	// A client cancels a query by its session's id, on a second connection, and each follower gives out the same ids.
+	// So all that come from one machine to one address have the same order.
+	machine, _, _ := net.SplitHostPort(from.RemoteAddr().String())
+	rank := func(m *api.Member) uint64 {
+		return maphash.Comparable(g.seed, [...]string{machine, from.LocalAddr().String(), m.GetId()})
+	}
+	slices.SortFunc(members, func(a, b *api.Member) int { return cmp.Compare(rank(a), rank(b)) })
 	slices.SortStableFunc(members, func(a, b *api.Member) int { return shard.Prefer(a.GetCell() == g.Cell, b.GetCell() == g.Cell) })
 	for again := true; again; again = sched.Rest(ctx, retryPause) {
 		for _, member := range members {

@@ -127,6 +127,24 @@ func TestAFollowerInTheGatewaysCellComesFirst(t *testing.T) {
 	f.expect(f.connect(Route{Follower: true}, mysqltest.Patience), "b")
 }
 
+func TestAMachinesSessionsAllReachOneFollower(t *testing.T) {
+	f, listener := newFleet(t, "mute"), listen(t)
+	const sessions = 20
+	go (&Gateway{Router: f, Wait: mysqltest.Patience, MaxSessions: sessions}).Serve(t.Context(), listener, Route{Follower: true})
+	reached := map[string]bool{}
+	for range sessions {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		must(t, err)
+		defer conn.Close()
+		said, err := (&wire.Conn{R: conn, Limit: maxGreeting}).Read()
+		must(t, err)
+		reached[string(said)] = true
+	}
+	if len(reached) != 1 {
+		t.Fatalf("they have reached %v", reached)
+	}
+}
+
 func TestAClientHearsWhyNoReplicaTookIt(t *testing.T) {
 	f := newFleet(t, "mute")
 	f.expect(f.connect(Route{}, retryPause), "within 50ms: no answer")

@@ -40,7 +40,10 @@ func (m Mover) Adopt(ctx context.Context, a Adoption) (locked []string, err erro
 	}
 	defer os.RemoveAll(a.To.Path(home.New))
 	err = m.make(ctx, a.To.Path(home.New, home.Data), move{
-		fill:   func(data string) error { return os.CopyFS(data, plainData{os.DirFS(a.From)}) },
+		fill: func(data string) error {
+			// Its service may have started it again meanwhile.
+			return errors.Join(os.CopyFS(data, plainData{os.DirFS(a.From)}), checkShutDown(a.From))
+		},
 		change: func(process *server.Process) (err error) { locked, err = a.fit(ctx, process.Session); return err },
 	})
 	if err != nil {
@@ -63,11 +66,8 @@ func (a Adoption) check() error {
 		return errors.New("the replica has data already: adopt into a new shard that is held from its start")
 	case exists(a.To.Path(home.Adopted)):
 		return fmt.Errorf("the replica has adopted data already: to give that up, delete %s", a.To.Path(home.Adopted))
-	case exists(a.From, "ibtmp1") || exists(a.From, "#innodb_temp", "temp_1.ibt"):
-		// A server deletes its temporary tablespaces as it shuts down.
-		return errors.New("its server is running or has crashed, and without the binlog it would lose commits: shut it down cleanly first")
 	}
-	return nil
+	return checkShutDown(a.From)
 }
 
 // fit refuses data that a shard could not keep, and makes any other ready for one.

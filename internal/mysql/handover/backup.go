@@ -1,6 +1,7 @@
 package handover
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -24,6 +25,11 @@ func (m Mover) Backup(ctx context.Context, from home.Dir, to string) error {
 			// The guard may have found damage while the clone was made.
 			if err := errors.Join(checkSound(from), during.fillHoles(ctx, process.Session)); err != nil {
 				return err
+			}
+			// The server's next start will find the same transactions as this one has, and keep the same.
+			prepared, err := process.Prepared(ctx)
+			if found, _ := process.BranchesFound(ctx); err != nil || len(prepared) > 0 && len(prepared) < found {
+				return cmp.Or(err, errSeveralFormats)
 			}
 			return process.LeaveShard(ctx)
 		},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 
 	"cellmend/internal/disk"
@@ -22,6 +23,9 @@ type Mover struct {
 	Progress io.Writer
 }
 
+var errSeveralFormats = errors.New("XA transactions whose XIDs have several formats are prepared, and a plain server may roll some back as it starts: " +
+	"commit or roll back those that XA RECOVER lists on the shard, and try again")
+
 // move is one making of a data directory.
 type move struct {
 	// fill makes the directory. Change works on it through a server, which is then shut down cleanly.
@@ -29,8 +33,24 @@ type move struct {
 	change func(*server.Process) error
 }
 
+// errCrashed is a start that ended by a fatal signal, for which mysqld has the status crashStatus.
+var errCrashed = errors.New("the server crashed as it started on the copy")
+
+const crashStatus, crashTries = 2, 5
+
 // make leaves the result at a path that must not exist yet.
-func (m Mover) make(ctx context.Context, path string, how move) error {
+// MySQL 9.6 at times crashes as it recovers prepared transactions. It may have rolled some back by then, so each try takes a new copy.
+func (m Mover) make(ctx context.Context, path string, how move) (err error) {
+	for range crashTries {
+		if err = m.try(ctx, path, how); !errors.Is(err, errCrashed) {
+			break
+		}
+		fmt.Fprintln(m.Progress, err)
+	}
+	return err
+}
+
+func (m Mover) try(ctx context.Context, path string, how move) error {
 	path, err := filepath.Abs(path)
 	if err != nil {
 		return err
@@ -69,7 +89,9 @@ func rename(from, to string) error {
 func (m Mover) run(ctx context.Context, opts server.StartOptions, change func(*server.Process) error) error {
 	fmt.Fprintln(m.Progress, "starting a server on the copy")
 	process, err := m.Program.Start(ctx, opts, timing.Default().Engine().Start(), func() {})
-	if err != nil {
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == crashStatus {
+		return fmt.Errorf("%w: %w", errCrashed, err)
+	} else if err != nil {
 		return fmt.Errorf("a server does not start on the data, so give any setting that it needs with --set: %w", err)
 	}
 	defer process.Close()

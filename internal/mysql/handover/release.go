@@ -1,20 +1,25 @@
 package handover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"cellmend/internal/disk"
+	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/home"
 	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/replay"
 	"cellmend/internal/mysql/server"
+	"cellmend/internal/mysql/settings"
 	"cellmend/internal/mysql/stream"
 	"cellmend/internal/mysql/txlog"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 )
 
 func checkSound(from home.Dir) error {
@@ -28,6 +33,19 @@ func checkSound(from home.Dir) error {
 	return err
 }
 
+// LogEnd is that of a stopped replica. The owner is as in txlog.Options.
+func LogEnd(from home.Dir, owner string) (shard.Position, error) {
+	if err := checkSound(from); err != nil {
+		return shard.Position{}, err
+	}
+	log, err := txlog.Open(from.Path(home.CurrentLog), txlog.Options{Owner: owner})
+	if err != nil {
+		return shard.Position{}, err
+	}
+	defer log.Close()
+	return log.State().End, nil
+}
+
 // Release makes a plain data directory from a stopped replica, with its whole log applied. The owner is as in txlog.Options.
 func (m Mover) Release(ctx context.Context, from home.Dir, owner, to string) error {
 	if err := checkSound(from); err != nil {
@@ -35,8 +53,10 @@ func (m Mover) Release(ctx context.Context, from home.Dir, owner, to string) err
 	}
 	turns := sched.NewReal()
 	defer turns.Stop()
-	marks := home.Note{Sched: turns, Disk: disk.NewOS(turns), Path: from.Path(home.Marks)}
-	if _, err := pages.Open(ctx, from.Path(home.CurrentData), marks); err != nil {
+	note := func(name string) home.Note {
+		return home.Note{Sched: turns, Disk: disk.NewOS(turns), Path: from.Path(name)}
+	}
+	if err := pages.CheckStopped(ctx, from.Path(home.CurrentData), note(home.Marks), pages.Booted()); err != nil {
 		return fmt.Errorf("use another replica, since %w", err)
 	}
 	log, err := txlog.Open(from.Path(home.CurrentLog), txlog.Options{Owner: owner})
@@ -44,11 +64,25 @@ func (m Mover) Release(ctx context.Context, from home.Dir, owner, to string) err
 		return err
 	}
 	defer log.Close()
+	kept, err := replay.LoadBranches(note(home.CurrentBranches), log)
+	if err != nil {
+		return fmt.Errorf("use another replica, since %w", err)
+	}
+	declared, err := settings.Open(note(home.Declaration), nil)
+	if err != nil {
+		return err
+	}
+	// The rest of the log must be applied as the shard would have applied it.
+	m.Settings = slices.Concat(declared.ForStart(), m.Settings)
 	return m.make(ctx, to, move{
 		fill: func(data string) error { return server.CopyStopped(ctx, from.Path(home.CurrentData), data) },
 		change: func(process *server.Process) error {
-			if err := applyAll(ctx, process, log); err != nil {
+			if err := applyAll(ctx, process, log, kept); err != nil {
 				return err
+			}
+			prepared, err := process.Prepared(ctx)
+			if err != nil || slices.ContainsFunc(prepared, func(xid binlog.XID) bool { return xid.FormatID() != prepared[0].FormatID() }) {
+				return cmp.Or(err, errSeveralFormats)
 			}
 			return process.LeaveShard(ctx)
 		},
@@ -56,8 +90,15 @@ func (m Mover) Release(ctx context.Context, from home.Dir, owner, to string) err
 }
 
 // applyAll returns once the server has committed every transaction of the log.
-func applyAll(ctx context.Context, process *server.Process, log *txlog.Log) error {
-	reached, source, err := replay.Attach(ctx, process, log)
+func applyAll(ctx context.Context, process *server.Process, log *txlog.Log, kept replay.Branches) error {
+	lost, err := kept.Lost(ctx, process, log, false, func() {})
+	if err == nil && len(lost) > 0 {
+		err = process.Forget(ctx, lost)
+	}
+	if err != nil {
+		return err
+	}
+	reached, source, err := replay.Attach(ctx, process, log, kept)
 	if err != nil {
 		return err
 	}

@@ -21,18 +21,24 @@ const (
 	Log  = "log"
 	// Filled lies beside Data, and says by being there that the disk has lately been full.
 	Filled = "filled"
+	// These lie there too. One has what is known of the server's files, and one the prepared transactions that Log no longer has.
+	MarksFile = "marks"
+	Branches  = "branches"
 
-	CurrentData = Current + "/" + Data
-	CurrentLog  = Current + "/" + Log
+	CurrentData     = Current + "/" + Data
+	CurrentLog      = Current + "/" + Log
+	CurrentBranches = Current + "/" + Branches
 
 	// Run has the files of the server's present run, and Outgoing the snapshots that are being copied. Neither outlives the process.
 	Run      = "run"
 	Outgoing = "outgoing"
 
-	Marks       = Current + "/marks"
+	Marks       = Current + "/" + MarksFile
 	Author      = Current + "/author"
 	Declaration = "declaration"
 	Pulse       = "pulse"
+	// checkedFile says by being there that no start of the server has begun since the last whose prepared transactions were checked.
+	checkedFile = Current + "/checked"
 	// damageFile says by being there that the server's files are wrong. Its text is only for a person.
 	damageFile = Current + "/damaged"
 )
@@ -75,3 +81,15 @@ func (d Dir) SetDamage(why string) (err error) {
 	}
 	return errors.Join(err, disk.SyncPath(d.Path(Current)))
 }
+
+// TakeChecked durably ends the effect of SetChecked, and reports whether that had one.
+func (d Dir) TakeChecked() (bool, error) {
+	err := os.Remove(d.Path(checkedFile))
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, errors.Join(err, disk.SyncPath(d.Path(Current)))
+}
+
+// SetChecked notes that the server has every prepared transaction that it should have.
+func (d Dir) SetChecked() error { return os.WriteFile(d.Path(checkedFile), nil, 0o600) }

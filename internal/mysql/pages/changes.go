@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"cellmend/internal/mysql/redo"
 	"cellmend/internal/mysql/server"
@@ -130,7 +130,7 @@ func (k *Keeper) follow() error {
 	if log.Checkpoint <= k.checkpoint {
 		return nil
 	}
-	progress, err := log.Scan(cmp.Or(k.Followed, log.Checkpoint), log.Checkpoint, k.note)
+	progress, err := log.Scan(cmp.Or(k.Followed, log.Checkpoint), log.Checkpoint, func(r redo.Record) { k.note(r); k.noteDropped(r) })
 	if k.Ledger.trim(); err != nil {
 		return err
 	}
@@ -147,6 +147,7 @@ func (k *Keeper) noteGap() {
 	for _, m := range k.Marks {
 		k.Changes.excuse(redo.Record{Effect: redo.Changed, Space: m.Space})
 	}
+	k.lastGap = time.Now()
 	sched.Nudge(k.gaps)
 }
 
@@ -167,17 +168,8 @@ func (k *Keeper) unlessExcused(name string, t *tablespace, check func() error) e
 		return err
 	}
 	// The rest of the log may explain it.
-	log, err := redo.Open(k.data)
-	if err != nil {
+	if err := k.scanAhead(k.excuse); err != nil {
 		return err
-	}
-	defer log.Close()
-	progress, err := log.Scan(k.Followed, math.MaxUint64, k.excuse)
-	if err != nil {
-		return err
-	}
-	if progress.Gap {
-		k.noteGap()
 	}
 	return check()
 }

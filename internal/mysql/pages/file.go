@@ -80,6 +80,14 @@ func (t *tablespace) header(page int64) (header [headerBytes]byte, err error) {
 	return header, nil
 }
 
+// prefetch has the disk read the headers of some pages side by side.
+func (t *tablespace) prefetch(pages []uint32) {
+	fd := int(t.Fd())
+	for _, page := range pages {
+		_ = unix.Fadvise(fd, int64(page)*t.pageBytes, headerBytes, unix.FADV_WILLNEED) // Without it they are only read in turn.
+	}
+}
+
 // lastChange is 0 for a page that has never been written.
 func (t *tablespace) lastChange(page int64) (uint64, error) {
 	header, err := t.header(page)

@@ -23,10 +23,11 @@ type journals struct {
 	checkpoint  uint64
 	// newest is the one that was written last, or nil.
 	newest fs.FileInfo
+	booted time.Time
 }
 
-func findJournals(data string, checkpoint uint64) journals {
-	j := journals{data: data, doublewrite: glob(data, "#ib_*.dblwr"), checkpoint: checkpoint}
+func findJournals(data string, checkpoint uint64, booted time.Time) journals {
+	j := journals{data: data, doublewrite: glob(data, "#ib_*.dblwr"), checkpoint: checkpoint, booted: booted}
 	for _, name := range slices.Concat(glob(data, redo.Dir+"/#ib_redo*[0-9]"), j.doublewrite) {
 		if info, err := os.Stat(filepath.Join(data, name)); err == nil && (j.newest == nil || info.ModTime().After(j.newest.ModTime())) {
 			j.newest = info
@@ -63,8 +64,14 @@ func (j journals) precede(file fs.FileInfo) bool {
 		changed = file.ModTime()
 	}
 	// A power cut may keep one file's times, and lose another's.
+	return changed.After(j.newest.ModTime()) && changed.After(j.booted)
+}
+
+// Booted returns when the machine was started.
+func Booted() time.Time {
 	var machine unix.Sysinfo_t
-	return changed.After(j.newest.ModTime()) && unix.Sysinfo(&machine) == nil && time.Since(changed).Seconds() < float64(machine.Uptime)
+	_ = unix.Sysinfo(&machine) // It fails only for a bad address.
+	return time.Now().Add(-time.Duration(machine.Uptime) * time.Second)
 }
 
 func changeTime(file fs.FileInfo) time.Time {

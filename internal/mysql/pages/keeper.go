@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"cellmend/internal/disk"
+	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/home"
 	"cellmend/internal/mysql/server"
 	"cellmend/internal/sched"
@@ -64,12 +65,34 @@ type Keeper struct {
 	found    error
 	// gone has the latest names whose tablespaces have gone. Their marks stay, since a file may be taken away before its copy is put there.
 	gone []string
+	// dropped has the tablespaces that the server has deleted, and lastGap is when a part of its redo log was last missed.
+	dropped map[uint32]bool
+	lastGap time.Time
+
+	// writing guards the rest. Written says when the server was last given rows of each table, and tidied when old ones were last taken out.
+	writing sync.Mutex
+	written map[binlog.Table]time.Time
+	tidied  time.Time
+}
+
+// Begin stores the record of files of which nothing is known yet. Without a record, they count as damaged.
+func Begin(file home.Note) error { return file.Store(record{Marks: map[string]mark{}}) }
+
+// CheckStopped is Open and Sweep, for files on which no server is to start.
+func CheckStopped(ctx context.Context, data string, file home.Note, booted time.Time) error {
+	k, err := Open(ctx, data, file, booted)
+	if err != nil {
+		return err
+	}
+	return k.readLedger(ctx, func() {})
 }
 
 // Open returns server.ErrDamaged if a file of a data directory has been put back. It waits until no server runs on that.
-func Open(ctx context.Context, data string, file home.Note) (*Keeper, error) {
+// It does not compare the times of files that were written before the machine was booted.
+func Open(ctx context.Context, data string, file home.Note, booted time.Time) (*Keeper, error) {
 	k := &Keeper{data: data, file: file, wake: make(chan struct{}, 1), gaps: make(chan struct{}, 1)}
-	k.Marks, k.Ledger, k.unmarked, k.passed = map[string]mark{}, ledger{}, map[string]bool{}, map[string]sighting{}
+	k.Ledger, k.unmarked, k.passed = ledger{}, map[string]bool{}, map[string]sighting{}
+	k.dropped, k.written = map[uint32]bool{}, map[binlog.Table]time.Time{}
 	dir, err := server.LockData(ctx, data)
 	if err != nil {
 		return nil, err
@@ -80,6 +103,9 @@ func Open(ctx context.Context, data string, file home.Note) (*Keeper, error) {
 		return nil, fmt.Errorf("%w: they can't be checked: %w", server.ErrDamaged, err)
 	} else if err != nil {
 		return nil, err
+	}
+	if k.Marks == nil {
+		return nil, fmt.Errorf("%w: they can't be checked, since %s is gone", server.ErrDamaged, file.Path)
 	}
 	if k.Changes == nil {
 		k.beginChanges()
@@ -93,13 +119,13 @@ func Open(ctx context.Context, data string, file home.Note) (*Keeper, error) {
 	if err := k.follow(); err != nil {
 		return nil, err
 	}
-	journals := findJournals(data, k.checkpoint)
+	journals := findJournals(data, k.checkpoint, booted)
 	for _, name := range k.unverified() {
 		if err := k.examine(name, func(t *tablespace) error { return journals.check(name, k.Marks[name], t) }); err != nil {
 			return nil, err
 		}
 	}
-	if err := k.sweep(LongSweep); err != nil {
+	if err := k.sample(startSample); err != nil {
 		return nil, err
 	}
 	return k, nil
@@ -242,10 +268,13 @@ func (k *Keeper) Verify() error { return k.verify(true) }
 // VerifyNews is Verify for only the files that have come, gone or been closed by a writer.
 func (k *Keeper) VerifyNews() error { return k.verify(false) }
 
-// Round is a brief Sweep, and Store. It reports whether the server has written anything since the last Store.
+// Round is Verify, a look at some of the ledger's pages, and Store. It reports whether the server has written anything since the last Store.
 func (k *Keeper) Round() (busy bool, err error) {
 	began := time.Now()
-	if err := k.Sweep(BriefSweep); err != nil {
+	if err := k.Verify(); err != nil {
+		return true, err
+	}
+	if err := k.sample(roundSample); err != nil {
 		return true, err
 	}
 	k.locked(func() { busy = k.unstored })
@@ -273,12 +302,14 @@ func (k *Keeper) verify(all bool) error {
 			}
 			return nil
 		})
-		if errors.Is(err, server.ErrDamaged) {
-			k.found = err
-			sched.Nudge(k.wake)
-		} else if err != nil {
+		if err != nil && !k.noteDamage(err) {
 			failure = err
 			k.watch.consult(func(next *news) { next.partial = true })
+		}
+	}
+	if k.found == nil && failure == nil {
+		if err := k.findDeleted(); !k.noteDamage(err) {
+			failure = err
 		}
 	}
 	if k.found != nil || failure != nil {
@@ -293,6 +324,16 @@ func (k *Keeper) verify(all bool) error {
 	return nil
 }
 
+// noteDamage keeps an error if it is damage, and reports whether it is. The caller holds mu.
+func (k *Keeper) noteDamage(err error) bool {
+	if !errors.Is(err, server.ErrDamaged) {
+		return false
+	}
+	k.found = err
+	sched.Nudge(k.wake)
+	return true
+}
+
 // prune forgets the changes of tablespaces that have no file, and no mark. Every file must have passed. The caller holds mu.
 func (k *Keeper) prune() {
 	present := map[uint32]bool{}
@@ -303,6 +344,7 @@ func (k *Keeper) prune() {
 		present[m.Space] = true
 	}
 	maps.DeleteFunc(k.Changes, func(space uint32, _ []change) bool { return !present[space] })
+	maps.DeleteFunc(k.dropped, func(space uint32, _ bool) bool { return !present[space] })
 	maps.DeleteFunc(k.Ledger, func(space uint32, _ map[uint32]uint64) bool { return !present[space] })
 }
 
@@ -369,10 +411,15 @@ func (k *Keeper) markNew(name string) error {
 		return err
 	}
 	k.locked(func() {
+		// If the server has dropped it meanwhile, that may already have been forgotten.
+		if now, gone := os.Stat(t.Name()); gone != nil || !os.SameFile(now, t.info) {
+			k.unmarked[name], err = true, fs.ErrNotExist
+			return
+		}
 		k.Marks[name], k.unstored = m, true
 		k.recall(name)
 	})
-	return nil
+	return err
 }
 
 func (k *Keeper) locked(work func()) {

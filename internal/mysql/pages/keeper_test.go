@@ -8,11 +8,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"cellmend/internal/disk"
 	"cellmend/internal/mysql/home"
 	"cellmend/internal/mysql/mysqltest"
+	"cellmend/internal/mysql/redo"
 	"cellmend/internal/mysql/server"
 	"cellmend/internal/sched"
 )
@@ -48,7 +51,9 @@ func newFixture(t *testing.T) *fixture {
 	turns, data := sched.NewReal(), filepath.Join(t.TempDir(), "data")
 	t.Cleanup(turns.Stop)
 	must(t, os.Mkdir(data, 0o700))
-	k, err := Open(t.Context(), data, home.Note{Sched: turns, Disk: disk.NewOS(turns), Path: data + ".marks"})
+	marks := home.Note{Sched: turns, Disk: disk.NewOS(turns), Path: data + ".marks"}
+	must(t, Begin(marks))
+	k, err := Open(t.Context(), data, marks, Booted())
 	must(t, err)
 	f := &fixture{Keeper: k, t: t}
 	f.run("mkdir d '#innodb_redo'; truncate -s 16K '#innodb_redo/#ib_redo1' '#ib_16384_0.dblwr'")
@@ -76,7 +81,7 @@ func (f *fixture) run(script string) {
 }
 
 func (f *fixture) reopen() error {
-	_, err := Open(f.t.Context(), f.data, f.file)
+	_, err := Open(f.t.Context(), f.data, f.file, Booted())
 	return err
 }
 
@@ -137,6 +142,9 @@ func TestWhatChangesNoPageIsNoDamage(t *testing.T) {
 	} {
 		t.Run(script, func(t *testing.T) {
 			f := newFixture(t)
+			if strings.HasPrefix(script, "rm") {
+				f.noteDropped(redo.Record{Effect: redo.Deleted, Space: f.Marks["d/t.ibd"].Space}) // A server logs that first.
+			}
 			f.run(script)
 			must(t, errors.Join(f.Verify(), f.MarkNew(), f.reopen()))
 		})
@@ -191,5 +199,24 @@ func TestTheLastWriteOfACleanShutdownIsNoDamage(t *testing.T) {
 	f.run("printf 8" + put + "seek=33 of=" + systemFile)
 	if err := f.reopen(); !errors.Is(err, server.ErrDamaged) {
 		t.Fatalf("the file of an earlier shutdown gave %v", err)
+	}
+}
+
+func TestASweepReadsTheWholeLedgerHoweverLongThatTakes(t *testing.T) {
+	f := newFixture(t)
+	must(t, f.Verify())
+	space := f.passed["d/t.ibd"].space
+	for page := range uint32(ledgerPages) {
+		f.Ledger.add(space, change{Page: page})
+	}
+	// Only once a sample would have ended are the pages known to have been newer.
+	slowly := sync.OnceFunc(func() {
+		time.Sleep(roundSample)
+		for page := range uint32(ledgerPages) {
+			f.Ledger.add(space, change{page, 1})
+		}
+	})
+	if err := f.Sweep(t.Context(), slowly); !errors.Is(err, server.ErrDamaged) {
+		t.Fatalf("the sweep ended with %v", err)
 	}
 }

@@ -2,8 +2,10 @@ package pages
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io/fs"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
@@ -12,18 +14,16 @@ import (
 	"time"
 
 	"cellmend/internal/mysql/redo"
-	"cellmend/internal/mysql/server"
-	"cellmend/internal/sched"
 )
 
 // ledgerPages is how many pages a ledger keeps, which is 256 MiB of them at the usual size.
 const ledgerPages = 1 << 14
 
-// A promotion waits only for a brief Sweep. A start and a copy wait for a long one.
-const (
-	BriefSweep = 50 * time.Millisecond
-	LongSweep  = 2 * time.Second
-)
+// readAtOnce is how many pages the disk is asked for side by side.
+const readAtOnce = 256
+
+// These are how long a Round and a start read the ledger's pages. Whatever passes the data on reads them all.
+const roundSample, startSample = 50 * time.Millisecond, 2 * time.Second
 
 // ledger is like changes, but for the last changed pages of all tablespaces together, and far more of them. It finds a single page that
 // has gone back in a file that is otherwise whole. It has each page's position by the id of its tablespace and its number.
@@ -73,38 +73,65 @@ func (l ledger) clone() ledger {
 	return copied
 }
 
-// Sweep is Verify, and then reads the pages of the ledger for at most some time. It begins with the users' tables that were written last.
-func (k *Keeper) Sweep(patience time.Duration) error {
+// Sweep is Verify, and then reads every page of the ledger. It calls advanced as it goes.
+func (k *Keeper) Sweep(ctx context.Context, advanced func()) error {
 	if err := k.Verify(); err != nil {
 		return err
 	}
-	return k.sweep(patience)
+	return k.readLedger(ctx, advanced)
 }
 
-func (k *Keeper) sweep(patience time.Duration) error {
+func (k *Keeper) readLedger(ctx context.Context, advanced func()) error {
+	for name, pages := range k.ledgerInTurn(readAtOnce) {
+		if err := errors.Join(ctx.Err(), k.sweepPages(name, pages)); err != nil {
+			return err
+		}
+		advanced()
+	}
+	return nil
+}
+
+// sample reads the ledger's pages for at most some time.
+func (k *Keeper) sample(patience time.Duration) error {
+	// These are read however crowded the machine is.
+	const leastPages = 128
+	deadline, read := time.Now().Add(patience), 0
+	for name, pages := range k.ledgerInTurn(keptChanges) {
+		if read += len(pages); read > leastPages && time.Now().After(deadline) {
+			break
+		}
+		if err := k.sweepPages(name, pages); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ledgerInTurn yields its pages with their files, some at a time. It begins with the users' tables that were written last.
+func (k *Keeper) ledgerInTurn(atOnce int) iter.Seq2[string, []uint32] {
 	var files map[string]sighting
 	k.locked(func() { files = maps.Clone(k.passed) })
 	newestFirst := func(a, b string) int {
 		return cmp.Or(strings.Count(b, "/")-strings.Count(a, "/"), files[b].changed.Compare(files[a].changed))
 	}
-	// These are read however crowded the machine is.
-	const leastPages = 128
-	deadline, read := time.Now().Add(patience), 0
-	for _, name := range slices.SortedFunc(maps.Keys(files), newestFirst) {
-		var pages []uint32
-		k.locked(func() { pages = slices.Collect(maps.Keys(k.Ledger[files[name].space])) })
-		// Sweeps that are cut short must not all read the same ones.
-		rand.Shuffle(len(pages), func(i, j int) { pages[i], pages[j] = pages[j], pages[i] })
-		for some := range slices.Chunk(pages, keptChanges) {
-			if read += len(some); read > leastPages && time.Now().After(deadline) {
-				return nil
-			}
-			if err := k.sweepPages(name, some); err != nil {
-				return err
+	return func(yield func(string, []uint32) bool) {
+		for _, name := range slices.SortedFunc(maps.Keys(files), newestFirst) {
+			pages := k.pagesOf(name)
+			// Samples must not all read the same ones.
+			rand.Shuffle(len(pages), func(i, j int) { pages[i], pages[j] = pages[j], pages[i] })
+			for some := range slices.Chunk(pages, atOnce) {
+				if !yield(name, some) {
+					return
+				}
 			}
 		}
 	}
-	return nil
+}
+
+// pagesOf returns those of a file that are in the ledger.
+func (k *Keeper) pagesOf(name string) (pages []uint32) {
+	k.locked(func() { pages = slices.Collect(maps.Keys(k.Ledger[k.passed[name].space])) })
+	return pages
 }
 
 // sweepPages checks some of a file's against the ledger.
@@ -118,6 +145,7 @@ func (k *Keeper) sweepPages(name string, pages []uint32) error {
 		return err
 	}
 	defer t.Close()
+	t.prefetch(pages)
 	err = k.unlessExcused(name, t, func() error {
 		list := make([]change, len(pages))
 		for i, page := range pages {
@@ -125,9 +153,6 @@ func (k *Keeper) sweepPages(name string, pages []uint32) error {
 		}
 		return t.has(name, list)
 	})
-	if errors.Is(err, server.ErrDamaged) {
-		k.found = err
-		sched.Nudge(k.wake)
-	}
+	k.noteDamage(err)
 	return err
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"cellmend/internal/mysql/wire"
 	"cellmend/internal/sched"
+	"cellmend/internal/transport/proxy"
 )
 
 // errBinlog is the error on which a replica stops asking for a source's binlog.
@@ -61,15 +63,18 @@ func (c *consumer) takeAnswer(p []byte) error {
 	return c.pump.ToServer(c.tracker.Query("set wait_timeout = 31536000"))
 }
 
-// Write waits until the client has taken what came before.
-func (c *consumer) Write(p []byte) (int, error) {
-	select {
-	case <-c.drained:
-	case <-c.pump.Context().Done():
-		return 0, context.Canceled
+// Write sends a piece at a time, each once the client has taken what came before. A whole packet could be more than a socket queues.
+func (c *consumer) Write(p []byte) (sent int, _ error) {
+	for piece := range slices.Chunk(p, proxy.ReadBytes) {
+		select {
+		case <-c.drained:
+		case <-c.pump.Context().Done():
+			return sent, context.Canceled
+		}
+		c.pump.Step(func() error { return c.pump.ToClient(piece) })
+		sent += len(piece)
 	}
-	c.pump.Step(func() error { return c.pump.ToClient(p) })
-	return len(p), nil
+	return sent, nil
 }
 
 func (c *consumer) stepped() {

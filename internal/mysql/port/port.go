@@ -55,7 +55,10 @@ type Backend interface {
 	// Screen judges its clients' statements.
 	Screen() *screen.Screen
 	// LogBranches puts into the log those of some XA transactions that are prepared and have changed nothing.
-	LogBranches(ctx context.Context, xids []binlog.XID) error
+	// The session with the id has just run a command that may have prepared them.
+	LogBranches(ctx context.Context, id uint32, mayBeInTransaction bool, xids []binlog.XID) error
+	// Purged returns the GTIDs that SendLog can no longer give. It does not wait.
+	Purged() string
 	// SendLog answers a command that asks for the binlog.
 	SendLog(ctx context.Context, id uint32, command []byte, to *wire.Conn) error
 }

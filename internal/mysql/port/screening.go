@@ -35,9 +35,11 @@ type screening struct {
 	long   bool
 	// refusal is the answer to the command that is being dropped, if one is.
 	refusal error
+	// substitute is the packet that the server gets in the place of that one, or nil.
+	substitute []byte
 	// prepared has the texts of its statements by their ids, as its server does. Preparing is one whose id is the server's next answer.
-	prepared  map[uint32]string
-	preparing string
+	prepared  map[uint32]screen.Prepared
+	preparing screen.Prepared
 	// branching says that the present command has an XA PREPARE, and logging that its answer waits until the log has that transaction.
 	branching, logging bool
 }
@@ -68,14 +70,16 @@ func (s *session) Request(p []byte) error {
 
 // passOrDrop takes some of one packet. It answers a refused command once that has come to its end.
 func (s *session) passOrDrop(p []byte) error {
-	why := s.refusal
-	if why == nil {
+	why, substitute := s.refusal, s.substitute
+	if why == nil && substitute == nil {
 		return s.pass(p)
 	}
 	if s.passing > 0 || s.long {
 		return nil
 	}
-	s.refusal = nil
+	if s.refusal, s.substitute = nil, nil; why == nil {
+		return s.pass(substitute)
+	}
 	return s.refuse(why, wire.Failure(errUnsafeStatement, "HY000", "cellmend: "+why.Error()))
 }
 
@@ -107,12 +111,17 @@ func (s *session) look(p []byte) bool {
 	}
 	s.passing, s.number, s.long = wire.HeaderBytes+length, number, length == wire.MaxPacket
 	if begins && command[0] == wire.ComPrepare && s.tracker.Idle() {
-		s.preparing = text
+		s.preparing = screen.Prepared{Text: text}
+	}
+	if begins && command[0] == wire.ComQuery {
+		if query := withPurged(text, s.service.backend.Purged); query != "" {
+			s.substitute = s.tracker.Query(query)
+		}
 	}
 	if changesUser {
 		s.judgeNewUser(command)
 	} else if text != "" && s.screen.Begin(text, s.tracker.MayBeInTransaction()) {
-		s.judge(text, command[0] == wire.ComPrepare)
+		s.judge(text, command)
 	}
 	return !s.judging
 }
@@ -131,7 +140,7 @@ func (s *session) textOf(command []byte, length int) (text string, enough bool) 
 	case wire.ComFieldList:
 		return "describe " + binlog.Table{Name: nameIn(command[1:])}.Quoted(), len(command) >= min(length, longHead)
 	case wire.ComExecute:
-		return cmp.Or(s.prepared[idIn(command)], screen.Unknown), true
+		return cmp.Or(s.prepared[idIn(command)].Text, screen.Unknown), true
 	case wire.ComCloseStatement:
 		delete(s.prepared, idIn(command))
 	case wire.ComQuit:
@@ -149,11 +158,24 @@ func idIn(message []byte) uint32 {
 	return binary.LittleEndian.Uint32(id[:])
 }
 
-func (s *session) judge(text string, prepares bool) {
-	s.holdFor(func() error { return s.screen.Judge(s.pump.Context(), text) }, func(refusal error) error {
+func (s *session) judge(text string, command []byte) {
+	statement, prepares := screen.Prepared{Text: text}, command[0] == wire.ComPrepare
+	if command[0] == wire.ComExecute {
+		statement.Reading = s.prepared[idIn(command)].Reading
+	}
+	var reading screen.Reading
+	s.holdFor(func() (err error) {
+		if prepares {
+			if reading, err = s.screen.Reading(s.pump.Context(), text); err != nil {
+				return err
+			}
+		}
+		return s.screen.Judge(s.pump.Context(), statement)
+	}, func(refusal error) error {
+		s.preparing.Reading = reading
 		s.branching = !prepares && s.screen.Branches()
 		if s.refusal = refusal; refusal != nil {
-			s.preparing = ""
+			s.preparing = screen.Prepared{}
 		}
 		return nil
 	})
@@ -199,8 +221,9 @@ func (s *session) logBranch() {
 		return
 	}
 	s.logging = true
+	open := s.tracker.MayBeInTransaction()
 	s.pump.Go(func() {
-		err := s.service.backend.LogBranches(s.pump.Context(), xids)
+		err := s.service.backend.LogBranches(s.pump.Context(), s.id, open, xids)
 		s.pump.Step(func() error {
 			if s.logging = false; err != nil {
 				return err
@@ -224,12 +247,12 @@ func (s *screening) endScreening() {
 
 // notePrepared is given each of the server's answers.
 func (s *screening) notePrepared(p []byte) {
-	text := s.preparing
-	if s.preparing = ""; text == "" || len(p) <= wire.HeaderBytes+idBytes || p[wire.HeaderBytes] != wire.OK {
+	statement := s.preparing
+	if s.preparing = (screen.Prepared{}); statement.Text == "" || len(p) <= wire.HeaderBytes+idBytes || p[wire.HeaderBytes] != wire.OK {
 		return
 	}
 	if s.prepared == nil {
-		s.prepared = map[uint32]string{}
+		s.prepared = map[uint32]screen.Prepared{}
 	}
-	s.prepared[idIn(p[wire.HeaderBytes:])] = text
+	s.prepared[idIn(p[wire.HeaderBytes:])] = statement
 }

@@ -2,39 +2,93 @@ package replay
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
+	"cellmend/internal/disk"
 	"cellmend/internal/mysql/binlog"
+	"cellmend/internal/mysql/home"
 	"cellmend/internal/mysql/server"
 	"cellmend/internal/mysql/txlog"
 )
 
-// LostBranches returns the GTIDs of the XA transactions that a server's recovery has rolled back, though it counts them as prepared.
+// Branches has the XA transactions that are prepared at one place in the log. It is stored before the log is trimmed,
+// since a server may have to prepare one again for as long as its outcome is open. A copy of it never changes.
+type Branches struct {
+	UpTo uint64                `json:"upTo"`
+	Open map[binlog.XID]branch `json:"open"`
+}
+
+type branch struct {
+	Index       uint64 `json:"index"`
+	Transaction []byte `json:"transaction"`
+}
+
+// LoadBranches returns those that have been stored for a log.
+func LoadBranches(file home.Note, log *txlog.Log) (b Branches, err error) {
+	if err = file.Load(&b); errors.Is(err, disk.ErrCorrupt) {
+		err = fmt.Errorf("%w: its prepared XA transactions can't be checked: %w", server.ErrDamaged, err)
+	}
+	// If a guard has trimmed more without storing them, their outcomes may have gone with that.
+	if start := log.State().Start; b.UpTo < start {
+		b = Branches{UpTo: start}
+	}
+	return b, err
+}
+
+// At returns those at a later index. It calls advanced as it reads.
+func (b Branches) At(ctx context.Context, log *txlog.Log, index uint64, advanced func()) (Branches, error) {
+	later := Branches{max(b.UpTo, index), map[binlog.XID]branch{}}
+	maps.Copy(later.Open, b.Open)
+	return later, log.Each(b.UpTo, index, func(frames []byte) error {
+		for entry := range txlog.Entries(frames) {
+			xid, prepares, err := xaStep(entry.Transaction)
+			if err != nil {
+				return err
+			}
+			if delete(later.Open, xid); prepares {
+				later.Open[xid] = branch{entry.Index, slices.Clone(entry.Transaction)}
+			}
+		}
+		advanced()
+		return ctx.Err()
+	})
+}
+
+// Lost returns the GTIDs of the XA transactions that a server's recovery has rolled back, though it counts them as prepared.
 // MySQL does that to some when their XIDs have several formats, since it keeps them in a map whose order is then inconsistent.
 // Once the server has forgotten those GTIDs, Attach has it prepare them again.
-func LostBranches(ctx context.Context, process *server.Process, log *txlog.Log) ([]binlog.GTID, error) {
+//
+// Checked says that no earlier start can have lost one unnoticed. The log is then read only if this start may have.
+func (b Branches) Lost(ctx context.Context, process *server.Process, log *txlog.Log, checked bool, advanced func()) (lost []binlog.GTID, _ error) {
 	has, err := process.Prepared(ctx)
-	if err != nil || len(has) >= process.BranchesFound(ctx) {
+	if found, known := process.BranchesFound(ctx); err != nil || checked && known && len(has) >= found {
 		return nil, err
 	}
 	executed, err := process.Executed(ctx)
 	if err != nil {
 		return nil, err
 	}
-	state, due := log.State(), map[binlog.XID]binlog.GTID{}
+	state := log.State()
 	reached, _ := state.Reach(executed)
-	err = log.Each(state.Start, reached, func(frames []byte) error {
-		for entry := range txlog.Entries(frames) {
-			xid, prepares, err := xaStep(entry.Transaction)
-			if err != nil {
-				return err
-			}
-			if delete(due, xid); prepares && !slices.Contains(has, xid) && executed.Has(state.GTIDAt(entry.Index)) {
-				due[xid] = state.GTIDAt(entry.Index)
-			}
+	due, err := b.At(ctx, log, reached, advanced)
+	for xid, open := range due.Open {
+		if gtid := state.GTIDAt(open.Index); !slices.Contains(has, xid) && executed.Has(gtid) {
+			lost = append(lost, gtid)
 		}
-		return ctx.Err()
-	})
-	return slices.Collect(maps.Values(due)), err
+	}
+	return lost, err
+}
+
+// entryAt reads one from the log, unless it is among the branches.
+func (b Branches) entryAt(log *txlog.Log, index uint64) (txlog.Entry, error) {
+	for _, open := range b.Open {
+		if open.Index == index {
+			return txlog.Entry{Position: log.State().PositionAt(index), Transaction: open.Transaction}, nil
+		}
+	}
+	_, entry, err := log.Read(index-1, index, 0)
+	return entry, err
 }

@@ -26,54 +26,105 @@ type Feeder struct {
 	Check func(ctx context.Context, index uint64, claim compare.Claim) error
 	// Foretell is given each statement that is logged as text, before the server is. It may be nil.
 	Foretell func(binlog.GTID, binlog.Statement)
+	// BeforeWrite, if set, is called for each table of which the server is about to be given rows.
+	BeforeWrite func(binlog.Table) error
+	// DamageAccepted says that an operator wants the log applied even if the server's rows come to differ.
+	DamageAccepted bool
 
 	// last is the latest transaction that it has given, or zero.
 	last binlog.GTID
 	// cascades are the server's once it has applied that, or nil if they are not known.
 	cascades map[binlog.Change][]binlog.Change
+	// generated has the tables that it has asked about since the last DDL, or is nil if the server may have yet to apply that.
+	generated map[binlog.Table]binlog.Generated
+	// cascaded has the columns that cascades may change in some of those tables.
+	cascaded    map[binlog.Table][]int
+	unconfirmed unconfirmed
 }
 
 // Send gives the next stretch. The server must have committed all that comes before the first.
 func (f *Feeder) Send(ctx context.Context, stretch Stretch) error {
-	return stretch.each(f.Feed, f.Log, func(index uint64, gtid binlog.GTID, transaction []byte) error {
-		if err := f.renew(ctx); err != nil {
+	defer f.unconfirmed.forget()
+	err := stretch.each(f.Feed, f.Log, func(index uint64, gtid binlog.GTID, transaction []byte) error {
+		return f.send(ctx, index, gtid, transaction)
+	})
+	if err != nil {
+		return err
+	}
+	return f.confirm(ctx)
+}
+
+func (f *Feeder) send(ctx context.Context, index uint64, gtid binlog.GTID, transaction []byte) error {
+	if err := f.renew(ctx); err != nil {
+		return err
+	}
+	contents, err := binlog.Open(transaction)
+	if err != nil {
+		return err
+	}
+	if err := f.check(ctx, index, contents); err != nil {
+		return err
+	}
+	statement, hasText := contents.Statement()
+	if hasText && statement.XID() == "" || f.unconfirmed.bytes+len(transaction) > maxUnconfirmed {
+		if err := f.confirm(ctx); err != nil {
 			return err
 		}
-		contents, err := binlog.Open(transaction)
-		if err != nil {
+	}
+	if !binlog.ChangesRows(transaction) {
+		f.cascades = nil
+	}
+	if hasText && f.Foretell != nil {
+		f.Foretell(gtid, statement)
+	}
+	given := contents
+	if hasText && statement.XID() == "" {
+		transaction, err = f.alignReferences(ctx, transaction, contents, statement.Text)
+	} else {
+		transaction, given, err = f.spareCascades(ctx, transaction, contents)
+	}
+	if err != nil {
+		return err
+	}
+	transaction, computes, err := f.pin(ctx, markDisabling(transaction, given), given)
+	if err == nil && computes && !f.DamageAccepted {
+		err = f.expect(ctx, gtid, contents)
+	}
+	if err != nil {
+		return err
+	}
+	f.unconfirmed.bytes += len(transaction)
+	return f.give(ctx, gtid, transaction, contents)
+}
+
+func (f *Feeder) give(ctx context.Context, gtid binlog.GTID, transaction []byte, contents binlog.Contents) error {
+	excused, err := f.deletedTwice(ctx, contents)
+	if err != nil {
+		return err
+	}
+	give := func() error { f.last = gtid; return hungUp(f.Feed.Send(transaction, f.Moved)) }
+	if len(excused) == 0 {
+		return give()
+	}
+	if err := f.drain(ctx); err != nil {
+		return err
+	}
+	return f.Server.ApplyLeniently(ctx, excused, func() error {
+		if err := give(); err != nil {
 			return err
 		}
-		if err := f.check(ctx, index, contents); err != nil {
-			return err
-		}
-		if !binlog.ChangesRows(transaction) {
-			f.cascades = nil
-		}
-		excused, err := f.deletedTwice(ctx, contents)
-		if err != nil {
-			return err
-		}
-		if statement, found := contents.Statement(); found && f.Foretell != nil {
-			f.Foretell(gtid, statement)
-		}
-		transaction = markDisabling(transaction, contents)
-		give := func() error { f.last = gtid; return hungUp(f.Feed.Send(transaction, f.Moved)) }
-		if len(excused) == 0 {
-			return give()
-		}
-		if err := f.drain(ctx); err != nil {
-			return err
-		}
-		return f.Server.ApplyLeniently(ctx, excused, func() error {
-			if err := give(); err != nil {
-				return err
-			}
-			return f.drain(ctx)
-		})
+		return f.drain(ctx)
 	})
 }
 
 func (f *Feeder) check(ctx context.Context, index uint64, contents binlog.Contents) error {
+	if f.BeforeWrite != nil {
+		for change := range contents.Changes() {
+			if err := f.BeforeWrite(change.Table); err != nil {
+				return err
+			}
+		}
+	}
 	claim, found := compare.ClaimIn(contents)
 	if !found || f.Check == nil {
 		return nil

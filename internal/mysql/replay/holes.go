@@ -15,11 +15,11 @@ import (
 	"cellmend/internal/sched"
 )
 
-// locate returns the index of the server's last transaction, and those of the earlier ones that it must apply again.
+// locate returns the index of the server's last transaction, and the earlier ones that it must apply again.
 //
 // It fills the other holes in the server's GTIDs. InnoDB commits in the log's order, but does not record the GTIDs of some
 // statements, such as a DROP TABLE IF EXISTS that found no table. To apply that again could destroy a later table.
-func locate(ctx context.Context, session *server.Session, log *txlog.Log) (reached uint64, undone []uint64, err error) {
+func locate(ctx context.Context, session *server.Session, log *txlog.Log, kept Branches) (reached uint64, undone []txlog.Entry, err error) {
 	executed, err := session.Executed(ctx)
 	if errors.Is(err, binlog.ErrTagged) {
 		err = ErrErrant
@@ -35,7 +35,7 @@ func locate(ctx context.Context, session *server.Session, log *txlog.Log) (reach
 	var done []binlog.GTID
 	for index := range history.Missing(executed) {
 		lost := fmt.Errorf("%w: it has lost the transaction %s", server.ErrDamaged, history.GTIDAt(index))
-		_, entry, err := log.Read(index-1, index, 0)
+		entry, err := kept.entryAt(log, index)
 		if errors.Is(err, txlog.ErrTrimmed) {
 			err = lost
 		}
@@ -49,7 +49,7 @@ func locate(ctx context.Context, session *server.Session, log *txlog.Log) (reach
 		case err != nil:
 			return 0, nil, err
 		case again:
-			undone = append(undone, index)
+			undone = append(undone, entry)
 		case binlog.ChangesRows(entry.Transaction):
 			return 0, nil, lost
 		default:
@@ -67,7 +67,7 @@ func undoneXA(ctx context.Context, session *server.Session, log *txlog.Log, hole
 		return false, err
 	}
 	var followed bool
-	err = log.Each(hole.Index, reached, func(frames []byte) error {
+	err = log.Each(max(hole.Index, log.State().Start), reached, func(frames []byte) error {
 		for entry := range txlog.Entries(frames) {
 			later, _, err := xaStep(entry.Transaction)
 			if followed = followed || later == xid; err != nil {
@@ -93,7 +93,18 @@ func xaStep(transaction []byte) (_ binlog.XID, prepares bool, _ error) {
 }
 
 // applyAgain returns once the server has committed one entry.
-func applyAgain(ctx context.Context, process *server.Process, log *txlog.Log, index uint64) error {
+func applyAgain(ctx context.Context, process *server.Process, log *txlog.Log, entry txlog.Entry) error {
+	contents, err := binlog.Open(entry.Transaction)
+	if err != nil {
+		return err
+	}
+	idle := Feeder{Server: process, generated: map[binlog.Table]binlog.Generated{}, cascaded: map[binlog.Table][]int{}}
+	if entry.Transaction, contents, err = idle.spareCascades(ctx, entry.Transaction, contents); err != nil {
+		return err
+	}
+	if entry.Transaction, _, err = idle.pin(ctx, entry.Transaction, contents); err != nil {
+		return err
+	}
 	source, err := follow(ctx, process)
 	if err != nil {
 		return err
@@ -104,13 +115,13 @@ func applyAgain(ctx context.Context, process *server.Process, log *txlog.Log, in
 	defer fail(nil)
 	feeding.Go(func() {
 		source.Serve(ctx, func(ctx context.Context, feed *stream.Feed) {
-			if err := Send(feed, log, Stretch{After: index - 1, UpTo: index}); err != nil {
+			if err := hungUp(errors.Join(feed.Send(entry.Transaction, func(int) {}), feed.Flush())); err != nil {
 				fail(err)
 			}
 			<-ctx.Done()
 		})
 	})
-	for gtid := log.State().GTIDAt(index); sched.Rest(ctx, 10*time.Millisecond); {
+	for gtid := log.State().GTIDAt(entry.Index); sched.Rest(ctx, 10*time.Millisecond); {
 		if executed, err := process.Executed(ctx); err != nil || executed.Has(gtid) {
 			return err
 		}

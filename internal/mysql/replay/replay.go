@@ -16,8 +16,8 @@ import (
 var ErrErrant = fmt.Errorf("%w: it has committed a transaction that is not in the log", server.ErrDamaged)
 
 // Attach returns the index of the server's last transaction, and the source that it now tries to fetch from. The caller must Serve that.
-func Attach(ctx context.Context, process *server.Process, log *txlog.Log) (reached uint64, source *stream.Source, err error) {
-	reached, undone, err := locate(ctx, process.Session, log)
+func Attach(ctx context.Context, process *server.Process, log *txlog.Log, kept Branches) (reached uint64, source *stream.Source, err error) {
+	reached, undone, err := locate(ctx, process.Session, log, kept)
 	if err == nil {
 		err = process.RemoveStraySchemas(ctx)
 	}
@@ -87,6 +87,8 @@ func Send(feed *stream.Feed, log *txlog.Log, stretch Stretch) error {
 		if _, found := compare.ClaimIn(contents); found {
 			transaction = binlog.Emptied(transaction, contents)
 		}
+		// No transaction needs both, so the contents still fit the second.
+		transaction = binlog.WithExplicitDefaultsFirst(labelFunction(transaction, contents), contents)
 		return hungUp(feed.Send(transaction, func(int) {}))
 	})
 }

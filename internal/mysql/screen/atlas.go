@@ -194,7 +194,7 @@ func ask(ctx context.Context, catalog *server.Catalog, names []string) (found []
 	parts, err := catalog.Parts(ctx, names)
 	tables := map[binlog.Table]table{}
 	for _, part := range parts {
-		if slices.Contains([]server.PartKind{server.Kept, server.Virtual, server.Temporal, server.Padded, server.Unsigned}, part.Kind) {
+		if slices.Contains([]server.PartKind{server.Kept, server.Virtual, server.Temporal, server.Padded, server.Unsigned, server.Keyless}, part.Kind) {
 			tables[part.Owner] = append(tables[part.Owner], part)
 			continue
 		}

@@ -1,6 +1,7 @@
 package screen
 
 import (
+	"slices"
 	"strings"
 
 	"cellmend/internal/mysql/binlog"
@@ -14,6 +15,8 @@ type build struct {
 	// definition is what it says of columns, keys and options.
 	definition      syntax.Phrase
 	alters, empties bool
+	// repairsUnlogged says that it is a REPAIR, of tables or partitions, which the binlog will lack.
+	repairsUnlogged bool
 	// creates is the name, in lower case, of the table that a CREATE TABLE makes.
 	creates string
 	// like says that it is a CREATE TABLE ... LIKE, and query is all of a CREATE TABLE ... SELECT after the name.
@@ -38,12 +41,13 @@ func buildOf(statement syntax.Phrase) (b build, ok bool) {
 		return b, true
 	case verb.Is("alter") && rest.At(0).Is("table"):
 		_, b.definition = tableAt(rest[1:])
-		b.alters = true
+		_, repaired, _ := b.definition.Cut("repair")
+		b.alters, b.repairsUnlogged = true, repaired.At(0).Is("partition") && saysUnlogged(repaired.At(1))
 	case verb.Is("create", "drop") && rest.At(0).Is("index"):
 		_, named[0], _ = rest.Cut("on")
 		b.definition = statement
 	case verb.Is("optimize", "repair"):
-		named = rest.From(1).List()
+		named, b.repairsUnlogged = rest.From(1).List(), verb.Is("repair") && saysUnlogged(statement.At(1))
 	case verb.Is("truncate"):
 		named[0], b.empties = statement.From(1).Skip("table"), true
 	default:
@@ -54,6 +58,15 @@ func buildOf(statement syntax.Phrase) (b build, ok bool) {
 		b.sources = append(b.sources, table)
 	}
 	return b, true
+}
+
+func saysUnlogged(token syntax.Token) bool { return token.Is("no_write_to_binlog", "local") }
+
+// importsFile reports whether it imports a tablespace.
+func (b build) importsFile() bool {
+	return b.alters && slices.ContainsFunc(b.definition.List(), func(clause syntax.Phrase) bool {
+		return clause.At(0).Is("import") && clause.At(1).Is("tablespace", "partition")
+	})
 }
 
 func creationOf(named syntax.Phrase) build {

@@ -48,7 +48,8 @@ func (s *Screen) checkBuild(ctx context.Context, logged binlog.Statement, client
 	var spelledOut bool
 	s.locked(func() { spelledOut = slices.Contains(s.spelledOut[logged.Thread], b.creates) })
 	switch rewritten := strings.HasPrefix(logged.Text, "CREATE TABLE "); {
-	case rewritten && strings.HasSuffix(logged.Text, " START TRANSACTION"):
+	// Only a CREATE TABLE ... SELECT is logged within a transaction.
+	case rewritten && logged.Framed:
 		if err := judgeRewritten(logged.Text, client); err != nil {
 			return err
 		}

@@ -17,6 +17,8 @@ type definition struct {
 	words []string
 	own   effect
 	table table
+	// event is a trigger's, or 0 if that is not known.
+	event events
 }
 
 // definitions has a server's by the keys of their names. Schemas are not told apart.
@@ -51,6 +53,8 @@ func (t table) reads() (read settings) {
 		known = len(used)
 		for _, part := range t {
 			switch {
+			case part.Kind == server.Keyless:
+				read |= searched
 			case part.Kind != server.Kept && !used[keyOf(part.Name)]:
 			case part.Kind == server.Temporal:
 				read |= zone | mode
@@ -78,7 +82,8 @@ func bodyOf(part server.Part) definition {
 	}
 	words := slices.Compact(slices.Sorted(wordsOf(part.Text)))
 	executes := part.Kind == server.StoredProcedure && (slices.Contains(words, "execute") || slices.Contains(words, "prepare"))
-	return definition{kind: part.Kind, name: part.Owner.Name, alias: part.Name, words: words, own: effect{executes: executes}}
+	return definition{kind: part.Kind, name: part.Owner.Name, alias: part.Name, words: words, own: effect{executes: executes},
+		event: eventsOf(strings.ToLower(part.Event))}
 }
 
 // foresee returns what a statement may add to them, for the time in which the server can't yet be asked.

@@ -10,7 +10,9 @@ import (
 
 // procedure is a stored one as it has been read.
 type procedure struct {
-	schema     string
+	schema string
+	// sqlMode is the one that it runs under, or nil if that is its session's.
+	sqlMode    *string
 	dialect    syntax.Dialect
 	parameters []string
 	statements []syntax.Phrase
@@ -82,7 +84,7 @@ func (w *walk) find(schema, name string) (procedure, error) {
 		for _, s := range stored {
 			dialect := syntax.DialectOf(s.SQLMode, "")
 			p := readProcedure(slices.Collect(dialect.Statements(s.Text)), dialect)
-			p.schema = s.Schema
+			p.schema, p.sqlMode = s.Schema, &s.SQLMode
 			procedures = append(procedures, p)
 		}
 		return procedures, err
@@ -122,6 +124,8 @@ func (w *walk) call(callee syntax.Phrase, in scope) error {
 	for i, argument := range arguments[:min(len(arguments), len(p.parameters))] {
 		within.locals[p.parameters[i]] = w.value(argument, in, 0)
 	}
+	defer func(callers *string) { w.modeWithin = callers }(w.modeWithin)
+	w.modeWithin = p.sqlMode
 	for _, statement := range p.statements {
 		if err := w.statement(statement, &within); err != nil {
 			return err

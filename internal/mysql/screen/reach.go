@@ -1,6 +1,7 @@
 package screen
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -57,18 +58,57 @@ type effect struct {
 	modes modeSet
 	// executes says that it may run text which it is given or computes.
 	executes bool
+	// cascades says that it may update or delete a row whose children follow by themselves.
+	cascades bool
 }
 
 func (e effect) with(other effect) effect {
-	return effect{e.reads | other.reads, e.sets | other.sets, e.modes | other.modes, e.executes || other.executes}
+	return effect{e.reads | other.reads, e.sets | other.sets, e.modes | other.modes, e.executes || other.executes, e.cascades || other.cascades}
 }
 
-// lead has the effect of any statement with some name, and what is added to that if the statement writes, or calls.
+// amid returns that of a body which runs within another statement.
+func (e effect) amid() effect {
+	if e.sets&keyChecks != 0 {
+		e.sets |= keyChecksAmid
+	}
+	return e
+}
+
+// lead has the effect of any statement with some name, and what is added to that if the statement writes, changes rows that are there, or calls.
 // Even a read counts, since the server keeps an opened table for other sessions, with the settings that its opener had.
-type lead struct{ named, written, called effect }
+type lead struct {
+	named, written, changed, called effect
+	// amidOn has the events whose triggers set foreign_key_checks.
+	amidOn events
+}
+
+// events is a set of the kinds of change to a row.
+type events uint8
+
+const (
+	inserts events = 1 << iota
+	updates
+	deletes
+	anyEvent = inserts | updates | deletes
+)
+
+// eventsOf returns those that a verb may cause.
+func eventsOf(word string) events {
+	switch word {
+	case "insert", "load":
+		return inserts
+	case "update":
+		return updates
+	case "delete":
+		return deletes
+	case "replace":
+		return inserts | deletes
+	}
+	return 0
+}
 
 func (l lead) with(other lead) lead {
-	return lead{l.named.with(other.named), l.written.with(other.written), l.called.with(other.called)}
+	return lead{l.named.with(other.named), l.written.with(other.written), l.changed.with(other.changed), l.called.with(other.called), l.amidOn | other.amidOn}
 }
 
 // reach says where each name leads, through views, triggers, routines and cascades. It does not change once it is made.
@@ -90,6 +130,9 @@ func (all definitions) reach() *reach {
 				}
 				if l := r.leads[from].with(r.leadOf(d)); l != r.leads[from] {
 					r.leads[from], r.any, grown = l, r.any.with(l.named).with(l.written).with(l.called), true
+					if l.amidOn != 0 {
+						r.any.sets |= keyChecksAmid
+					}
 				}
 			}
 		}
@@ -103,15 +146,19 @@ func (r *reach) leadOf(d definition) lead {
 	case server.Kept:
 		return lead{named: effect{reads: d.own.reads &^ carried}, written: d.own}
 	case server.Trigger:
-		return lead{written: body(false)}
+		l := lead{written: body(false)}
+		if l.written.sets&keyChecks != 0 {
+			l.amidOn = cmp.Or(d.event, anyEvent)
+		}
+		return l
 	case server.Cascade:
-		return lead{written: effect{reads: body(true).reads}} // A cascade runs no trigger.
+		return lead{written: effect{reads: body(true).reads}, changed: effect{cascades: true}} // A cascade runs no trigger.
 	case server.View:
 		return lead{named: body(false), written: body(true)}
 	case server.StoredProcedure:
 		return lead{called: body(false)}
 	default:
-		return lead{named: body(false)}
+		return lead{named: body(false).amid()}
 	}
 }
 
@@ -119,10 +166,12 @@ func (r *reach) leadOf(d definition) lead {
 func (r *reach) effectOf(words iter.Seq[string], writes bool) effect {
 	var found lead
 	var calls, shows, selects, status, catalog bool
+	var caused events
+	if writes {
+		caused = anyEvent
+	}
 	for word := range words {
-		switch word {
-		case "insert", "update", "delete", "replace", "load":
-			writes = true
+		switch caused |= eventsOf(word); word {
 		case "call":
 			calls = true
 		case "show":
@@ -140,8 +189,14 @@ func (r *reach) effectOf(words iter.Seq[string], writes bool) effect {
 	if selects && (catalog || shows && status) {
 		found.named.reads |= r.any.reads &^ carried
 	}
-	if writes {
+	if caused != 0 {
 		found.named = found.named.with(found.written)
+	}
+	if caused&found.amidOn != 0 {
+		found.named.sets |= keyChecksAmid
+	}
+	if caused&^inserts != 0 {
+		found.named = found.named.with(found.changed)
 	}
 	if calls {
 		found.named = found.named.with(found.called)

@@ -103,13 +103,12 @@ func (b build) hasLongFloat() bool {
 // backslashes for escapes, but the binlog has followers read it as they would the client's own text.
 func judgeRewritten(definition string, client server.Client) error {
 	dialect := dialectOf(client)
-	inUTF8 := dialect.Charset == "" && strings.HasPrefix(client.Own["character_set_connection"], "utf8")
 	switch {
 	case slices.Contains(strings.Split(strings.ToUpper(client.Own["sql_mode"]), ","), "ANSI"):
 		return errors.New("under the sql_mode ANSI, followers would get the new table without its options: " + createFirst)
 	case canonical(client.Own["sql_quote_show_create"]) != "1":
 		return errors.New("with sql_quote_show_create off, followers could misread the names in the new table: " + createFirst)
-	case !inUTF8 && strings.ContainsFunc(definition, func(r rune) bool { return r > unicode.MaxASCII }):
+	case !speaksUTF8(client) && strings.ContainsFunc(definition, func(r rune) bool { return r > unicode.MaxASCII }):
 		return errors.New("followers would read the new table's definition in the wrong character set: run SET NAMES utf8mb4, or " + createFirst)
 	case dialect.NoBackslashEscapes && strings.Contains(definition, `\`):
 		return errors.New("under NO_BACKSLASH_ESCAPES, followers would misread the escapes in the new table's definition: " + createFirst)
@@ -118,4 +117,8 @@ func judgeRewritten(definition string, client server.Client) error {
 		return errors.New("followers could lose characters of an ENUM's or a SET's values: " + createFirst)
 	}
 	return nil
+}
+
+func speaksUTF8(client server.Client) bool {
+	return dialectOf(client).Charset == "" && strings.HasPrefix(client.Own["character_set_connection"], "utf8")
 }

@@ -19,11 +19,13 @@ type Session struct {
 	hasTurn  bool
 	// standing is changed only by the session's own methods, which may therefore read it with no lock.
 	standing *standing
+	// wrote says that its transaction may have written before its present command, and writes that this command may.
+	wrote, writes bool
 	// texts sums up all that it has given to PREPARE.
 	texts preparedTexts
 	// temporary has the names of its temporary tables, and prepared the texts that PREPARE has named and that concern the screen.
 	temporary map[string]bool
-	prepared  map[string]string
+	prepared  map[string]Prepared
 	// branches are what its present command may prepare.
 	branches []binlog.XID
 }
@@ -37,7 +39,7 @@ func (s *Screen) NewSession(id uint32, follower bool) *Session {
 		}
 		s.standings[id] = st
 	})
-	return &Session{screen: s, id: id, follower: follower, standing: st, temporary: map[string]bool{}, prepared: map[string]string{}}
+	return &Session{screen: s, id: id, follower: follower, standing: st, temporary: map[string]bool{}, prepared: map[string]Prepared{}}
 }
 
 // Close is called once the client has left.
@@ -46,7 +48,7 @@ func (s *Session) Close() {
 	s.screen.locked(func() {
 		delete(s.screen.foreseen, s.id)
 		delete(s.screen.spelledOut, s.id)
-		if delete(s.screen.standings, s.id); s.standing.doubted|s.standing.vouched != 0 {
+		if delete(s.screen.standings, s.id); s.standing.doubted|s.standing.unsettled|s.standing.vouched != 0 {
 			keep(s.screen.departed, s.id, s.standing)
 		}
 	})
@@ -65,14 +67,30 @@ func (s *Session) Begin(text string, mayBeInTransaction bool) bool {
 	if mayBeInTransaction {
 		next = *s.standing
 	}
-	if next.begun = mayBeInTransaction; next != *s.standing {
+	if next != *s.standing {
 		s.screen.locked(func() { *s.standing = next })
 	}
 	reach := s.screen.atlas.current.Load()
+	s.wrote, s.writes = mayBeInTransaction && (s.wrote || s.writes), mayWrite(text, reach)
 	if reach == nil || mustBeWalked(text) || mentionsSetting(text) {
 		return true
 	}
-	return reach.any.reads|reach.any.sets != 0 && s.matters(reach.effectOf(wordsOf(text), false)) != effect{}
+	return reach.any.reads|reach.any.sets&^keyChecks != 0 && s.matters(reach.effectOf(wordsOf(text), false)) != effect{}
+}
+
+// mayWrite is false only for one plain statement that calls no stored function. The reach is nil if it is not known.
+func mayWrite(text string, reach *reach) bool {
+	var verb syntax.Token
+	for verb = range (syntax.Dialect{}).Tokens(text) {
+		break
+	}
+	switch {
+	case strings.Contains(strings.TrimRight(text, "; \r\n"), ";"):
+		return true
+	case verb.Is("set", "select", "show"):
+		return reach == nil || reach.any.modes != 0 && reach.effectOf(wordsOf(text), false).modes != 0
+	}
+	return !verb.Is("begin", "start", "xa", "savepoint", "use")
 }
 
 // mustBeWalked reports whether a text may have DDL, or another statement that the screen follows.
@@ -83,7 +101,7 @@ func mustBeWalked(text string) bool {
 		switch first := verb == (syntax.Token{}); {
 		case token.Is(";"):
 			verb = syntax.Token{}
-		case token.Kind == syntax.Unclosed, verb.Is("set") && token.IsName() && settingNamed(token.Lower()) != 0:
+		case token.Kind == syntax.Unclosed, verb.Is("set") && token.IsName() && (settingNamed(token.Lower()) != 0 || token.Is("password")):
 			return true
 		case !first:
 		case token.Is("alter", "create", "drop", "truncate", "optimize", "repair", "prepare", "execute", "call", "xa", "analyze", Unknown),
@@ -99,16 +117,18 @@ func mustBeWalked(text string) bool {
 }
 
 // Judge says why the server must not get a command. It may wait for the server.
-func (s *Session) Judge(ctx context.Context, text string) error {
+func (s *Session) Judge(ctx context.Context, command Prepared) error {
 	// Most commands need no question to the server, so the default dialect is assumed until one has shown another.
-	temporary := maps.Clone(s.temporary)
+	temporary, prepared := maps.Clone(s.temporary), maps.Clone(s.prepared)
 	w := newWalk(ctx, s, nil)
-	err := w.command(text)
+	err := w.command(command)
 	if errors.Is(err, errOtherDialect) {
-		s.temporary = temporary
-		err = newWalk(ctx, s, w.asked).command(text)
+		s.temporary, s.prepared = temporary, maps.Clone(prepared)
+		err = newWalk(ctx, s, w.asked).command(command)
 	}
 	if err != nil {
+		// The server gets none of the command, so it keeps what it had prepared.
+		s.prepared = prepared
 		s.Answered()
 	}
 	return err

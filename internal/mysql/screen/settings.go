@@ -20,8 +20,12 @@ const (
 	signs
 	// padding stands for the one that bears on a CHAR column.
 	padding
-	// carried are those of which the log has one value for each transaction. They matter only to writes.
-	carried = zone | mode | padding
+	// keyChecks stands for foreign_key_checks, which no expression reads. Amid says that a trigger or a function sets it.
+	keyChecks, keyChecksAmid settings = 1 << 13, 1 << 14
+	// searched stands for no variable, but for a table with no primary key, whose rows an applier must search for.
+	searched settings = 1 << 15
+	// carried are those that matter only to writes. Of each variable among them, the log has one value for each transaction.
+	carried = zone | mode | padding | searched
 )
 
 const zoneVariable, modeVariable, signsFlag = "time_zone", "sql_mode", "NO_UNSIGNED_SUBTRACTION"
@@ -176,7 +180,9 @@ func setBy(text string, dialect syntax.Dialect) settings {
 
 func setIn(pieces []syntax.Phrase, dialect syntax.Dialect) (set settings) {
 	for _, target := range dialect.Targets(pieces) {
-		set |= settingNamed(target.SessionVariable())
+		if set |= settingNamed(target.SessionVariable()); target.SessionVariable() == "foreign_key_checks" {
+			set |= keyChecks
+		}
 	}
 	return set
 }

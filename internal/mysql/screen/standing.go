@@ -3,6 +3,7 @@ package screen
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,14 +22,18 @@ type standing struct {
 	// vouched has those that the transaction was let read while they were in no doubt. Zone is the one that it had then.
 	vouched settings
 	zone    string
-	// modes has those of the stored programs that the transaction may have run. Begun says that it may be open as its command starts.
+	// modes has those of the stored programs that the transaction may have run.
 	modes modeSet
-	begun bool
+	// unsettled has those that a SET of its own has named since the session was as earlier has it. They are in doubt only if they have changed.
+	unsettled settings
+	earlier   *server.Client
+	// branch says that it may be an XA transaction.
+	branch bool
 }
 
 // vouch lets the transaction read some settings, unless followers might read other values.
 func (st *standing) vouch(read settings, client server.Client) error {
-	own, doubted := client.Own[zoneVariable], st.doubted
+	own, doubted := client.Own[zoneVariable], st.doubted|st.unsettled
 	if st.vouched&zone != 0 && own != st.zone {
 		doubted |= zone
 	}
@@ -37,6 +42,9 @@ func (st *standing) vouch(read settings, client server.Client) error {
 	}
 	const reads = "it may reach a generated column, an index or a check that reads "
 	switch unusual := read & unusualIn(client); {
+	case read&searched != 0 && st.branch:
+		return errors.New("an XA transaction may not write a table that has no primary key, since followers' searches there would wait for its locks: " +
+			"add a primary key")
 	case read&doubted != 0:
 		return fmt.Errorf(reads+"%s, which the same command or transaction may set: "+
 			"set that only in a command of its own before the transaction, and in no hint or stored program", (read & doubted).first().name)
@@ -95,10 +103,13 @@ func (s *Session) settingsNow(ctx context.Context) (server.Client, error) {
 }
 
 // matters leaves out what can't on this server. A follower's clients write nothing, so they compute nothing in their zones.
+// A cascade matters only if foreign_key_checks may change within its statement.
 func (s *Session) matters(e effect) effect {
 	if s.follower {
 		e.reads &^= carried
 	}
+	e.cascades = e.cascades && e.sets&keyChecksAmid != 0 && !s.follower
+	e.sets &^= keyChecks | keyChecksAmid
 	return e
 }
 
@@ -109,23 +120,37 @@ func (w *walk) judgeSettings(text string, dialect syntax.Dialect) error {
 		return err
 	}
 	next, forgets := *w.standing, mentionsSetting(text)
+	if err := w.settle(&next); err != nil {
+		return err
+	}
 	next.doubted |= hintedIn(text, dialect)
 	texts := w.texts.with(w.preparing, dialect)
 	// A dump begins by setting a zone, which raises no doubt if the session turns out to have that already.
 	var zones []string
-	wrote, branched := next.begun, false
+	wrote, branched := w.wrote, false
 	for _, statement := range w.statements {
 		verb, e := statement.At(0), w.effectOf(statement, reach, texts)
+		if e.cascades && w.cascadesAmid(statement, reach, texts) {
+			return errKeyChecks
+		}
 		if branched = branched || verb.Is("call", "execute"); len(statement) > 0 && (!verb.Is("set", "use", "unlock") || e.modes != 0) {
 			wrote = branched || !defines(statement)
+		}
+		if verb.Is("xa") && statement.At(1).Is("start", "begin", "end") {
+			next.branch = branched || !statement[1].Is("end")
 		}
 		texts.called = texts.called || verb.Is("call") && e.executes
 		next.doubted, next.modes, forgets = next.doubted|e.sets, next.modes|e.modes, forgets || e.sets != 0 || e.executes
 		for target, expression := range statement.Assignments() {
 			named := settingNamed(target.SessionVariable())
-			if forgets = forgets || named != 0; named == zone && len(expression) == 1 && expression[0].Kind == syntax.String {
+			switch forgets = forgets || named != 0; {
+			case len(w.statements) == 1 && e == effect{}:
+				if err := w.setAlone(&next, named&^unharmedBy(expression, wrote)); err != nil {
+					return err
+				}
+			case named == zone && len(expression) == 1 && expression[0].Kind == syntax.String:
 				zones = append(zones, dialect.Value(expression[0]))
-			} else {
+			default:
 				next.doubted |= named &^ unharmedBy(expression, wrote)
 			}
 		}
@@ -153,6 +178,27 @@ func (w *walk) judgeSettings(text string, dialect syntax.Dialect) error {
 	return nil
 }
 
+// setAlone notes a command that does nothing but set some settings. The log has those of a transaction's first write, so it may come before any.
+func (w *walk) setAlone(st *standing, named settings) error {
+	if st.doubted |= named &^ carried; !w.wrote || named&carried == 0 {
+		return nil
+	}
+	earlier, err := w.settingsNow(w.ctx)
+	st.unsettled, st.earlier = st.unsettled|named&carried, &earlier
+	return err
+}
+
+// settle asks the server what such a command has changed.
+func (w *walk) settle(st *standing) error {
+	if st.unsettled == 0 {
+		return nil
+	}
+	now, err := w.settingsNow(w.ctx)
+	st.doubted |= st.unsettled & settingsWhere(func(s setting) bool { return now.Own[s.name] != st.earlier.Own[s.name] })
+	st.unsettled, st.earlier = 0, nil
+	return err
+}
+
 // unharmedBy returns the settings that stay in no doubt when sql_mode is set to an expression.
 // The log has the mode of a transaction's first write, so that may be set before any.
 func unharmedBy(expression syntax.Phrase, wrote bool) (unharmed settings) {
@@ -178,6 +224,9 @@ func (w *walk) effectOf(statement syntax.Phrase, reach *reach, texts preparedTex
 	case verb.Is("prepare", "execute"):
 		e = e.with(texts.effect(reach))
 	}
+	if e.reads&searched != 0 && !w.maySearch(statement, reach) {
+		e.reads &^= searched
+	}
 	return w.matters(e)
 }
 
@@ -195,10 +244,10 @@ func (s *Screen) CheckRows(id uint32, contents binlog.Contents, timed func(func(
 	})
 	var read settings
 	for change := range contents.Changes() {
-		read |= s.atlas.readsOf(change.Table.Name)
+		read |= s.atlas.readsOf(change.Table.Name) &^ searched
 	}
 	// What was set only after the transaction had read it says nothing of the rows.
-	if read &^= st.vouched & (st.doubted | settingNamed(modeVariable)); read == 0 {
+	if read &^= st.vouched & (st.doubted | st.unsettled | settingNamed(modeVariable)); read == 0 {
 		return st.zone, nil
 	}
 	if st.client == nil {

@@ -9,6 +9,8 @@ import (
 const (
 	// Unknown stands for text that only running the command would show.
 	Unknown = "\x7f"
+	// earlierMode stands, in a value of sql_mode, for the one from before the command. After earlierValue comes a user's variable's name.
+	earlierMode, earlierValue = "\x01", "\x02"
 	// maxText is the longest statement that is followed through a variable or PREPARE.
 	maxText = 64 << 10
 )
@@ -20,6 +22,11 @@ func (w *walk) set(assignments syntax.Phrase, in scope) {
 			charset := strings.ToLower(in.dialect.Value(assignment.At(1)))
 			w.assigned["character_set_client"], w.assigned["character_set_connection"] = charset, charset
 		}
+		if assignment.At(0).Is("character", "char", "charset") {
+			charset := strings.ToLower(in.dialect.Value(assignment.From(1).Skip("set").At(0)))
+			// The connection gets that of the session's database, which is seldom another than the server's.
+			w.assigned["character_set_client"], w.assigned["character_set_connection"] = charset, "default"
+		}
 		target, expression, _ := assignment.Cut("=")
 		name := target.Skip("@@", "session", "local", ".").At(0).Lower()
 		value := w.value(expression, in, 0)
@@ -28,10 +35,33 @@ func (w *walk) set(assignments syntax.Phrase, in scope) {
 			w.values[name] = value
 		case local:
 			in.locals[name] = value
+		case name == modeVariable:
+			w.assigned[name], w.modeWithin = w.modeValue(expression, in), nil
 		default:
 			w.assigned[name] = value
 		}
 	}
+}
+
+// modeValue is value for sql_mode, which is often added to, or put back from a variable.
+func (w *walk) modeValue(expression syntax.Phrase, in scope) string {
+	if _, assigned := w.values[expression.At(0).Lower()]; len(expression) == 1 && expression[0].Kind == syntax.Variable && !assigned {
+		return earlierValue + expression[0].Text
+	}
+	own, added, _ := expression.From(1).Bracketed().Cut(",")
+	if !expression.At(0).Is("concat") || !own.At(0).Is("@@") || own.SessionVariable() != modeVariable {
+		return w.value(expression, in, 0)
+	}
+	before, assigned := w.assigned[modeVariable]
+	if !assigned {
+		before = earlierMode
+	} else if strings.HasPrefix(before, earlierValue) || strings.EqualFold(before, "default") {
+		before = Unknown
+	}
+	for _, part := range added.List() {
+		before += w.value(part, in, 0)
+	}
+	return before
 }
 
 // forgetAssigned notes that a statement other than SET may give new values to the variables that it names.
@@ -106,16 +136,25 @@ func (w *walk) prepare(name string, source syntax.Phrase, in scope) (err error) 
 	}
 	w.preparing = append(w.preparing, text)
 	if delete(w.prepared, name); len(text) <= maxText && mustBeWalked(text) {
-		keep(w.prepared, strings.Clone(name), strings.Clone(text))
+		prepared := Prepared{Text: strings.Clone(text)}
+		if w.loggedAsText(text) {
+			if prepared.Reading, err = w.reading(); err != nil {
+				return err
+			}
+		}
+		keep(w.prepared, strings.Clone(name), prepared)
 	}
 	return nil
 }
 
-func (w *walk) execute(text string, in scope) error {
+func (w *walk) execute(prepared Prepared, in scope) error {
 	if w.followed++; w.followed > maxFollowed {
 		return nil
 	}
-	if strings.HasPrefix(text, Unknown) && !w.follower {
+	if err := w.judgeReading(prepared.Reading); err != nil {
+		return err
+	}
+	if strings.HasPrefix(prepared.Text, Unknown) && !w.follower {
 		client, err := w.client()
 		if err != nil {
 			return err
@@ -124,5 +163,5 @@ func (w *walk) execute(text string, in scope) error {
 			return ownVariable(variables[0])
 		}
 	}
-	return w.text(text, in)
+	return w.text(prepared.Text, in)
 }

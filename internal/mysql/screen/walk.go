@@ -39,6 +39,8 @@ type walk struct {
 	definitions [][]syntax.Phrase
 	// preparing has the texts of its PREPAREs.
 	preparing []string
+	// modeWithin is the sql_mode of the procedure that is running, unless that has set another.
+	modeWithin *string
 }
 
 // scope is where a statement runs.
@@ -55,7 +57,11 @@ func newWalk(ctx context.Context, s *Session, asked *server.Client) *walk {
 	return &walk{Session: s, ctx: ctx, asked: asked, assigned: map[string]string{}, values: map[string]string{}, defined: map[string]procedure{}}
 }
 
-func (w *walk) command(text string) error {
+func (w *walk) command(command Prepared) error {
+	if err := w.judgeReading(command.Reading); err != nil {
+		return err
+	}
+	text := command.Text
 	var in scope
 	if w.asked != nil {
 		in.dialect = dialectOf(*w.asked)
@@ -91,7 +97,13 @@ func (w *walk) client() (server.Client, error) {
 	client := *w.asked
 	client.Own = maps.Clone(client.Own)
 	for name, value := range w.assigned {
-		if strings.EqualFold(value, "default") {
+		if variable, found := strings.CutPrefix(value, earlierValue); found {
+			var err error
+			if value, err = w.screen.forPort.UserVariable(w.ctx, w.id, variable); err != nil {
+				return client, unchecked(err)
+			}
+		}
+		if value = strings.Replace(value, earlierMode, w.asked.Own[name], 1); strings.EqualFold(value, "default") {
 			value = client.Global[name]
 		}
 		if _, exists := client.Own[name]; exists {
@@ -132,6 +144,9 @@ func (w *walk) statement(statement syntax.Phrase, in *scope) error {
 		if w.statements = append(w.statements, statement); defines(statement) {
 			w.definitions = append(w.definitions, []syntax.Phrase{statement})
 		}
+	}
+	if err := w.judgeRespelled(statement); err != nil {
+		return err
 	}
 	if changesAccounts(statement) {
 		w.takeTurn()
@@ -192,6 +207,10 @@ func (w *walk) build(b build, in scope) error {
 			keep(w.temporary, lowerName(name.Skip("to", "as")), temporary)
 		}
 		return nil
+	case b.repairsUnlogged:
+		return errors.New("a REPAIR may move rows between partitions, so followers must run it too: leave out LOCAL or NO_WRITE_TO_BINLOG")
+	case b.importsFile():
+		return errors.New("followers would not get an imported tablespace's file: load the rows with SQL")
 	}
 	client, err := w.client()
 	if err != nil {

@@ -38,7 +38,7 @@ func adminStatements(hash password.SHA2) string {
 }
 
 func guardStatements(secret string) string {
-	return fmt.Sprintf("set sql_log_bin = 0;\ncreate user if not exists %[1]s@localhost account lock;\n"+
+	return fmt.Sprintf("set sql_log_bin = 0;\ncreate user if not exists %[1]s@localhost identified by 'first-%[2]s' account lock;\n"+
 		"alter user %[1]s@localhost identified with caching_sha2_password by '%[2]s' password expire never account unlock;\n"+
 		"grant all on *.* to %[1]s@localhost with grant option;\n", GuardUser, secret)
 }
@@ -62,7 +62,9 @@ func (s *Session) UnsafeAccounts(ctx context.Context) ([]string, error) {
 // came from. So a follower is told that a statement which disables one has come from this id.
 const DisablerID = math.MaxUint32
 
-const enabledEvents = "select concat(event_schema, '.', event_name) from information_schema.events where status <> 'DISABLED'"
+func enabledEvents() string {
+	return fmt.Sprint("select concat(event_schema, '.', event_name) from information_schema.events where status <> 'DISABLED' and originator <> ", uint32(DisablerID))
+}
 
 // Alerts says what the database has that a failover would not keep, or that could break a promise.
 func (s *Session) Alerts(ctx context.Context) (alerts []string, err error) {
@@ -80,7 +82,7 @@ func (s *Session) Alerts(ctx context.Context) (alerts []string, err error) {
 	if len(programs) > 0 {
 		alerts = append(alerts, "these stored programs go round the guard with their definers' privileges, so drop them: "+Some(programs))
 	}
-	events, err := s.column(ctx, enabledEvents+" and originator <> ? order by 1", uint32(DisablerID))
+	events, err := s.column(ctx, enabledEvents()+" order by 1")
 	if len(events) > 0 {
 		alerts = append(alerts, "the event scheduler is off, so schedule these events outside the database, and drop them: "+Some(events))
 	}

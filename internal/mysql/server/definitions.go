@@ -22,6 +22,8 @@ const (
 	Padded   PartKind = "padded"
 	// Unsigned is a column whose numbers have no sign.
 	Unsigned PartKind = "unsigned"
+	// Keyless says that a table has no primary key.
+	Keyless PartKind = "keyless"
 	// Cascade is a foreign key by which a change to another table changes this one.
 	Cascade PartKind = "cascade"
 
@@ -42,6 +44,8 @@ type Part struct {
 	Text string
 	// SQLMode is that of a stored program.
 	SQLMode string
+	// Event is a trigger's, such as INSERT.
+	Event string
 }
 
 // Parts returns those of the owners with some names, in any schema, or of all for no names.
@@ -57,6 +61,9 @@ func (c *Catalog) Parts(ctx context.Context, names []string) (parts []Part, err 
 		{"'kept'", "table_schema", "table_name", "''", "coalesce(expression, concat('`', column_name, '`'))",
 			`statistics s where (expression is not null or exists (select 1 from information_schema.columns c where extra like 'VIRTUAL%'
 				and (s.table_schema, s.table_name, s.column_name) = (c.table_schema, c.table_name, c.column_name)))`},
+		{"'keyless'", "table_schema", "table_name", "''", "''", `tables t where engine = 'InnoDB' and table_schema <> 'mysql' and not exists (
+			select 1 from information_schema.columns c where (t.table_schema, t.table_name) = (c.table_schema, c.table_name)
+			having bit_or(column_key = 'PRI') or min(ordinal_position) > 1)`},
 		{"'check'", "table_schema", "table_name", "constraint_name", "''", "table_constraints where constraint_type = 'CHECK'"},
 		{"'cascade'", "constraint_schema", "table_name", "referenced_table_name", "''",
 			"referential_constraints where (delete_rule in ('CASCADE', 'SET NULL') or update_rule in ('CASCADE', 'SET NULL'))"},
@@ -65,11 +72,14 @@ func (c *Catalog) Parts(ctx context.Context, names []string) (parts []Part, err 
 		{"lower(routine_type)", "routine_schema", "routine_name", "routine_name", "routine_definition",
 			"routines where (routine_schema <> 'sys' or routine_name = 'execute_prepared_stmt')"},
 	} {
-		mode := "''"
+		mode, event := "''", "''"
+		if source.schema == "trigger_schema" {
+			event = "event_manipulation"
+		}
 		if source.schema == "trigger_schema" || source.schema == "routine_schema" {
 			mode = "sql_mode"
 		}
-		query := "select cast(" + strings.Join([]string{source.kind, source.schema, source.owner, source.name, source.text, mode}, " as binary), cast(") +
+		query := "select cast(" + strings.Join([]string{source.kind, source.schema, source.owner, source.name, source.text, mode, event}, " as binary), cast(") +
 			" as binary) from information_schema." + source.from
 		if len(names) > 0 {
 			query += " and " + source.owner + among(names, &args)
@@ -78,7 +88,7 @@ func (c *Catalog) Parts(ctx context.Context, names []string) (parts []Part, err 
 	}
 	_, rows, err := Table(ctx, c.db, strings.Join(queries, " union all "), args...)
 	for _, row := range rows {
-		parts = append(parts, Part{PartKind(row[0]), binlog.Table{Schema: row[1], Name: row[2]}, row[3], row[4], row[5]})
+		parts = append(parts, Part{PartKind(row[0]), binlog.Table{Schema: row[1], Name: row[2]}, row[3], row[4], row[5], row[6]})
 	}
 	if err != nil {
 		return nil, err

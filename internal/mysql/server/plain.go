@@ -24,7 +24,7 @@ func (s *Session) Obstacles(ctx context.Context) (obstacles []string, err error)
 				select table_schema, table_name from information_schema.statistics where index_name = 'PRIMARY')`},
 		{"these files are outside the data directory, so move them into it: ",
 			"select file_name from information_schema.files where engine = 'InnoDB' and file_name not like './%' and file_name like '%/%'"},
-		{"the event scheduler would be off, so schedule these events outside the database, and disable them: ", enabledEvents},
+		{"the event scheduler would be off, so schedule these events outside the database, and disable them: ", enabledEvents()},
 	} {
 		names, err := s.column(ctx, check[1]+" order by 1")
 		if err != nil {
@@ -61,10 +61,10 @@ func (s *Session) UnfitAccounts(ctx context.Context) ([]string, error) {
 	return slices.Compact(slices.Sorted(slices.Values(append(unsafe, limited...)))), err
 }
 
-// BeginShard gives the data a time zone, locks some accounts, makes the administrator's if there is none, and forgets the GTIDs,
-// which no log has.
+// BeginShard gives the data a time zone and a redo log, locks some accounts, makes the administrator's if there is none,
+// and forgets the GTIDs, which no log has.
 func (s *Session) BeginShard(ctx context.Context, locked []string, hash password.SHA2) error {
-	statements := []string{"set global read_only = 0", giveZone}
+	statements := []string{"set global read_only = 0", giveZone, "alter instance enable innodb redo_log"}
 	for _, account := range locked {
 		statements = append(statements, "alter user "+account+" account lock")
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
@@ -27,6 +26,7 @@ import (
 // The files of a run directory, beside the binlogs and relay logs.
 const (
 	socketFile = "socket"
+	doorFile   = "door"
 	scriptFile = "start.sql"
 	// clientFile is an option file with which the mysql program logs in as the guard.
 	clientFile = "guard.cnf"
@@ -55,6 +55,8 @@ type Process struct {
 	opts    StartOptions
 	process *os.Process
 	said    words
+	// second says that an earlier recovery of the same Start has been given up.
+	second bool
 	// ended is set once exited is closed.
 	exited chan struct{}
 	ended  error
@@ -70,6 +72,7 @@ func (p Program) Start(ctx context.Context, opts StartOptions, patience time.Dur
 		if err != nil {
 			return nil, err
 		}
+		process.second = !first
 		// A server that was killed as it moved a table to another database calls the file missing, and only then moves it back.
 		// So a file counts as missing only if a second start says so too.
 		if err = process.awaitAnswer(ctx, patience, advanced); err == nil && (!first || !process.said.onlyMissesFiles()) {
@@ -161,8 +164,9 @@ func prepareRun(opts StartOptions) error {
 	if err := errors.Join(os.RemoveAll(opts.Run), os.RemoveAll(filepath.Join(opts.Data, UUIDFile))); err != nil {
 		return err
 	}
-	secret := rand.Text()
-	client := fmt.Sprintf(clientHead+"socket=%q\n", secret, filepath.Join(opts.Run, socketFile))
+	// Adopted data may have the component validate_password, which asks for every kind of character.
+	secret := "aZ9-" + rand.Text()
+	client := fmt.Sprintf(clientHead+"socket=%q\n", secret, filepath.Join(opts.Run, doorFile))
 	return errors.Join(os.Mkdir(opts.Run, 0o700),
 		os.WriteFile(filepath.Join(opts.Run, scriptFile), []byte(guardStatements(secret)+takeZone+";\n"), 0o600),
 		os.WriteFile(filepath.Join(opts.Run, clientFile), []byte(client), 0o600))
@@ -184,7 +188,7 @@ func (p *Process) awaitAnswer(ctx context.Context, patience time.Duration, advan
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-p.exited:
-			return cmp.Or(p.Damage(), blameFiles(p.ended))
+			return cmp.Or(p.Damage(), p.said.blameLocks(blameFiles(p.ended), false))
 		case <-p.News():
 		case <-time.After(every):
 			still += every
@@ -194,7 +198,7 @@ func (p *Process) awaitAnswer(ctx context.Context, patience time.Duration, advan
 			advanced()
 		}
 	}
-	return fmt.Errorf("its start has stood still for %v", patience)
+	return p.said.blameLocks(fmt.Errorf("its start has stood still for %v", patience), true)
 }
 
 // work is a count that rises while the server reads, writes or computes. Its idle threads take far longer than any patience to add to it.
@@ -221,16 +225,17 @@ func (p *Process) Damage() error { return p.said.damaged() }
 // AwaitsRoom reports whether the server has found no room for its binlog or its relay log. It tries again only once a minute.
 func (p *Process) AwaitsRoom() bool { return p.said.awaitsRoom.Load() }
 
-// BranchesFound returns at least as many prepared XA transactions as the server's recovery has found.
-func (p *Process) BranchesFound(ctx context.Context) int {
+// BranchesFound returns at least as many prepared XA transactions as the server's recovery has found, if it has said that.
+// That is not known if an earlier recovery may have found more.
+func (p *Process) BranchesFound(ctx context.Context) (_ int, known bool) {
 	// Its words may still be on their way, or an operator may have had them suppressed.
 	const patience = time.Second
 	for began := time.Now(); ; {
 		if branches, ended := p.said.recovery(); ended {
-			return branches
+			return branches, !p.second
 		}
 		if !sched.Rest(ctx, time.Millisecond) || time.Since(began) > patience {
-			return math.MaxInt
+			return 0, false
 		}
 	}
 }

@@ -129,10 +129,9 @@ func (s *Session) Forget(ctx context.Context, gtids []binlog.GTID) error {
 }
 
 // Prepared returns the XA transactions that wait for their outcome.
-func (s *Session) Prepared(ctx context.Context) ([]binlog.XID, error) { return prepared(ctx, s.db) }
-
-func prepared(ctx context.Context, db Querier) (xids []binlog.XID, err error) {
-	_, rows, err := Table(ctx, db, "xa recover")
+// No session or applier may be ending or preparing one meanwhile. MySQL could then free that session's memory, and crash.
+func (s *Session) Prepared(ctx context.Context) (xids []binlog.XID, err error) {
+	_, rows, err := Table(ctx, s.db, "xa recover")
 	for _, row := range rows {
 		length, _ := strconv.Atoi(row[1]) // It is a number.
 		xids = append(xids, binlog.NewXID(row[3][:length], row[3][length:], row[0]))

@@ -100,14 +100,21 @@ func (s *Session) Close() { _, _ = s.db.Close(), s.run.Close() }
 
 // Dial opens a connection to the server, on which nobody has logged in.
 func (s *Session) Dial(ctx context.Context) (conn net.Conn, err error) {
+	err = s.atSocket(socketFile, func(path string) error {
+		conn, err = new(net.Dialer).DialContext(ctx, "unix", path)
+		return err
+	})
+	return conn, err
+}
+
+// atSocket calls use with a short path to a socket of the run directory, which holds only during that call.
+func (s *Session) atSocket(name string, use func(path string) error) error {
 	dir, err := s.run.SyscallConn()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	closed := dir.Control(func(fd uintptr) {
-		conn, err = new(net.Dialer).DialContext(ctx, "unix", fmt.Sprintf("/proc/self/fd/%d/%s", fd, socketFile))
-	})
-	return conn, errors.Join(closed, err)
+	closed := dir.Control(func(fd uintptr) { err = use(fmt.Sprintf("/proc/self/fd/%d/%s", fd, name)) })
+	return errors.Join(closed, err)
 }
 
 // Exec runs statements in turn, until one fails.

@@ -34,9 +34,13 @@ type words struct {
 	damage   string
 	// corrupt says that it has found more than that a file is missing.
 	corrupt bool
+	// wrongIndex says that it has missed a row in an index.
+	wrongIndex bool
 	// branches counts the prepared XA transactions that its recovery has found. Ready says that this has ended.
 	branches int
 	ready    bool
+	// upgrading says that it has begun to bring its system tables up to its version, and has not finished.
+	upgrading bool
 	// excused has the tables in which a deletion may find no row, as the server names them.
 	excused map[string]bool
 }
@@ -68,13 +72,18 @@ func (w *words) hear(line string) {
 	if w.ready = w.ready || code == readyCode; code == branchesCode {
 		_, _ = fmt.Sscanf(text, "Found %d", &w.branches) // Other words count as none.
 	}
+	if code == upgradeCode {
+		w.upgrading = strings.HasSuffix(text, "started.")
+	}
 	passedOver := level == "[Warning]" && strings.Contains(text, "Could not execute ") && strings.Contains(text, "Error_code: 1032;")
 	_, table, _ := strings.Cut(text, "Delete_rows event on table ")
 	if table, _, _ = strings.Cut(table, "; "); passedOver && w.excused[table] {
 		w.mu.Unlock()
 		return
 	}
-	blamesFiles := passedOver || slices.Contains(strings.Fields(damageCodes), code)
+	// A wrong index alone may be on every replica. One that has brought the server down comes back with it, perhaps beside wrong rows.
+	w.wrongIndex = w.wrongIndex || strings.HasPrefix(text, "Record in index ") && strings.Contains(text, " was not found on ")
+	blamesFiles := passedOver || w.wrongIndex && code == assertionCode || slices.Contains(strings.Fields(damageCodes), code)
 	if level == "[ERROR]" && len(w.failures) < maxFailures {
 		w.failures = append(w.failures, WithoutValues(text))
 	}
@@ -109,10 +118,11 @@ const (
 	expectedCodes = "MY-011069 MY-011070 MY-015015 MY-015590 MY-010075 MY-013576 MY-013577 MY-013595 MY-010069 MY-010284 " +
 		"MY-011810 MY-010235 MY-010897 MY-014002"
 	// damageCodes are those of a missing tablespace, of a page or a header that fails its check, and of a page that is newer than the redo log.
-	damageCodes = missingCode + " MY-011906 MY-011971"
-	missingCode = "MY-012351"
+	damageCodes   = missingCode + " MY-011906 MY-011971"
+	missingCode   = "MY-012351"
+	assertionCode = "MY-013183"
 
-	branchesCode, readyCode = "MY-010225", "MY-010931"
+	branchesCode, readyCode, upgradeCode = "MY-010225", "MY-010931", "MY-013381"
 )
 
 // refusedValue finds a setting's value in the server's refusal of it. The groups are what stays.
@@ -142,6 +152,17 @@ func blameFiles(failure error) error {
 	words := strings.ToLower(failure.Error())
 	if regexp.MustCompile(files).MatchString(words) && !regexp.MustCompile(others).MatchString(words) {
 		return fmt.Errorf("%w: %w", ErrDamaged, failure)
+	}
+	return failure
+}
+
+// blameLocks marks as damage the failure of a start whose upgrade has waited for a lock. A transaction that was prepared on the IdleTable
+// gets its lock back at each start, and nothing can end it before the upgrade has. So only a copy brings the replica back.
+func (w *words) blameLocks(failure error, stoodStill bool) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.upgrading && (stoodStill || strings.Contains(failure.Error(), "Lock wait timeout")) {
+		return fmt.Errorf("%w: their upgrade waits for a transaction that was left prepared: %w", ErrDamaged, failure)
 	}
 	return failure
 }

@@ -32,3 +32,17 @@ func TestAServerThatSleepsOnAFullDiskIsHeard(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUpgradeThatWaitsForALockNeedsACopy(t *testing.T) {
+	const upgrade = "2027-01-09T12:00:00Z 4 [System] [MY-013381] [Server] Server upgrade from '80402' to '90600' "
+	var w words
+	damaged := func(failure string, stoodStill bool) bool {
+		return errors.Is(w.blameLocks(errors.New(failure), stoodStill), ErrDamaged)
+	}
+	if w.hear(upgrade + "started."); !damaged("", true) || !damaged("1205 Lock wait timeout exceeded", false) || damaged("signal: killed", false) {
+		t.Error("a failure amid the upgrade is misjudged")
+	}
+	if w.hear(upgrade + "completed."); damaged("", true) {
+		t.Error("a later failure counts as damage")
+	}
+}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 
 	"cellmend/internal/mysql/binlog"
@@ -43,32 +42,25 @@ func IdleWrite() (do, undo string) {
 		fmt.Sprintf("delete from %s where time_zone_id = 0 and transition_time = %d", IdleTable(), key)
 }
 
-// LogBranches replaces each of some XA transactions that is prepared and is not logged, and so has changed nothing,
-// with one that the binlog has and that comes to the same.
-func (w *Writer) LogBranches(ctx context.Context, xids []binlog.XID, logged func(binlog.XID) bool) error {
-	if len(xids) == 0 {
-		return nil
-	}
+// LogBranch replaces an XA transaction that is prepared and is not logged, and so has changed nothing, with one that the binlog has and
+// that comes to the same. It reports whether it found one. It learns that by trying, since Prepared is not safe beside clients.
+//
+// ifUnlogged must call rollBack only if the binlog does not have the XID prepared, and must keep it so until that returns.
+func (w *Writer) LogBranch(ctx context.Context, xid binlog.XID, ifUnlogged func(rollBack func())) (found bool, _ error) {
+	const unknownXID = 1397
 	conn, err := w.db.Conn(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer conn.Close()
-	waiting, err := prepared(ctx, conn)
-	for _, xid := range waiting {
-		if err == nil && slices.Contains(xids, xid) && !logged(xid) {
-			err = replaceBranch(ctx, conn, xid)
-		}
-	}
-	return err
-}
-
-func replaceBranch(ctx context.Context, conn *sql.Conn, xid binlog.XID) error {
-	if _, err := conn.ExecContext(ctx, "xa rollback "+string(xid)); err != nil {
-		if waiting, unasked := prepared(ctx, conn); unasked == nil && !slices.Contains(waiting, xid) {
-			return nil // Another session has ended it meanwhile.
-		}
-		return err
+	ifUnlogged(func() {
+		_, err = conn.ExecContext(ctx, "xa rollback "+string(xid))
+		found = Refusal(err) != unknownXID
+	})
+	if !found {
+		return false, nil
+	} else if err != nil {
+		return true, err
 	}
 	do, undo := IdleWrite()
 	for _, statement := range []string{
@@ -76,8 +68,15 @@ func replaceBranch(ctx context.Context, conn *sql.Conn, xid binlog.XID) error {
 	} {
 		if _, err := conn.ExecContext(ctx, statement); err != nil {
 			// The connection may be amid the transaction.
-			return errors.Join(err, conn.Raw(func(any) error { return driver.ErrBadConn }))
+			return true, errors.Join(err, conn.Raw(func(any) error { return driver.ErrBadConn }))
 		}
 	}
-	return nil
+	return true, nil
+}
+
+// KeepsBranches reports whether the session with some id keeps an XA transaction that it has prepared. No other can then end that.
+func (w *Writer) KeepsBranches(ctx context.Context, id uint32) (keeps bool, err error) {
+	err = w.db.QueryRowContext(ctx, `select variable_value = 'OFF' from performance_schema.variables_by_thread force index (primary)
+		where thread_id = ps_thread_id(?) and variable_name = 'xa_detach_on_prepare'`, id).Scan(&keeps)
+	return keeps, err
 }

@@ -73,6 +73,20 @@ func (d Dialect) Decode(text string) string {
 // Tokens yields those of a text in UTF-8. It passes over comments, but for those that the server runs.
 func (d Dialect) Tokens(text string) iter.Seq[Token] {
 	return func(yield func(Token) bool) {
+		for token := range d.Spans(text) {
+			if !yield(token) {
+				return
+			}
+		}
+	}
+}
+
+// Span is where a text has a token.
+type Span struct{ Start, End int }
+
+// Spans is Tokens, with the place of each but a Hint.
+func (d Dialect) Spans(text string) iter.Seq2[Token, Span] {
+	return func(yield func(Token, Span) bool) {
 		for rest, running := text, false; rest != ""; {
 			switch {
 			case rest[0] <= ' ':
@@ -83,7 +97,7 @@ func (d Dialect) Tokens(text string) iter.Seq[Token] {
 				rest, running = strings.TrimLeft(rest[3:], "0123456789"), true
 			case d.Hints && strings.HasPrefix(rest, "/*+"):
 				var hint string
-				if hint, rest, _ = strings.Cut(rest[3:], "*/"); !yield(Token{Hint, hint}) {
+				if hint, rest, _ = strings.Cut(rest[3:], "*/"); !yield(Token{Hint, hint}, Span{}) {
 					return
 				}
 			case strings.HasPrefix(rest, "/*"):
@@ -92,7 +106,8 @@ func (d Dialect) Tokens(text string) iter.Seq[Token] {
 				rest, running = rest[2:], false
 			default:
 				token, length := d.first(rest)
-				if rest = rest[length:]; !yield(token) {
+				start := len(text) - len(rest)
+				if rest = rest[length:]; !yield(token, Span{start, start + length}) {
 					return
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 
 	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/shard"
@@ -115,6 +116,22 @@ func (h History) Reach(set binlog.Set) (index uint64, known bool) {
 		}
 	}
 	return index, found == len(set)
+}
+
+// GTIDs returns those of all its transactions, as a server prints a set.
+func (h History) GTIDs() string {
+	last := map[binlog.UUID]uint64{}
+	for i, first := range h.Firsts {
+		if h.count(i) > 0 {
+			last[first.Source] = first.Number + h.count(i) - 1
+		}
+	}
+	var parts []string
+	for source, number := range last {
+		parts = append(parts, strings.TrimSuffix(fmt.Sprintf("%s:1-%d", source, number), "-1"))
+	}
+	slices.Sort(parts)
+	return strings.Join(parts, ",\n")
 }
 
 // Missing yields the indexes of the transactions that a set lacks.

@@ -352,19 +352,38 @@ func (l *Log) Trim(index, keepBytes uint64) error {
 	return nil
 }
 
+// Trimmable returns the index after which the log would begin after a Trim.
+func (l *Log) Trimmable(index, keepBytes uint64) uint64 {
+	l.shape.Lock()
+	defer l.shape.Unlock()
+	if spare := l.spare(index, int64(keepBytes)); spare > 0 {
+		return l.segments[spare].after
+	}
+	return l.State().Start
+}
+
+// spare counts the segments that a Trim would delete. The caller holds shape.
+func (l *Log) spare(index uint64, keepBytes int64) (count int) {
+	var total int64
+	for _, s := range l.segments {
+		total += s.bytes
+	}
+	for ; count+1 < len(l.segments) && l.segments[count+1].after <= index && total-l.segments[count].bytes >= keepBytes; count++ {
+		total -= l.segments[count].bytes
+	}
+	return count
+}
+
 func (l *Log) forget(index uint64, keepBytes int64) (forgotten []*segment) {
 	l.shape.Lock()
 	defer l.shape.Unlock()
-	var total int64
-	for i, s := range l.segments {
-		if total += s.bytes; i < len(l.segments)-2 {
-			s.unload()
-		}
+	for _, s := range l.segments[:max(0, len(l.segments)-2)] {
+		s.unload()
 	}
-	for len(l.segments) > 1 && l.segments[1].after <= index && total-l.segments[0].bytes >= keepBytes {
+	for range l.spare(index, keepBytes) {
 		oldest := l.segments[0]
 		oldest.unload()
-		total, forgotten = total-oldest.bytes, append(forgotten, oldest)
+		forgotten = append(forgotten, oldest)
 		l.locked(func() { l.segments, l.state.Start = l.segments[1:], l.segments[1].after })
 	}
 	return forgotten

@@ -3,6 +3,7 @@ package access
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -18,6 +19,9 @@ const maxName = 63
 // md5Query takes the role's name in hex, so that no client's text becomes SQL.
 const md5Query = server.Briefly + `select exists (select from pg_authid
 	where rolname = convert_from('\x%x', current_setting('server_encoding'))::name and rolpassword like 'md5%%')`
+
+// superuserQuery does the same.
+const superuserQuery = server.Briefly + `select 1 from pg_authid where textsend(rolname) = '\x%x' and rolsuper`
 
 // LoginNames returns a client's names as the server takes them.
 func LoginNames(client front.Client) (user, database string) {
@@ -69,6 +73,9 @@ func (k *Keeper) applyRules(ctx context.Context, client front.Client, c hba.Clie
 		}
 	}
 	sets, err := k.refresh(context.WithoutCancel(ctx), false) // a query that is cut short closes the shared session
+	if sets == nil && serving && server.Blocked(err) {
+		sets, err = k.rulesForRescue(ctx, c, err)
+	}
 	if sets == nil {
 		return false, err
 	}
@@ -91,6 +98,27 @@ func (k *Keeper) applyRules(ctx context.Context, client front.Client, c hba.Clie
 		return false, cmp.Or(failed, fmt.Errorf("%w: %w", front.ErrForbidden, refusal))
 	}
 	return passwordless, failed
+}
+
+// rulesForRescue is for a new primary that a lock keeps from reading its shard's rules. A prepared transaction's lock lasts until
+// somebody logs in to end it. So a superuser on this very machine is judged by the rules that are known, and all others are refused.
+func (k *Keeper) rulesForRescue(ctx context.Context, c hba.Client, blocked error) ([]hba.Rules, error) {
+	blocked = fmt.Errorf("a lock on pg_shdescription hides the shard's access rules, so only a superuser at a loopback address can log in: %w", blocked)
+	if !c.IP.IsLoopback() {
+		return nil, blocked
+	}
+	if row, _ := k.AskForLogin(ctx, fmt.Sprintf(superuserQuery, c.User)); row == nil { // after a failure it is not known to be one
+		return nil, blocked
+	}
+	defer k.Hold()()
+	process := k.replica.Snapshot().Process
+	if process == nil {
+		return nil, blocked
+	}
+	if _, _, err := k.parse(context.WithoutCancel(ctx), process); err != nil || k.own.rules == nil {
+		return nil, errors.Join(blocked, err)
+	}
+	return append([]hba.Rules{k.own.rules}, k.shard.rules.All()...), nil
 }
 
 // checkPassword refuses a role whose password is stored as MD5, which the server would only call wrong.

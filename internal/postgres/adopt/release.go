@@ -23,6 +23,9 @@ type Release struct {
 	// Replica is its name, and Record the newest that it knows of its shard, if any.
 	Replica string
 	Record  *api.Record
+	// Reached is how far its witness says that its log had got, and LostData that its guard has found that to have gone back.
+	Reached  shard.Position
+	LostData bool
 	// Open reads the replica's log. It gives fs.ErrNotExist if there is none.
 	Open func(*server.Home) (Stopped, error)
 	// PatroniConfig is a file for patronictl, which data that came from Patroni needs.
@@ -44,6 +47,8 @@ type Stopped struct {
 	Damage func(context.Context) (string, error)
 	// Position is that of the log's last record.
 	Position shard.Position
+	// Written is the same with the records that only a primary's server has, as after a loss of power.
+	Written func(context.Context) (shard.Position, error)
 	// Term is the last that the data has been part of, or 0 if it has had none since it was made or adopted.
 	Term   uint64
 	Secret server.Secret
@@ -203,6 +208,23 @@ func (r *Release) releaseAbandoned(ctx context.Context, stopped Stopped, release
 	return r.moveOut(Current)
 }
 
+// checkNotGoneBack refuses a primary whose disk has gone back in time, since its own files then agree with each other.
+// A promotion compares it with the other members instead.
+func (r *Release) checkNotGoneBack(ctx context.Context, stopped Stopped) (err error) {
+	if !stopped.Log.Led || r.Promotion != nil || r.Abandoned || stopped.Log.Files == nil {
+		return nil
+	}
+	end := stopped.Position
+	if end.Before(r.Reached) {
+		end, err = stopped.Written(ctx)
+	}
+	if err == nil && (r.LostData || end.Before(r.Reached)) {
+		return fmt.Errorf("its log ends at %s, and may have lost acknowledged writes: "+
+			"start the replicas and end the hold, so that the shard repairs itself, or use --promote", end)
+	}
+	return err
+}
+
 // check has every refusal of data that has a log.
 func (r *Release) check(ctx context.Context, stopped Stopped, damage string) error {
 	log := stopped.Log
@@ -218,6 +240,9 @@ func (r *Release) check(ctx context.Context, stopped Stopped, damage string) err
 	if damage != "" && !r.Abandoned && !r.Promotion.leavesOnly(r.Record, r.Replica) {
 		return fmt.Errorf("%s. Release a sound replica instead, and copy that with pg_basebackup. To promote one, give it --against %s=%s. "+
 			"If none is left, use --promote here, with every other member as %[3]s", damage, r.Replica, lostMember)
+	}
+	if err := r.checkNotGoneBack(ctx, stopped); err != nil {
+		return err
 	}
 	if r.Promotion != nil {
 		if err := r.Promotion.check(r.Record, r.Replica, stopped.Position); err != nil {

@@ -53,8 +53,10 @@ type Archive struct {
 
 	replica Replica
 	home    *server.Home
-	session *server.Session
-	log     *slog.Logger
+	// checkSeen is the home's CheckSeen.
+	checkSeen func(folder string) error
+	session   *server.Session
+	log       *slog.Logger
 	// folderTurn is held for each use of the archive's folder, so that one which hangs ties up one goroutine at most.
 	folderTurn chan struct{}
 
@@ -87,7 +89,7 @@ type term struct {
 func New(replica Replica, home *server.Home, data string, session *server.Session, log *slog.Logger) *Archive {
 	return &Archive{
 		Queue: Queue{home, data}, Aside: &Aside{home: home},
-		replica: replica, home: home, session: session, log: log, folderTurn: make(chan struct{}, 1),
+		replica: replica, home: home, checkSeen: home.CheckSeen, session: session, log: log, folderTurn: make(chan struct{}, 1),
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cellmend/internal/archivecmd"
+	"cellmend/internal/backupplan"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -62,12 +63,28 @@ func (a *Archive) checkFolder(ctx context.Context, folder string, declared bool)
 			"replicas share there. If this is that folder, or the archive is to move here, create that file", folder, filepath.Base(marker))
 	})
 	if err == nil && leads {
-		err = a.inFolder(ctx, func() error { return a.home.CheckSeen(folder) })
+		err = a.inFolder(ctx, func() error { return a.checkSeen(folder) })
 	}
 	if err == nil && leads {
 		a.noteFolder(folder)
 	}
 	return err
+}
+
+// checkRepositorySeen refuses a primary's archiving into a declared repository, if its server has another folder at that path.
+func (a *Archive) checkRepositorySeen(ctx context.Context, method archivecmd.Method, declared []string) error {
+	plan, _ := backupplan.In(declared) // the backups report a plan that can't be read
+	if plan == nil || !plan.InFolder() || !a.replica.Log().Leading || archivecmd.Of(archivecmd.ByName(declared)) != method {
+		return nil
+	}
+	return a.inFolder(ctx, func() error {
+		// The shard's own folder is missing before its first backup, and on an empty volume that has been mounted over it.
+		for folder := plan.Repository["path"]; ; folder = filepath.Dir(folder) {
+			if _, err := os.Stat(folder); !errors.Is(err, fs.ErrNotExist) {
+				return a.checkSeen(folder)
+			}
+		}
+	})
 }
 
 // walgFolder returns the folder into which a call of WAL-G would archive from this machine, if it has one.

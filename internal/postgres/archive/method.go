@@ -57,6 +57,9 @@ func (a *Archive) review(ctx context.Context, method archivecmd.Method) error {
 	if err == nil && folder != "" {
 		err = a.checkFolder(ctx, folder, archivecmd.Of(archivecmd.ByName(declared)) == method)
 	}
+	if err == nil {
+		err = a.checkRepositorySeen(ctx, method, declared)
+	}
 	if !errors.Is(err, errFolderSilent) {
 		a.locked(func() { a.method, a.refusal = method, err })
 	}

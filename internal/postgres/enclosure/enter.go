@@ -68,7 +68,8 @@ func locate(paths []string) (places []place, _ error) {
 func (w Walls) build() error {
 	hidden, err := locate(w.Hidden)
 	shown, unlocated := locate(w.Shown)
-	err = errors.Join(err, unlocated)
+	copied, uncopied := locate(w.Copied)
+	err = errors.Join(err, unlocated, uncopied)
 	each := func(places []place, step func(place) error) {
 		for _, p := range places {
 			if failure := step(p); failure != nil {
@@ -76,6 +77,7 @@ func (w Walls) build() error {
 			}
 		}
 	}
+	each(copied, place.replaceWithCopy)
 	each(hidden, place.cover)
 	each(shown, place.uncover)
 	each(hidden, place.seal)
@@ -87,6 +89,33 @@ func (p place) cover() error {
 		return unix.Mount("cellmend", p.byDescriptor(), "tmpfs", 0, "mode=700")
 	}
 	return unix.Mount(os.DevNull, p.byDescriptor(), "", unix.MS_BIND, "")
+}
+
+// replaceWithCopy covers a whole directory, since an update's rename would take a mount off a single file.
+// What can't be read as a file stays as it is.
+func (p place) replaceWithCopy() error {
+	entries, unlisted := os.ReadDir(p.path)
+	if errors.Is(unlisted, os.ErrPermission) {
+		return nil
+	}
+	err := errors.Join(unlisted, p.cover())
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		original, path := p.byDescriptor()+"/"+entry.Name(), filepath.Join(p.path, entry.Name())
+		if text, unread := os.ReadFile(original); unread == nil {
+			err = errors.Join(err, os.WriteFile(path, text, 0o600))
+			continue
+		}
+		kept, unlocated := locate([]string{original})
+		err = errors.Join(err, unlocated)
+		for _, other := range kept {
+			other.path = path
+			err = errors.Join(err, other.uncover())
+		}
+	}
+	return errors.Join(err, p.seal())
 }
 
 // uncover puts a place back at its path, if a cover has hidden it.

@@ -17,6 +17,8 @@ type Walls struct {
 	Hidden []string
 	// Shown are files and directories that stay as they are, though they may be within hidden ones.
 	Shown []string
+	// Copied directories have copies of their files, which the program's user owns. Root's own would seem to be nobody's.
+	Copied []string
 }
 
 // Home is the directory that a command has as its descriptor 3. It is always shown.

@@ -32,6 +32,8 @@ const (
 	holdAside, releaseAside = 'h', 'r'
 	// libraryAside asks the port for a library in the session's backend that keeps it from moving. The answer names one, or none.
 	libraryAside = 'l'
+	// codeAside comes before that answer if functions or views have changed since the session's login, and lists those commits.
+	codeAside = 'c'
 )
 
 func aside(subject byte, body ...byte) []byte {

@@ -11,6 +11,7 @@ import (
 
 	"cellmend/internal/arrival"
 	"cellmend/internal/postgres/door"
+	"cellmend/internal/postgres/sessionstate"
 	"cellmend/internal/quiesce"
 	"cellmend/internal/transport/lobby"
 	"cellmend/internal/transport/proxy"
@@ -83,6 +84,8 @@ type Front struct {
 	WatchLogins LoginWatcher
 	// Usher may be set before Serve, with the Log of Moves. Without it, a planned move waits for no session.
 	Usher Usher
+	// Code must be told of a primary's changes of functions and views.
+	Code  sessionstate.CodeLog
 	Moves quiesce.Quiescer
 	// Door may be set before Serve. Without it, the server gets every request at once.
 	Door *door.Door

@@ -115,6 +115,8 @@ func (h *holder) dismiss() {
 type heldSession struct {
 	*portSession
 	who Client
+	// codeChanges is the Count of the port's Code before the login.
+	codeChanges uint64
 	// running says that the pump is.
 	running bool
 	// began is when the open transaction or the login did, or zero. ends is the count of transactions that had ended by then.
@@ -145,7 +147,7 @@ func (s *portSession) awaitMove(client Client) (proxy.Policy, error) {
 	if s.front.Usher == nil || ofAHost || s.answers.backup || s.replicates {
 		return s, nil
 	}
-	held := &heldSession{portSession: s, who: client}
+	held := &heldSession{portSession: s, who: client, codeChanges: s.front.Code.Count()}
 	ctx := s.pump.Context()
 	context.AfterFunc(ctx, s.front.holder.add(held))
 	for {
@@ -209,6 +211,11 @@ func (s *heldSession) Request(request []byte) error {
 
 // nameLibrary answers a libraryAside. A session that gets no answer does not move.
 func (s *heldSession) nameLibrary() error {
+	if changes := s.front.Code.Since(s.codeChanges); changes != nil {
+		if err := s.pump.ToClient(aside(codeAside, changes...)); err != nil {
+			return err
+		}
+	}
 	if mapped, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", s.state.Backend())); err == nil && len(mapped) > 0 {
 		return s.pump.ToClient(aside(libraryAside, []byte(sessionstate.KeepingLibrary(mapped))...))
 	}

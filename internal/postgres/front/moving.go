@@ -216,6 +216,8 @@ func (s *movingSession) takeAside(body []byte) {
 		if s.library = nil; len(body) > 1 {
 			s.library = fmt.Errorf("it has loaded %s, which may keep something of its own", body[1:])
 		}
+	case body[0] == codeAside && s.survey != nil:
+		s.survey.TakeCodeChanges(body[1:])
 	case body[0] == releaseAside:
 		s.hold = nil
 	}

@@ -67,10 +67,10 @@ func (s *session) run(ctx context.Context) {
 	defer running.Wait()
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	linked, requestsStopped := make(chan struct{}), make(chan struct{})
+	early, linked, requestsStopped := make(chan []byte), make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(requestsStopped)
-		if err := s.carryRequests(ctx, linked); !errors.Is(err, os.ErrDeadlineExceeded) {
+		if err := s.carryRequests(ctx, early, linked); !errors.Is(err, os.ErrDeadlineExceeded) {
 			end()
 		}
 	}()
@@ -78,16 +78,6 @@ func (s *session) run(ctx context.Context) {
 		_ = s.socket.SetReadDeadline(time.Now()) // if it is closed, the read says so
 		<-requestsStopped
 	}
-	at, err := s.connect(ctx)
-	if s.placed(s.to.shard); err != nil {
-		if ctx.Err() == nil {
-			s.refuse(err)
-		}
-		end()
-		stopRequests()
-		return
-	}
-	close(linked)
 	defer func() {
 		if s.link != nil {
 			s.link.close()
@@ -104,7 +94,20 @@ func (s *session) run(ctx context.Context) {
 		})
 		return superseded
 	}
-	superseded := s.watch(at)
+	var superseded context.Context
+	at, err := s.connect(ctx)
+	if s.placed(s.to.shard); err == nil {
+		superseded, err = s.open(ctx, at, early)
+	}
+	if err != nil {
+		if ctx.Err() == nil {
+			s.refuse(err)
+		}
+		end()
+		stopRequests()
+		return
+	}
+	close(linked)
 	keep := context.AfterFunc(superseded, func() {
 		_ = s.link.conn.SetDeadline(time.Now())
 		_ = s.socket.SetWriteDeadline(time.Now().Add(farewellTimeout))
@@ -170,13 +173,15 @@ func (s *session) noteRefusal(err error) []byte {
 }
 
 // carryRequests serves a client until it has logged in, and returns the error of its last read.
-// It reads before there is a link too, so that one who gives up waiting frees its place.
-func (s *session) carryRequests(ctx context.Context, linked <-chan struct{}) error {
+// It reads before there is a link too, so that one who gives up waiting frees its place. Until linked is closed, it passes what it reads to early.
+func (s *session) carryRequests(ctx context.Context, early chan<- []byte, linked <-chan struct{}) error {
 	buffer := make([]byte, bufferSize)
 	for {
 		n, err := s.greeting.Read(buffer)
 		if n > 0 {
 			select {
+			case early <- bytes.Clone(buffer[:n]):
+				continue
 			case <-linked:
 			case <-ctx.Done():
 				return nil
@@ -215,8 +220,13 @@ func (s *session) follow(ctx context.Context, at *client.Location, replica *api.
 func (s *session) carryLogin() (ready []byte, _ error) {
 	log := s.log.With("replica", s.link.member.GetId())
 	out := bufio.NewWriter(s.greeting.Conn)
-	for {
+	for refused := false; ; {
 		kind, size, err := s.link.peek()
+		// After a refusal libpq tries its next host, and after a bare hang-up it does not.
+		if err != nil && !refused && out.Flush() == nil {
+			_, _ = s.greeting.Conn.Write(errLoginCut.encode()) // the session ends either way
+		}
+		refused = kind == 'E'
 		if err == nil && kind == 'Z' {
 			ready = make([]byte, headBytes+1)
 			_, err = io.ReadFull(s.link.in, ready)

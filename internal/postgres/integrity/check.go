@@ -104,7 +104,7 @@ func (k *Check) Close() {
 	if k.changes != nil {
 		k.changes.Close()
 	}
-	k.checker.locked(func() { k.checker.findings.Alerts, k.checker.putOff, k.checker.scrubber = nil, nil, nil })
+	k.checker.locked(func() { k.checker.findings.Alerts, k.checker.scrubber = nil, nil })
 }
 
 // awaitLook waits until a look is due. It returns the count of requests for a thorough one, and whether any is unanswered.

@@ -62,6 +62,9 @@ type Snapshot struct {
 // judgeable reports whether the log and the catalog account for all that the server has done to its files.
 func (s Snapshot) judgeable() bool { return s.Sound && s.CaughtUp }
 
+// measurable reports whether the log does, though no catalog may be open.
+func (s Snapshot) measurable() bool { return s.Sound && (s.CaughtUp || s.Closed) }
+
 // Replica is what a Checker needs of its engine.
 type Replica interface {
 	Snapshot() Snapshot
@@ -106,14 +109,18 @@ type Checker struct {
 	amending sync.Mutex
 	unstored bool
 
+	// stamping is held too for each change of a running server's extents or recent changes, and never across I/O. So CheckImages needs no other lock.
+	stamping sync.Mutex
+
 	// mu guards the rest, and is never held across I/O.
 	mu       sync.Mutex
 	findings Findings
 	// accepted says that an operator wants the next promotion to go ahead all the same.
 	accepted bool
-	// waived says that the latest did so. putOff is set once a promotion of the running server has not measured every file.
+	// waived says that the latest did so.
 	waived bool
-	putOff *extents
+	// unasked says that the latest promotion could not ask its standby, and so has judged the files only up to their checkpoint.
+	unasked bool
 	// asked counts the requests for a thorough look at the files, and answered those that have had one.
 	asked, answered uint64
 	// rounds are those of the latest Check to run, or nil.

@@ -10,57 +10,69 @@ import (
 	"cellmend/internal/postgres/wal"
 )
 
-// A promotion must not take longer for each database. So on a server with many files it waits only for those that are shared, or
-// are known to have changed. Each database's own are then measured before anybody may enter it.
+// A promotion must not take longer for each database. So on a server with many files it asks no catalog without cause, and leaves
+// out most small databases. Each of those is then checked before anybody may enter it.
 
 // manyFiles is about those of six empty databases, which are measured in 10 ms.
 const manyFiles = 1000
 
-// beforeEntrance is how long a database's pages may be read while logins wait. A primary that keeps them waiting much longer is failed over.
-const beforeEntrance = 500 * time.Millisecond
+// entrancePages, which are 64 MiB, is the most that may be read while logins wait. A primary that keeps them waiting long is failed over.
+const entrancePages = 8192
 
-// promotionFiles is how many files' pages a promotion reads itself. They are about those of 35 empty databases.
+// promotionFiles is how many files of small databases a promotion reads itself. They are about those of 35 empty ones.
 const promotionFiles = 10_000
 
-// filesForPromotion lists the shared files, and those of as many databases as fit. It leaves the rest to VerifyDatabase.
-func (s *scrubber) filesForPromotion() []wal.File {
-	files, left := s.files.ListOf(0), s.files.Databases()
-	for ; len(left) > 0; left = left[1:] {
-		own := s.files.ListOf(left[0])
-		if len(files)+len(own) > promotionFiles {
-			break
+// readForPromotion reads the shared files, those of every large database, and those of as many small ones as fit.
+// It leaves the rest to VerifyDatabase.
+func (s *scrubber) readForPromotion(ctx context.Context, others time.Duration) error {
+	files, pages, putOff := s.files.ListOf(0), s.pagesByDatabase(), map[uint32]bool{}
+	for _, database := range s.files.Databases() {
+		if putOff[database] = len(files) > promotionFiles && pages[database] <= entrancePages; !putOff[database] {
+			files = append(files, s.files.ListOf(database)...)
 		}
-		files = append(files, own...)
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.putOff = left
-	return files
+	s.putOff = putOff
+	s.mu.Unlock()
+	return s.readWhole(ctx, files, func(database uint32) bool { return !putOff[database] }, others)
+}
+
+// pagesByDatabase goes by the log, which is quicker than a look at each file. It may count a page twice.
+func (s *scrubber) pagesByDatabase() map[uint32]uint64 {
+	pages := map[uint32]uint64{}
+	s.extents.mu.Lock()
+	for file, extent := range s.extents.least {
+		pages[file.Owner()] += uint64(extent.Pages)
+	}
+	s.extents.mu.Unlock()
+	s.recent.mu.RLock()
+	defer s.recent.mu.RUnlock()
+	for file := range s.recent.changes.Files() {
+		pages[file.Owner()] += uint64(s.recent.changes.Stamps(file).Reach(func(wal.Stamp) bool { return true }))
+	}
+	return pages
 }
 
 func (s *scrubber) hasPutOff(database uint32) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Contains(s.putOff, database)
+	return s.putOff[database]
 }
 
-// putsOff reports whether a promotion is under way that leaves the databases to VerifyDatabase. There may be no extents.
+// putsOff reports whether a promotion is under way that must not wait for a look at every database. There may be no extents.
 func (x *extents) putsOff() bool {
 	if x == nil || !x.many.Load() {
 		return false
 	}
-	if now := x.c.opts.Replica.Snapshot(); !now.Leading || now.Promoted {
-		return false
-	}
-	x.c.locked(func() { x.c.putOff = x })
-	return true
+	now := x.c.opts.Replica.Snapshot()
+	return now.Leading && !now.Promoted
 }
 
 // filesOf needs mu.
-func (x *extents) filesOf(database uint32) iter.Seq[wal.File] {
+func (x *extents) filesOf(chosen func(database uint32) bool) iter.Seq[wal.File] {
 	return func(yield func(wal.File) bool) {
 		for file := range x.least {
-			if file.Database == database && !yield(file) {
+			if chosen(file.Owner()) && !yield(file) {
 				return
 			}
 		}
@@ -76,7 +88,7 @@ func (x *extents) politely(cutShort func()) iter.Seq[wal.File] {
 			promoting := x.putsOff()
 			if x.mu.Lock(); promoting {
 				cutShort()
-				files = slices.AppendSeq(slices.Collect(x.filesOf(0)), maps.Keys(x.doubted))
+				files = slices.AppendSeq(slices.Collect(x.filesOf(only(0))), maps.Keys(x.doubted))
 			}
 			if slices.ContainsFunc(files, func(file wal.File) bool { return !yield(file) }) || promoting {
 				return
@@ -87,21 +99,17 @@ func (x *extents) politely(cutShort func()) iter.Seq[wal.File] {
 
 // VerifyDatabase does for one database of a promoted server what VerifyForPromotion has put off, if anything.
 func (c *Checker) VerifyDatabase(ctx context.Context, database uint32) error {
-	var x *extents
+	if err := c.opts.Replica.Await(ctx, func(Snapshot) bool { return !c.Owed() }); err != nil {
+		return err
+	}
 	var excused bool
-	c.locked(func() { x, excused = c.putOff, c.accepted || c.waived })
+	c.locked(func() { excused = c.accepted || c.waived })
 	s := c.running()
-	unread := s != nil && s.hasPutOff(database)
-	if excused || x == nil && !unread {
+	if excused || s == nil || !s.hasPutOff(database) {
 		return nil
 	}
-	if x != nil {
-		if err := x.checkDatabase(ctx, database); err != nil {
-			return err
-		}
-	}
-	if unread {
-		s.hurry(ctx, s.files.ListOf(database), allowance{due: beforeEntrance})
+	if err := s.readWhole(ctx, s.files.ListOf(database), only(database), 0); err != nil {
+		return err
 	}
 	if !slices.ContainsFunc(c.Findings().Losses.Files, func(l Loss) bool { return l.File.Database == database }) {
 		return nil
@@ -109,10 +117,17 @@ func (c *Checker) VerifyDatabase(ctx context.Context, database uint32) error {
 	return c.conclude(ctx)
 }
 
-func (x *extents) checkDatabase(ctx context.Context, database uint32) error {
+func only(database uint32) func(uint32) bool {
+	return func(other uint32) bool { return other == database }
+}
+
+// checkDatabases measures the files of the chosen ones, for somebody who waits.
+func (x *extents) checkDatabases(ctx context.Context, chosen func(database uint32) bool) error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	short, err := x.shortfalls(ctx, x.filesOf(database), nil)
+	x.awaited = true
+	defer func() { x.awaited = false }()
+	short, err := x.shortfalls(ctx, x.filesOf(chosen), nil)
 	if err != nil {
 		return err
 	}

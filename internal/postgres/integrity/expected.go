@@ -84,7 +84,7 @@ func (x *extents) learn(at wal.Page, pages []byte, settled wal.LSN) {
 			x.learned = true
 		}
 	}
-	x.least[at.File] = extent
+	x.c.restamp(func() { x.least[at.File] = extent })
 }
 
 // keepLearned has what was learned stored soon.

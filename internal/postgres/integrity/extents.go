@@ -35,12 +35,12 @@ type extents struct {
 	files *server.Files
 	// version is the server's major one.
 	version int
-	// awaited says that a whole copy waits for these.
-	awaited bool
 
 	// mu guards the rest once the server runs, against the scrubber.
 	mu    sync.Mutex
 	least wal.Extents
+	// awaited says that a whole copy or a promotion waits for these.
+	awaited bool
 	// settled is how far least has grown with the log, and shrunk how far it has shrunk, in a log that had been cut so many times.
 	settled, shrunk wal.LSN
 	rewrites        int
@@ -71,6 +71,8 @@ type storedExtents struct {
 	Term     uint64         `json:"term,omitempty"`
 	Forgiven wal.LSN        `json:"forgiven,omitempty"`
 	Files    []storedExtent `json:"files"`
+	// Times has the files of pg_commit_ts, which earlier releases must not see, since they can't name them.
+	Times []storedExtent `json:"times,omitempty"`
 }
 
 type storedExtent struct {
@@ -83,9 +85,11 @@ type storedExtent struct {
 func (c *Checker) checkStoppedFiles(ctx context.Context) (*extents, error) {
 	c.needLog(math.MaxUint64)
 	x, start, err := c.openExtents(ctx)
-	if err != nil {
+	if errors.Is(err, server.ErrPageSize) {
 		c.opts.Log.Warn("the server's files can't be checked", "error", err)
 		return nil, ctx.Err()
+	} else if err != nil {
+		return nil, unchecked(err)
 	}
 	for {
 		v := c.opts.Replica.Snapshot()
@@ -148,7 +152,13 @@ func (x *extents) checkStopped(ctx context.Context, v Snapshot, start server.Sta
 		}
 	}
 	if v.Sound {
-		x.learnCommits(v, start)
+		x.learnCommits(v, start, !known)
+	}
+	// Otherwise the next start would learn again, from files that may have been harmed by then.
+	if !known {
+		if err := x.store(); err != nil {
+			return nil, err
+		}
 	}
 	if !v.Measured {
 		if err := x.c.opts.Replica.NoteMeasured(); err != nil {
@@ -178,7 +188,7 @@ func (x *extents) load(v Snapshot, expected bool) (known bool, err error) {
 		return false, nil
 	}
 	x.least, x.settled, x.stored, x.shrunk = wal.Extents{}, stored.Settled, stored.Settled, 0
-	for _, f := range stored.Files {
+	for _, f := range slices.Concat(stored.Files, stored.Times) {
 		x.least[f.File] = f.Extent
 	}
 	// A failover that gives up writes may have cut what these rest on. Those of a backup's data have no term yet.
@@ -210,10 +220,14 @@ func (x *extents) begin(v Snapshot, redo wal.LSN) (err error) {
 }
 
 // learnCommits takes from a stopped server's files the statuses of transactions that had ended before its checkpoint.
-func (x *extents) learnCommits(v Snapshot, start server.Start) {
+func (x *extents) learnCommits(v Snapshot, start server.Start, first bool) {
 	checkpoint, err := v.Log.Checkpoint(start.Checkpoint, v.End)
-	if err != nil {
-		return // an adopted standby's log begins after its checkpoint
+	if err != nil { // an adopted standby's log begins after its checkpoint
+		checkpoint = wal.Checkpoint{OldestTransaction: start.OldestTransaction, NextTransaction: start.NextTransaction}
+	}
+	// After the first time the log gives the rest, whose commits may be in a tail that is yet to be cut.
+	if !first {
+		checkpoint.NextTransaction = checkpoint.OldestRunning
 	}
 	buffer := make([]byte, server.PageSize)
 	for file, extent := range x.least {
@@ -231,7 +245,11 @@ func (x *extents) learnCommits(v Snapshot, start server.Start) {
 func (x *extents) encode() []byte {
 	stored := storedExtents{Settled: x.settled, Term: x.term, Forgiven: x.forgiven}
 	for file, extent := range x.least {
-		stored.Files = append(stored.Files, storedExtent{file, extent})
+		if file.HoldsTimes() {
+			stored.Times = append(stored.Times, storedExtent{file, extent})
+		} else {
+			stored.Files = append(stored.Files, storedExtent{file, extent})
+		}
 	}
 	return sealed.Encode(stored)
 }
@@ -254,6 +272,8 @@ func (x *extents) forgive() {
 	if x.c.locked(func() { before = x.c.forgiven }); before <= x.forgiven {
 		return
 	}
+	x.c.stamping.Lock()
+	defer x.c.stamping.Unlock()
 	for file, extent := range x.least {
 		extent.Used = nil
 		x.least[file] = extent
@@ -269,14 +289,16 @@ func (x *extents) settle(ctx context.Context, v Snapshot, redo wal.LSN, limit ti
 		x.earlierGoal, x.goal = cmp.Or(x.goal, goal), goal
 	}
 	err := x.c.readLog(ctx, v, x.settled, goal, func(records []byte, at wal.LSN) bool {
-		x.least.Settle(v.Log.Size, x.version, records, at)
-		x.settled, x.shrunk, x.unstored, x.allDoubted = at+wal.LSN(len(records)), 0, true, true
+		x.c.restamp(func() {
+			x.least.Settle(v.Log.Size, x.version, records, at)
+			x.settled, x.shrunk, x.unstored, x.allDoubted = at+wal.LSN(len(records)), 0, true, true
+		})
 		x.advance()
 		return time.Since(began) < limit
 	})
 	if errors.Is(err, wal.ErrInvalid) && x.c.unchanged(v) == nil {
 		x.c.opts.Log.Warn("what the server's files must hold is no longer known", "error", err)
-		x.least, x.settled, x.unstored, err = wal.Extents{}, goal, true, nil
+		x.c.restamp(func() { x.least, x.settled, x.unstored, err = wal.Extents{}, goal, true, nil })
 	}
 	x.term, x.behind = v.Eras.TermAt(x.settled), err == nil && x.settled < goal
 	x.forgive()
@@ -344,6 +366,8 @@ func (x *extents) giveUp(found Losses, unlisted map[uint32][]Loss) {
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	x.c.stamping.Lock()
+	defer x.c.stamping.Unlock()
 	maps.DeleteFunc(x.least, func(file wal.File, _ wal.Extent) bool { return file.IsRelation() && gone[file.Database] })
 	x.unstored, x.storedBytes = true, 0
 }
@@ -364,7 +388,7 @@ func (x *extents) check(ctx context.Context, removed map[wal.File]string, asked 
 	files, all := maps.Keys(x.doubted), asked || x.allDoubted && !time.Now().Before(x.due)
 	if x.many.Store(len(x.least) > manyFiles); x.putsOff() {
 		all = false
-		x.doubt(false, x.filesOf(0))
+		x.doubt(false, x.filesOf(only(0)))
 	} else if all {
 		files = x.politely(func() { all = false })
 	}
@@ -407,7 +431,9 @@ func (x *extents) shortfalls(ctx context.Context, files iter.Seq[wal.File], gone
 		found := shortfall{file: file, missing: true}
 		if !gone[file] {
 			// A file that can't be read now may be sound, and the server says so if it is not.
-			if found.pages, found.missing, err = x.files.Pages(file); err != nil {
+			if found.pages, found.missing, err = x.files.Pages(file); scarce(err) {
+				return nil, err
+			} else if err != nil {
 				continue
 			}
 		}
@@ -434,7 +460,7 @@ func (x *extents) shortfalls(ctx context.Context, files iter.Seq[wal.File], gone
 		x.shrunk, x.rewrites = x.settled, v.Rewrites
 	}
 	err = x.c.readLog(ctx, v, x.shrunk, v.End, func(records []byte, at wal.LSN) bool {
-		x.least.Shrink(v.Log.Size, records, at)
+		x.c.restamp(func() { x.least.Shrink(v.Log.Size, records, at) })
 		x.shrunk = at + wal.LSN(len(records))
 		x.advance()
 		return true
@@ -460,6 +486,8 @@ func (x *extents) report(short []shortfall) error {
 	if err := x.c.Amend(func(l *Losses) { l.add(found...) }); err != nil {
 		return err
 	}
+	x.c.stamping.Lock()
+	defer x.c.stamping.Unlock()
 	for _, s := range short {
 		// The server leaves an empty file of a table that was never committed. Of any other, the scrubber must still know what it lacks.
 		if least := x.least[s.file]; s.pages > 0 {

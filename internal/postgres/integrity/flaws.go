@@ -2,8 +2,10 @@ package integrity
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"syscall"
 
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
@@ -19,12 +21,14 @@ type window [windowPages * server.PageSize]byte
 type fault string
 
 const (
-	sound     fault = ""
-	invalid   fault = "block %d is invalid in the file %[2]s"
-	outdated  fault = "block %d lacks a change that it once had, in the file %[2]s"
-	cutOff    fault = "%d of %[3]d pages are left of the file %[2]s"
-	mismapped fault = "the visibility map is wrong about block %d of the file %[2]s"
-	misstated fault = "block %d differs from the log, in the file %[2]s"
+	sound      fault = ""
+	invalid    fault = "block %d is invalid in the file %[2]s"
+	outdated   fault = "block %d lacks a change that it once had, in the file %[2]s"
+	cutOff     fault = "%d of %[3]d pages are left of the file %[2]s"
+	gone       fault = "it has lost the file %[2]s"
+	unreadable fault = "its disk fails to read the file %[2]s"
+	mismapped  fault = "the visibility map is wrong about block %d of the file %[2]s"
+	misstated  fault = "block %d differs from the log, in the file %[2]s"
 )
 
 // flaw is a fault as one reading saw it. The page may have been half written then, or be one that the log accounts for.
@@ -53,7 +57,7 @@ type expectation struct {
 }
 
 // flawsOf reads a part. It always learns what pages must hold before it reads them, since the server only adds to both.
-func (s *scrubber) flawsOf(ctx context.Context, v view, p part, buffer *window) (flaws []flaw) {
+func (s *scrubber) flawsOf(ctx context.Context, v view, p part, buffer *window) (flaws []flaw, _ error) {
 	if !p.IsRelation() {
 		return s.flawsOfStatuses(v, p.File, buffer)
 	}
@@ -63,7 +67,10 @@ func (s *scrubber) flawsOf(ctx context.Context, v view, p part, buffer *window) 
 	bits := s.mapOf(p.File, p.run())
 	for at := p.Page; at.Block < p.run().To && ctx.Err() == nil; {
 		expected, settled := s.expect(v, at)
-		pages := s.readPages(at, buffer[:])
+		pages, err := s.files.Read(at, buffer[:])
+		if err != nil {
+			return s.failedRead(flaws, at, err)
+		}
 		s.extents.learn(at, pages, settled)
 		for i := range len(pages) / server.PageSize {
 			page := pages[i*server.PageSize:][:server.PageSize]
@@ -80,15 +87,25 @@ func (s *scrubber) flawsOf(ctx context.Context, v view, p part, buffer *window) 
 			break
 		}
 	}
-	return flaws
+	return flaws, nil
 }
 
-func (s *scrubber) readPages(from wal.Page, buffer []byte) []byte {
-	pages, err := s.files.Read(from, buffer)
-	if err != nil {
-		s.c.opts.Log.Warn("a file can't be checked", "error", err)
+// failedRead ends the reading of a part, given the flaws that were found before.
+func (s *scrubber) failedRead(flaws []flaw, at wal.Page, err error) ([]flaw, error) {
+	switch {
+	case scarce(err):
+		return nil, err
+	case errors.Is(err, syscall.EIO):
+		return append(flaws, flaw{Page: at, fault: unreadable}), nil
 	}
-	return pages
+	// The server meets the same refusal, and gives its client an error.
+	s.c.opts.Log.Warn("a file can't be checked", "error", err)
+	return flaws, nil
+}
+
+// scarce reports whether an error comes from a shortage in this process, and so says nothing of what the server would read.
+func scarce(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
 func (s *scrubber) mapOf(file wal.File, run wal.Run) (bits server.VisibilityMap) {
@@ -146,19 +163,24 @@ func (s *scrubber) flawsOfLength(v view, file wal.File) []flaw {
 	if settled == 0 && recent == 0 {
 		return nil
 	}
-	// The Check hears of a segment that is removed.
-	if pages, missing, err := s.files.Pages(file); err == nil && !missing && pages < max(settled, recent) {
+	switch pages, missing, err := s.files.Pages(file); {
+	case err != nil: // its reading meets that too
+	case missing && pages < recent: // the extents report one that the checkpoint had
+		return []flaw{{Page: wal.Page{File: file, Block: pages}, fault: gone, recent: true}}
+	case !missing && pages < max(settled, recent):
 		return []flaw{{Page: wal.Page{File: file, Block: pages}, fault: cutOff, least: max(settled, recent), recent: pages < recent}}
 	}
 	return nil
 }
 
-func (s *scrubber) flawsOfStatuses(v view, file wal.File, buffer *window) (flaws []flaw) {
+func (s *scrubber) flawsOfStatuses(v view, file wal.File, buffer *window) (flaws []flaw, _ error) {
 	for block, tally := range s.extents.tallies(file, v.primary) {
 		at := wal.Page{File: file, Block: block}
-		if page := s.readPages(at, buffer[:server.PageSize]); len(page) > 0 && !tally.MetBy(file.Database, page) {
+		if page, err := s.files.Read(at, buffer[:server.PageSize]); err != nil {
+			return s.failedRead(flaws, at, err)
+		} else if len(page) > 0 && !tally.MetBy(file.Database, page) {
 			flaws = append(flaws, flaw{Page: at, fault: misstated, sum: crc32.ChecksumIEEE(page)})
 		}
 	}
-	return flaws
+	return flaws, nil
 }

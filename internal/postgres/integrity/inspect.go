@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
@@ -62,25 +64,30 @@ func (s *scrubber) readParts(ctx context.Context, parts []part, how inspection) 
 		return v, nil, err
 	}
 	found := make([][]flaw, len(parts))
-	var readers sync.WaitGroup
+	var readers errgroup.Group
 	var stepping sync.Mutex
 	var begun, flaws atomic.Int64
 	for range how.readers {
-		readers.Go(func() {
+		readers.Go(func() (err error) {
 			for buffer, more := new(window), true; more; more = !how.over() && flaws.Load() < maxFlaws && ctx.Err() == nil {
 				i := int(begun.Add(1) - 1)
 				if i >= len(parts) {
-					return
+					return nil
 				}
-				found[i] = s.flawsOf(ctx, v, parts[i], buffer)
+				if found[i], err = s.flawsOf(ctx, v, parts[i], buffer); err != nil {
+					return err
+				}
 				flaws.Add(int64(len(found[i])))
 				stepping.Lock()
 				how.step()
 				stepping.Unlock()
 			}
+			return nil
 		})
 	}
-	readers.Wait()
+	if err := readers.Wait(); err != nil {
+		return v, nil, err
+	}
 	return v, found[:min(int(begun.Load()), len(parts))], ctx.Err()
 }
 

@@ -32,7 +32,10 @@ func (p part) run() wal.Run { return wal.Run{From: p.Block, To: p.Block + partPa
 type partState struct {
 	touched time.Time
 	mapSum  uint32
-	newest  wal.LSN
+	// newest is its last change before the checkpoint, and recent its last since.
+	newest, recent wal.LSN
+	// reach is, for a file's last part, how many pages the changes since the checkpoint call for.
+	reach uint32
 }
 
 // reading is when a part was read. It has the state that the part was in, if every page could be judged.
@@ -54,12 +57,22 @@ func (s *scrubber) survey(ctx context.Context, files []wal.File) (parts []part) 
 		for from := uint32(0); from == 0 || from < pages; from += partPages {
 			p := part{Page: wal.Page{File: file, Block: from}, last: pages-from <= partPages}
 			if touched := s.files.Touched(p.Page); time.Since(touched).Abs() > clockTick {
-				p.state = partState{touched, crc32.ChecksumIEEE(bits.Within(p.run())), s.extents.newest(p)}
+				p.state = partState{touched: touched, mapSum: crc32.ChecksumIEEE(bits.Within(p.run())), newest: s.extents.newest(p)}
+				p.state.recent, p.state.reach = s.recent.of(p)
 			}
 			parts = append(parts, p)
 		}
 	}
 	return parts
+}
+
+func (r *recent) of(p part) (newest wal.LSN, reach uint32) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if p.last {
+		reach = r.changes.Stamps(p.File).Reach(func(wal.Stamp) bool { return true })
+	}
+	return r.changes.Newest(p.File, p.run()), reach
 }
 
 // divide tells the parts that are due from those that are as they were last read. Those that have waited longest are due first.

@@ -2,6 +2,7 @@ package integrity
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ type recent struct {
 	process *server.Process
 	buffers *server.Buffers
 	tried   time.Time
+	// replayed is the server's last answer to askServer, which may be newer than the engine's last probe.
+	replayed wal.LSN
 	stretch
 	changes wal.Recent
 }
@@ -28,7 +31,7 @@ type recent struct {
 // stretch is the log between two boundaries. What comes before settled is in the files, and what comes before applied has been done.
 type stretch struct{ settled, applied wal.LSN }
 
-func (r *recent) attach(process *server.Process) (detach func()) {
+func (r *recent) attach(c *Checker, process *server.Process) (detach func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.process = process
@@ -38,42 +41,71 @@ func (r *recent) attach(process *server.Process) (detach func()) {
 		if r.buffers != nil {
 			_ = r.buffers.Close() // they were only read
 		}
-		r.process, r.buffers, r.applied, r.changes = nil, nil, r.settled, wal.Recent{}
+		c.restamp(func() { r.process, r.buffers, r.applied, r.changes = nil, nil, r.settled, wal.Recent{} })
 	}
 }
 
-// follow takes in what the server has done since the last call, for about as long as limit.
-func (s *scrubber) follow(ctx context.Context, limit time.Duration) error {
+// follow takes in what the server has done since the last call, for about as long as limit. It calls step as it gets on.
+func (s *scrubber) follow(ctx context.Context, limit time.Duration, step func()) error {
 	c, r, began, settled := s.c, &s.recent, time.Now(), s.extents.settledAt()
-	s.findBuffers(ctx)
+	_ = s.findBuffers(ctx, reopenAfter) // whoever can't do without them calls askServer
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if settled > r.settled {
-		r.changes.Forget(settled)
-		r.stretch = stretch{settled, max(r.applied, settled)}
+		c.restamp(func() {
+			r.changes.Forget(settled)
+			r.stretch = stretch{settled, max(r.applied, settled)}
+		})
 	}
 	v := c.opts.Replica.Snapshot()
 	if r.buffers == nil || !v.Sound {
 		return nil
 	}
 	if !v.Promoted {
-		v.End = min(v.End, v.Log.Size.Boundary(v.Replayed))
+		v.End = min(v.End, v.Log.Size.Boundary(max(v.Replayed, r.replayed)))
 	}
 	return c.readLog(ctx, v, r.applied, v.End, func(records []byte, at wal.LSN) bool {
-		r.changes.Add(v.Log.Size, records, at)
-		r.applied = at + wal.LSN(len(records))
+		c.restamp(func() {
+			r.changes.Add(v.Log.Size, records, at)
+			r.applied = at + wal.LSN(len(records))
+		})
+		step()
 		return time.Since(began) < limit
 	})
 }
 
-// findBuffers holds no lock while it asks the server, which may never answer.
-func (s *scrubber) findBuffers(ctx context.Context) {
+var errNotAsked = errors.New("the server can't be asked about its buffers yet")
+
+// askServer learns what follow needs in order to take in all that the server has replayed by now.
+func (s *scrubber) askServer(ctx context.Context) error {
+	if err := s.findBuffers(ctx, 0); err != nil {
+		return err
+	}
+	if now := s.c.opts.Replica.Snapshot(); now.Promoted || now.Replayed >= now.End {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, Patience)
+	defer cancel()
+	row, err := s.c.opts.Session.Row(ctx, server.Briefly+"select pg_last_wal_replay_lsn()")
+	if err != nil {
+		return err
+	}
+	s.recent.mu.Lock()
+	defer s.recent.mu.Unlock()
+	s.recent.replayed, err = wal.ParseLSN(row[0])
+	return err
+}
+
+// findBuffers does not try again within pause of a failure. It holds no lock while it asks the server, which may never answer.
+func (s *scrubber) findBuffers(ctx context.Context, pause time.Duration) error {
 	r, up := &s.recent, s.c.opts.Replica.Snapshot().Up
 	r.mu.RLock()
-	process, due := r.process, up && r.process != nil && r.buffers == nil && time.Since(r.tried) > reopenAfter
+	process, found, due := r.process, r.buffers != nil, up && r.process != nil && time.Since(r.tried) >= pause
 	r.mu.RUnlock()
-	if !due {
-		return
+	if found {
+		return nil
+	} else if !due {
+		return errNotAsked
 	}
 	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
@@ -91,6 +123,7 @@ func (s *scrubber) findBuffers(ctx context.Context) {
 	default:
 		_ = buffers.Close() // they were only read
 	}
+	return err
 }
 
 // view is how far the server had got, and then what it had yet to write. Pages are read only after it is taken.
@@ -103,7 +136,7 @@ type view struct {
 }
 
 func (s *scrubber) takeView(ctx context.Context) (view, error) {
-	err := s.follow(ctx, Patience)
+	err := s.follow(ctx, Patience, func() {})
 	if err != nil {
 		return view{}, err
 	}

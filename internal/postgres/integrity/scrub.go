@@ -32,7 +32,7 @@ type scrubber struct {
 	// read has the last reading of each part.
 	read map[wal.Page]reading
 	// putOff has the databases whose pages a promotion did not read.
-	putOff []uint32
+	putOff map[uint32]bool
 }
 
 // newScrubber returns one that takes the place of its Checker's last.
@@ -45,13 +45,13 @@ func newScrubber(x *extents) *scrubber {
 // run reads what is due, until ctx ends. A file in which the server meets a bad page does not wait for its turn.
 func (s *scrubber) run(ctx context.Context, process *server.Process) {
 	c := s.c
-	defer s.recent.attach(process)()
+	defer s.recent.attach(c, process)()
 	if c.opts.Replica.Await(ctx, Snapshot.judgeable) != nil {
 		return
 	}
 	rounds := c.opts.Home.Lull.Rounds(server.PageAccused | server.FilesWritten)
 	for due, next := true, time.Now(); ctx.Err() == nil; due = due || rounds.Heard(server.FilesWritten) {
-		err := s.follow(ctx, LookEvery)
+		err := s.follow(ctx, LookEvery, func() {})
 		if accused := process.TakeAccused(); len(accused) > 0 {
 			err = s.readAccused(ctx, accused)
 		} else if due && !time.Now().Before(next) {

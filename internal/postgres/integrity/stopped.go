@@ -80,7 +80,7 @@ func Describe(ctx context.Context, home *server.Home, data string, log *wal.Log,
 	if err := x.begin(now, start.Redo); err != nil {
 		return err
 	}
-	x.learnCommits(now, start)
+	x.learnCommits(now, start, true)
 	s := newScrubber(x)
 	if _, err := s.inspect(ctx, s.survey(ctx, x.files.List()), inspection{readers: pressedReaders, step: step}); err != nil {
 		return err

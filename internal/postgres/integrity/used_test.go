@@ -17,7 +17,7 @@ func TestOnlyPagesThatACheckpointHasWrittenAreLearned(t *testing.T) {
 		binary.LittleEndian.PutUint32(page[4:], changed)
 		pages = append(pages, page...)
 	}
-	x := &extents{least: wal.Extents{file: {Pages: 6}}, settled: 100}
+	x := &extents{c: new(Checker), least: wal.Extents{file: {Pages: 6}}, settled: 100}
 	if x.learn(wal.Page{File: file}, pages, 90); len(x.least[file].Used) > 0 {
 		t.Fatal("it learned from pages that were read before the last checkpoint")
 	}

@@ -18,10 +18,13 @@ import (
 const (
 	// The digest is the comment on template0, which no dump has.
 	digestQuery  = "select shobj_description(oid, 'pg_database') from pg_database where datname = 'template0'"
-	clearDigest  = "comment on database template0 is null"
+	setDigest    = "comment on database template0 is "
+	clearDigest  = setDigest + "null"
 	digestPrefix = "cellmend objects 1:"
+	// onlyRoles follows the digest while the rest has yet to be made, so that no later try gives back a login that has been revoked.
+	onlyRoles = " roles"
 	// asOwner keeps the guard's own role, which a release drops, from owning anything.
-	asOwner = "set lock_timeout = '1s'; set default_transaction_read_only = off;" +
+	asOwner = "set lock_timeout = '1s'; set default_transaction_read_only = off; set time zone 'UTC';" +
 		"select set_config('role', rolname, false) from pg_authid where oid = 10; set search_path = public"
 )
 
@@ -41,7 +44,8 @@ func (k *Keeper) ensure(ctx context.Context, wanted *api.Objects) error {
 		return k.forget(ctx)
 	}
 	digest := digestOf(wanted)
-	if row, err := k.opts.Session.Row(ctx, server.Briefly+digestQuery); err != nil || slices.Contains(row, digest) {
+	made, err := k.opts.Session.Row(ctx, server.Briefly+digestQuery)
+	if err != nil || slices.Contains(made, digest) {
 		return err
 	}
 	conn, err := k.enter(ctx, server.UsualDatabase)
@@ -49,11 +53,12 @@ func (k *Keeper) ensure(ctx context.Context, wanted *api.Objects) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	// If this fails half way, the last declaration is no longer in force either.
-	if _, err := server.Row(ctx, conn, clearDigest); err != nil {
-		return err
+	if !slices.Contains(made, digest+onlyRoles) {
+		if err := k.makeRoles(ctx, conn, wanted.GetRoles(), digest); err != nil {
+			return err
+		}
 	}
-	if err := makeRoles(ctx, conn, wanted.GetRoles()); err != nil {
+	if err := giveMemberships(ctx, conn, wanted.GetRoles()); err != nil {
 		return err
 	}
 	for _, d := range wanted.GetDatabases() {
@@ -61,7 +66,7 @@ func (k *Keeper) ensure(ctx context.Context, wanted *api.Objects) error {
 			return fmt.Errorf("the database %s can't be made as declared: %w", d.GetName(), server.OwnWords(err))
 		}
 	}
-	if _, err := server.Row(ctx, conn, "comment on database template0 is "+literal(digest)); err != nil {
+	if _, err := server.Row(ctx, conn, setDigest+literal(digest)); err != nil {
 		return err
 	}
 	return k.opts.AwaitQuorum(ctx)
@@ -104,39 +109,60 @@ func createIfMissing(ctx context.Context, conn *pgconn.PgConn, query, command st
 	return err
 }
 
-// makeRoles makes them all before it gives any membership, since one may be a member of a later one.
-func makeRoles(ctx context.Context, conn *pgconn.PgConn, roles []*api.DeclaredRole) error {
-	failure := func(r *api.DeclaredRole, err error) error {
-		return fmt.Errorf("the role %s can't be made as declared: %w", r.GetName(), server.OwnWords(err))
+// makeRoles goes on after a failure, which must leave no other role's withdrawn password in force.
+func (k *Keeper) makeRoles(ctx context.Context, conn *pgconn.PgConn, roles []*api.DeclaredRole, digest string) error {
+	overruled, err := k.overruled(ctx, digest)
+	if err != nil {
+		return err
+	}
+	// If this fails half way, the last declaration is no longer in force either.
+	if _, err := server.Row(ctx, conn, clearDigest); err != nil {
+		return err
 	}
 	for _, r := range roles {
 		exists := "select 1 from pg_catalog.pg_authid where rolname = " + literal(r.GetName())
-		if err := createIfMissing(ctx, conn, exists, "create role "+identifier(r.GetName())); err != nil {
-			return failure(r, err)
-		}
+		unmade := createIfMissing(ctx, conn, exists, "create role "+identifier(r.GetName()))
+		_, unendowed := server.Row(ctx, conn, endowment(r, overruled))
+		err = cmp.Or(err, roleError(r, cmp.Or(unmade, unendowed)))
 	}
-	for _, r := range roles {
-		if _, err := server.Row(ctx, conn, endowment(r)); err != nil {
-			return failure(r, err)
-		}
+	if err == nil {
+		_, err = server.Row(ctx, conn, setDigest+literal(digest+onlyRoles))
 	}
-	return nil
+	return err
 }
 
-// endowment is the SQL that gives a role its attributes, password and memberships.
-func endowment(r *api.DeclaredRole) string {
-	name := identifier(r.GetName())
-	words := []string{"alter role", name}
+func giveMemberships(ctx context.Context, conn *pgconn.PgConn, roles []*api.DeclaredRole) (failure error) {
+	for _, r := range roles {
+		for _, group := range r.GetMemberOf() {
+			_, err := server.Row(ctx, conn, "grant "+identifier(group)+" to "+identifier(r.GetName()))
+			failure = cmp.Or(failure, roleError(r, err))
+		}
+	}
+	return failure
+}
+
+func roleError(r *api.DeclaredRole, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("the role %s can't be made as declared: %w", r.GetName(), server.OwnWords(err))
+}
+
+// endowment is the SQL that gives a role its attributes and password.
+func endowment(r *api.DeclaredRole, overruled server.Logins) string {
+	words := []string{"alter role", identifier(r.GetName())}
 	for _, attribute := range kind.RoleAttributes() {
 		if slices.Contains(r.GetAttributes(), attribute) {
 			words = append(words, attribute)
 		}
 	}
-	if r.GetVerifier() != "" {
+	switch login, byHand := overruled[server.KeyOfRole(r.GetName())]; {
+	case login.Allowed(): // an empty password is stored as none
+		words = append(words, "login password", literal(string(login.Hash)), "valid until", literal(login.Until))
+	case byHand:
+		words = append(words, "nologin password null")
+	case r.GetVerifier() != "":
 		words = append(words, "login password", literal(r.GetVerifier()))
-	}
-	for _, group := range r.GetMemberOf() {
-		words = append(words, "; grant", identifier(group), "to", name)
 	}
 	return strings.Join(words, " ")
 }

@@ -35,6 +35,8 @@ type Options struct {
 	Wanted func() *api.Objects
 	// NoneWanted reports whether there is a declaration, and it has no objects.
 	NoneWanted func() bool
+	// Revoked returns the last restore's changes to logins.
+	Revoked func() map[server.RoleKey]server.LoginChange
 	// AwaitQuorum returns once all that the server has committed has a write quorum.
 	AwaitQuorum func(context.Context) error
 	// Changed says that Ready or Report may give another answer. It is called with no lock held.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"cellmend/internal/postgres/server"
@@ -24,6 +25,36 @@ func (k *Keeper) Password(role string) string {
 		}
 	}
 	return ""
+}
+
+// Digest stands for what is declared.
+func (k *Keeper) Digest() string { return digestOf(k.opts.Wanted()) }
+
+// LoginsMade lists the roles that have been given their declared logins on a server. Whatever login each has there now is the one to keep.
+func (k *Keeper) LoginsMade(ctx context.Context, in *server.Session) (digest string, roles []server.RoleKey, _ error) {
+	wanted := k.opts.Wanted()
+	digest = digestOf(wanted)
+	if row, err := in.Row(ctx, server.Briefly+digestQuery); err != nil || row == nil || !strings.HasPrefix(row[0], digest) {
+		return "", nil, err
+	}
+	for _, r := range wanted.GetRoles() {
+		if r.GetVerifier() != "" {
+			roles = append(roles, server.KeyOfRole(r.GetName()))
+		}
+	}
+	return digest, roles, nil
+}
+
+// overruled returns the logins that stand in the place of a declaration's, since it is only a restore that has that made again.
+func (k *Keeper) overruled(ctx context.Context, digest string) (server.Logins, error) {
+	now, err := k.opts.Session.Logins(ctx)
+	logins := server.Logins{}
+	for role, change := range k.opts.Revoked() {
+		if change.Overrules == digest && change.Stands(now[role]) {
+			logins[role] = change.To
+		}
+	}
+	return logins, err
 }
 
 // AwaitPassword is for a standby that was restored in a term. It returns once that has a role's declared password, or has had all that is declared.

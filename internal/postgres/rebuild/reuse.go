@@ -63,7 +63,7 @@ func (r *Rebuilder) fitToLog(ctx context.Context, v Snapshot, start server.Start
 			return nil, err
 		}
 	}
-	return clones, errors.Join(r.clearStopped(&clones.Created), r.opts.Home.DropLaterPrepared(r.opts.Data, checkpoint.NextTransaction))
+	return clones, errors.Join(r.clearStopped(&clones.Created), r.dropRemadePrepared(ctx, v, checkpoint))
 }
 
 // HasReplayedOwnWAL reports whether a server that has replayed up to at has no change left in its pg_wal.

@@ -14,6 +14,7 @@ type job struct {
 
 	id     uint64
 	point  *api.RestorePoint
+	past   past
 	cancel context.CancelFunc
 	// failure is set before ended is closed.
 	failure error
@@ -22,7 +23,7 @@ type job struct {
 
 // begin starts the work that a request asks for, and names its first step.
 func begin(ctx context.Context, request *api.RestoreStepRequest, step string, work func(context.Context, *job) error) *job {
-	j := &job{id: request.GetId(), point: request.GetPoint(), ended: make(chan struct{})}
+	j := &job{id: request.GetId(), point: request.GetPoint(), past: pastIn(request), ended: make(chan struct{})}
 	ctx, j.cancel = context.WithCancel(ctx)
 	j.Progress.Begin(step)
 	go func() {

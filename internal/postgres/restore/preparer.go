@@ -68,6 +68,10 @@ type Replica interface {
 	Line() []Branch
 	// Breaks returns those of the newest record that it knows.
 	Breaks() []*api.Break
+	// Promotion returns where its log has the promotion of a term, if it has that.
+	Promotion(term uint64) (at wal.LSN, found bool)
+	// TermsBefore returns the terms in which a timeline of its log may have been cut off from its parent, if it has both.
+	TermsBefore(timeline uint32) (first, last uint64, found bool)
 	// Settings returns the operator's, each as name=value.
 	Settings() []string
 	// Archive returns once the archive has a transaction that is later than the call. It fails unless the replica leads.
@@ -228,7 +232,8 @@ func (p *Preparer) newRecovery(plan *backupplan.Shard, j *job) (*recovery, error
 	}
 	home.ConfineLike(p.opts.Home.Launcher)
 	repo := pgbackrest.Repository{Home: home, Plan: plan, Data: resultData, Progress: &j.Progress}
-	return &recovery{opts: p.opts, home: home, repo: repo, point: j.point, breaks: p.opts.Replica.Breaks()}, nil
+	breaks := locate(p.opts.Replica.Breaks(), p.opts.Replica.Promotion)
+	return &recovery{opts: p.opts, home: home, repo: repo, point: j.point, breaks: breaks, past: j.past}, nil
 }
 
 // stillLatest reports whether data that was prepared up to the end of the archive is known to reach that still.

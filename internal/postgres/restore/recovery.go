@@ -38,6 +38,7 @@ type recovery struct {
 	point *api.RestorePoint
 	// breaks are those of the shard's record.
 	breaks []*api.Break
+	past   past
 
 	// life is the part of the shard's life in which the point may be.
 	life history

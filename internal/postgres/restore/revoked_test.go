@@ -43,3 +43,46 @@ func TestOnlyARevocationOrAnExpiryIsCarriedOver(t *testing.T) {
 		t.Errorf("both roles were dropped since, and a second restore changes %v", second)
 	}
 }
+
+func TestAPasswordThatReplacedAMissingOrExpiredOneIsKept(t *testing.T) {
+	restored := server.Logins{"given": {Version: 7}, "none": {Version: 7}}
+	revoked, _ := CompareLogins(restored, server.Logins{"given": {Version: 8, Hash: []byte("new")}, "none": {Version: 8}})
+	if len(revoked) != 1 || string(revoked["given"].To.Hash) != "new" {
+		t.Errorf("the restore changes %v", revoked)
+	}
+}
+
+func TestTwoRestoresCanBeUndone(t *testing.T) {
+	early, late := server.Logins{}, server.Logins{"newer": {Version: 7, Hash: []byte("a")}}
+	first, _ := CompareLogins(early, late)
+	second, _ := CompareLogins(early, first.Over(early, early))
+	second.KeepNotes(first, early)
+	if undone, _ := CompareLogins(late, second.Over(early, late)); undone.Roles() != nil {
+		t.Errorf("the undo changes %v", undone)
+	}
+}
+
+func TestAnUndoGivesADeclaredRoleOnlyTheLoginThatARestoreTookAway(t *testing.T) {
+	barred, late := server.Logins{}, server.Logins{"app": {Version: 7, Hash: []byte("a"), NameHash: 1}}
+	restore := func(earlier Revoked, to, from server.Logins) Revoked {
+		present := earlier.Over(from, to)
+		revoked, _ := CompareLogins(to, present)
+		revoked.KeepNotes(earlier, present)
+		revoked.Overrule("declared", "app", present["app"])
+		return revoked
+	}
+	first := restore(nil, barred, late)
+	for name, c := range map[string]struct {
+		earlier Revoked
+		logsIn  bool
+	}{
+		"one restore took it":                   {first, true},
+		"a second restore left it away":         {restore(first, barred, barred), true},
+		"the role has been touched since":       {first.EndNotes(func(uint32) bool { return true }), false},
+		"the restore kept it, and it is barred": {restore(nil, late, late), false},
+	} {
+		if undo := restore(c.earlier, late, barred); (undo.Roles() == nil) != c.logsIn || c.earlier["app"].Overrules == "" {
+			t.Errorf("%s: after %v, the undo changes %v", name, c.earlier, undo)
+		}
+	}
+}

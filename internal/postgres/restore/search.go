@@ -57,9 +57,14 @@ func (r *recovery) checkBreaks(moment *wal.Moment) error {
 		return nil
 	}
 	// A break gives up any earlier one that was further on.
-	kept := wal.LSN(math.MaxUint64)
+	kept, followed := wal.LSN(math.MaxUint64), false
 	for _, b := range slices.Backward(r.breaks) {
 		parting, at := wal.LSN(b.GetHigh()), b.GetUnixMs()
+		// The record has no position for a restore, so any of the archive may have been given up, unless that has what came after a later break.
+		if restore := parting == 0 && at == 0; restore && r.point.Latest() && !followed && !r.reaches(b.GetTerm()) {
+			return fmt.Errorf("the shard has been restored, and the archive does not show what came after that, so it may end in writes that were given up: "+
+				"give the time that you want instead%s", lastReached(moment))
+		}
 		before := r.point.Latest() || at != 0 && at <= r.instant().UnixMilli()
 		if !before || parting == 0 || parting > kept || b.GetTerm() < Last(r.cluster.Lineage.Restores).Term {
 			continue
@@ -70,8 +75,16 @@ func (r *recovery) checkBreaks(moment *wal.Moment) error {
 		if kept = wal.LSN(b.GetLow()); !taken && !endsBefore(moment, parting) {
 			return errGivenUp(parting)
 		}
+		followed = followed || taken
 	}
 	return nil
+}
+
+// reaches reports whether the lineage knows of a term, or the line that is searched has got to the timeline that belongs to it.
+// A term of a later epoch is never reached by counting, since its number depends on the epochs between.
+func (r *recovery) reaches(term uint64) bool {
+	known, last := r.cluster.Lineage, r.descent.at(math.MaxUint64)
+	return term <= known.Term || last > known.Timeline && uint64(last-known.Timeline) >= term-known.Term
 }
 
 // endsBefore reports whether a search has relied on no record from an address on.
@@ -153,9 +166,13 @@ func (r *recovery) checkUnbroken(ctx context.Context, moment *wal.Moment) error 
 	if err != nil {
 		return err
 	}
-	broke = broke || shard.BrokeBetween(r.breaks, uint64(moment.End), uint64(moment.Later))
+	broke = broke || shard.BrokeBetween(r.breaks, uint64(moment.End), uint64(moment.Later)) || waivedAt(moment, r.past.waivers, r.opts.Replica.Promotion)
 	if broke || len(names) > 0 && names[0] < (wal.Files{Size: r.size, Timeline: opened.Timeline}).Name(0) {
 		return &beforeBreak{life, moment}
+	}
+	if first, last, found := r.opts.Replica.TermsBefore(opened.Timeline); found && !r.past.showsTerms(first, last) || !found && !r.past.showsTime(moment.Promoted) {
+		return fmt.Errorf("the shard may have had writes then that it gave up at %s, since neither its record nor `cellmend history` still shows why its primary changed%s",
+			moment.Promoted.UTC().Format(time.RFC3339Nano), lastReached(moment))
 	}
 	return nil
 }

@@ -79,7 +79,6 @@ func (k *Keeper) Bars() bool { return k.bars.Load() }
 
 // Explain adds to the error of a statement that was cancelled while commits wait, and reports whether it did.
 func (k *Keeper) Explain(said *pgproto3.ErrorResponse) bool {
-	const queryCanceled = "57014"
 	if said.Code != queryCanceled || !k.Holds() {
 		return false
 	}

@@ -72,7 +72,7 @@ func (f *Fleet) Run(ctx context.Context, s *Script) []Result {
 
 // runOnShard follows the shard's primary through a move or a failover.
 func (f *Fleet) runOnShard(ctx context.Context, s *Script, shard string) (result Result) {
-	run := &shardRun{Script: s}
+	run := &shardRun{Script: s, shard: shard}
 	for sessions, reached := 0, time.Now(); ; {
 		var conn *pgconn.PgConn
 		record, err := f.Record(ctx, shard)

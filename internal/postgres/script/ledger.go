@@ -2,6 +2,7 @@ package script
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
 
 	"cellmend/internal/sched"
@@ -12,6 +13,22 @@ const (
 	lockLedger = "select pg_catalog.pg_try_advisory_lock(pg_catalog.hashtext('cellmend'), pg_catalog.hashtext('scripts'))"
 	makeLedger = `create schema if not exists cellmend;
 		create table if not exists cellmend.scripts (name text primary key, digest text not null, finished timestamptz)`
+	// findKey takes a script's name and its shard's, and gives the entry's. Where logical replication carries the table, a new entry
+	// names its shard too. A subscriber's also names its very database, since a publisher's shard may have the same name.
+	// The second column is a doubtful entry, if there is none that is surely this database's own. A subscriber passes over other shards'
+	// entries, and doubts those with its shard's name or none. Elsewhere, another shard's may be from a dump or from a past subscription.
+	findKey = `select key, (select min(name) from cellmend.scripts
+			where case when subscribed then name in ($1, own) or pg_catalog.starts_with(name, own || ', ') else pg_catalog.starts_with(name, prefix) end
+				and not exists (select from cellmend.scripts where name = key))
+		from pg_catalog.concat($1::pg_catalog.text, ' in the shard ') prefix, pg_catalog.concat(prefix, $2::pg_catalog.text) own,
+			(select exists (select from pg_catalog.pg_subscription_rel where srrelid = 'cellmend.scripts'::pg_catalog.regclass)) is_it (subscribed),
+			lateral (select case when subscribed then (select pg_catalog.concat(own, ', database ', oid, ' of ', system_identifier)
+					from pg_catalog.pg_control_system(), pg_catalog.pg_database where datname = pg_catalog.current_database())
+				else coalesce(
+					(select name from cellmend.scripts where name in ($1, own) or pg_catalog.starts_with(name, own || ', ')
+						order by name <> own, name = $1, name limit 1),
+					(select own from pg_catalog.pg_publication_tables where schemaname = 'cellmend' and tablename = 'scripts' limit 1), $1)
+				end) found (key)`
 	findEntry = "select digest, finished is not null, xmin from cellmend.scripts where name = $1"
 	// beginEntry replaces only the version of the entry that was found, since a script that is running may have given up the lock.
 	beginEntry = `insert into cellmend.scripts values ($1, $2) on conflict (name)
@@ -45,6 +62,9 @@ func (s *Script) mayUndoEntry() bool {
 // shardRun is one command's work on one shard, which may take several sessions.
 type shardRun struct {
 	*Script
+	shard string
+	// key is the name of its entry.
+	key string
 	// looked says that a session has come to the ledger, and earlier is the version of the entry that the first one found, if any.
 	// Again covers only that, and not an entry that this command has left.
 	looked  bool
@@ -56,8 +76,15 @@ type shardRun struct {
 func (r *shardRun) runOnce(in *session) (Result, error) {
 	r.lock(in)
 	in.do(makeLedger)
+	if found := in.ask(findKey, r.Name, r.shard); in.err == nil {
+		if r.key = string(found[0][0]); found[0][1] != nil {
+			// To delete the entry is no remedy, since a publication could take that back to the shard that made it.
+			return Result{}, refusal{fmt.Errorf("if cellmend.scripts is or was subscribed to, its entry '%s' may be the publisher's: "+
+				"add a copy with the name '%s'. If the script has not run here, leave the copy's column finished null, and run it here with --again", found[0][1], r.key)}
+		}
+	}
 	var digest, finished, version string
-	if entry := in.ask(findEntry, r.Name); in.err != nil {
+	if entry := in.ask(findEntry, r.key); in.err != nil {
 		return Result{}, in.err
 	} else if len(entry) > 0 {
 		digest, finished, version = string(entry[0][0]), string(entry[0][1]), string(entry[0][2])
@@ -91,7 +118,7 @@ func (r *shardRun) runRecorded(in *session, version string) (Result, error) {
 	if !apart {
 		in.do("begin")
 	}
-	if begun := in.ask(beginEntry, r.Name, r.digest(), version); in.err != nil {
+	if begun := in.ask(beginEntry, r.key, r.digest(), version); in.err != nil {
 		return Result{}, in.err
 	} else if len(begun) == 0 {
 		return Result{}, errors.New("another command has run it meanwhile")
@@ -103,7 +130,7 @@ func (r *shardRun) runRecorded(in *session, version string) (Result, error) {
 	result := r.execute(in)
 	was := in.ask(findRoles)
 	in.do("reset session authorization; reset role; reset synchronous_commit")
-	if in.ask(finishEntry, r.Name, r.digest()); in.err == nil && in.conn.TxStatus() != 'I' {
+	if in.ask(finishEntry, r.key, r.digest()); in.err == nil && in.conn.TxStatus() != 'I' {
 		// Deferred triggers and held cursors run in the commit.
 		in.ask(takeRoles, string(was[0][0]), string(was[0][1]))
 		in.do("commit")
@@ -113,7 +140,7 @@ func (r *shardRun) runRecorded(in *session, version string) (Result, error) {
 		// It has failed in its first transaction, so none of it has taken effect. An entry that can't be dropped only asks for --again.
 		tidy := &session{ctx: in.ctx, conn: in.conn}
 		tidy.do("rollback; reset role")
-		tidy.ask(dropEntry, r.Name)
+		tidy.ask(dropEntry, r.key)
 	case apart || in.left:
 		r.caveat = "; " + partly
 	case !lasting(in.err):

@@ -17,7 +17,7 @@ const (
 	bufferIsDirty                                        = 1 << 23
 )
 
-const descriptorsQuery = Briefly + `select off, size from pg_shmem_allocations where name = 'Buffer Descriptors'`
+const descriptorsQuery = Briefly + `select off, size from pg_get_shmem_allocations() where name = 'Buffer Descriptors'`
 
 // Buffers reads which pages a running server has changed and has yet to write.
 type Buffers struct {

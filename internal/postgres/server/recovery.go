@@ -6,14 +6,12 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"cellmend/internal/postgres/wal"
 )
 
-const (
-	labelFile   = "backup_label"
-	preparedDir = "pg_twophase"
-)
+const labelFile = "backup_label"
 
 // Start is where the recovery of a stopped server's data begins, and how far it must go.
 type Start struct {
@@ -25,6 +23,8 @@ type Start struct {
 	ReachedTimeline uint32
 	// Copied says that no server has started on the data since it was copied or rewound.
 	Copied bool
+	// OldestTransaction and NextTransaction are as in the checkpoint that the control file has.
+	OldestTransaction, NextTransaction uint32
 }
 
 // ReadStart reads the control file of data, and the backup label if there is one, since the server then starts from that.
@@ -56,27 +56,10 @@ func (l *Launcher) ReadStart(ctx context.Context, data string) (start Start, err
 	}
 	start.Checkpoint, start.Redo, start.Reached = address(checkpoint), address(redo), address(field["Minimum recovery ending location"])
 	start.ReachedTimeline = number(field["Min recovery ending loc's timeline"])
+	_, next, _ := strings.Cut(field["Latest checkpoint's NextXID"], ":") // without its epoch
+	start.OldestTransaction, start.NextTransaction = number(field["Latest checkpoint's oldestXID"]), number(next)
 	if timeline != "" { // pg_rewind's label names none
 		start.Timeline = number(timeline)
 	}
 	return start, err
-}
-
-// DropLaterPrepared removes the files of prepared transactions whose IDs are from next on. A copy, a rewind or an unfinished
-// checkpoint leaves them. PostgreSQL 17 and 18 fail to remove them, and then take replay's record of each for one that they have.
-func (d *Dir) DropLaterPrepared(data string, next uint32) error {
-	dir := filepath.Join(data, preparedDir)
-	entries, err := fs.ReadDir(d.FS(), dir)
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		// IDs wrap around, and from version 17 on a name begins with the epoch.
-		if id, malformed := strconv.ParseUint(entry.Name(), 16, 64); malformed == nil && int32(uint32(id)-next) >= 0 {
-			if err := errors.Join(d.Remove(filepath.Join(dir, entry.Name())), d.Sync(dir)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

@@ -32,7 +32,10 @@ const (
 )
 
 // statusDirs are indexed by the kinds of wal.File that are no relation.
-var statusDirs = [...]string{wal.CommitLog: "pg_xact", wal.MultiOffsets: "pg_multixact/offsets", wal.MultiMembers: "pg_multixact/members", wal.Prepared: preparedDir}
+var statusDirs = [...]string{
+	wal.CommitLog: "pg_xact", wal.MultiOffsets: "pg_multixact/offsets", wal.MultiMembers: "pg_multixact/members", wal.Prepared: preparedDir,
+	wal.CommitTimes: "pg_commit_ts",
+}
 
 // Files reads the pages in a data directory, while its server runs or not.
 type Files struct {
@@ -44,6 +47,9 @@ type Files struct {
 	checksums    bool
 }
 
+// ErrPageSize is for the data of a server that was built with another size than PageSize.
+var ErrPageSize = errors.New("its pages are not of 8 KiB")
+
 // OpenFiles learns from the control file of data how its pages are laid out.
 func (l *Launcher) OpenFiles(ctx context.Context, data string) (*Files, error) {
 	field, err := l.controlFields(ctx, data)
@@ -52,7 +58,7 @@ func (l *Launcher) OpenFiles(ctx context.Context, data string) (*Files, error) {
 	}
 	pages, err := strconv.ParseUint(field["Blocks per segment of large relation"], 10, 32)
 	if err != nil || pages == 0 || field["Database block size"] != strconv.Itoa(PageSize) {
-		return nil, errors.New("its pages are not of 8 KiB")
+		return nil, ErrPageSize
 	}
 	return &Files{
 		root: l.Path(data), spaceDir: fmt.Sprintf("PG_%d_%s", l.Version(data), field["Catalog version number"]),
@@ -181,7 +187,9 @@ func (f *Files) Measure() (wal.Extents, error) {
 		if err != nil || pages == 0 || f.preparedHasEnded(file) {
 			continue // nothing is then expected of it
 		}
-		extents[file] = wal.Extent{Pages: pages}
+		if extents[file] = (wal.Extent{Pages: pages}); file.HoldsTimes() {
+			extents[file] = wal.Extent{}
+		}
 		for block := uint32(0); block < pages; block += f.segmentPages {
 			syncs.Go(func() error {
 				segment, err := f.open(wal.Page{File: file, Block: block})

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -29,6 +30,8 @@ type RoleLogin struct {
 	// Until is when that expires.
 	Until     string `json:"until,omitempty"`
 	Superuser bool   `json:"superuser,omitempty"`
+	// NameHash is how the log names the role. It is 0 if an earlier release read the login.
+	NameHash uint32 `json:"name_hash,omitempty"`
 }
 
 // Allowed reports whether the role has the attribute LOGIN.
@@ -38,7 +41,7 @@ func (l RoleLogin) Allowed() bool { return l.Version != 0 }
 type Logins map[RoleKey]RoleLogin
 
 const loginsQuery = Briefly + `select coalesce(json_object_agg(encode(convert_to(rolname, getdatabaseencoding()), 'hex'), json_build_object(
-	'version', xmin::text::bigint, 'superuser', rolsuper,
+	'version', xmin::text::bigint, 'superuser', rolsuper, 'name_hash', hashname(rolname)::oid::bigint,
 	'until', coalesce((rolvaliduntil at time zone 'UTC')::text, 'infinity'),
 	'hash', case when rolvaliduntil < now() then null else encode(convert_to(rolpassword, 'SQL_ASCII'), 'base64') end)), '{}')
 	from pg_catalog.pg_authid where rolcanlogin and rolname <> '` + GuardRole + `'`
@@ -56,6 +59,15 @@ func (s *Session) Logins(ctx context.Context) (logins Logins, _ error) {
 type LoginChange struct {
 	From uint32    `json:"from"`
 	To   RoleLogin `json:"to"`
+	// Overrules is the digest of a declaration that had already given the role its login, and must not give it again.
+	Overrules string `json:"overrules,omitempty"`
+	// Away says of a change which overrules that only a restore took the login To away, and that nobody has touched the role since.
+	Away bool `json:"away,omitempty"`
+}
+
+// Stands reports whether a role with this login has been given no other since the change was due.
+func (c LoginChange) Stands(now RoleLogin) bool {
+	return now.Version == c.From || !now.Allowed() || bytes.Equal(now.Hash, c.To.Hash)
 }
 
 // Query gives the statement that makes the change, or no row if it is not due.

@@ -131,8 +131,19 @@ func (s *Session) use(ctx context.Context, ask func(*pgconn.PgConn) ([]string, e
 	}
 	if hasCode(err, noPrivilege) {
 		_, _ = Row(ctx, conn, "reset role") // before version 16, the borrowed role can be demoted too
+		s.leaveRenamedRole(ctx, conn)
 	}
 	return row, err
+}
+
+// leaveRenamedRole closes a connection whose role has been renamed, once the guard's own is back. It would stay powerless for ever.
+func (s *Session) leaveRenamedRole(ctx context.Context, conn *pgconn.PgConn) {
+	if row, err := Row(ctx, conn, "select session_user"); err != nil || row[0] == GuardRole {
+		return
+	}
+	if fresh, err := s.connector.loginAnywhere(ctx); err == nil {
+		_, _ = fresh.Close(ctx), conn.Close(ctx) // the next caller logs in again
+	}
 }
 
 // PID returns the server's process for the latest connection, or 0.

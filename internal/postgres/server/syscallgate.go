@@ -175,6 +175,7 @@ func (g *syscallGate) serve(ctx context.Context, cleared Clearance, archivable A
 	defer g.receiver.forget()
 	queued := make(chan struct{})
 	close(queued)
+	decodings := turns{}
 	for {
 		n, err := g.next()
 		if err != nil {
@@ -205,7 +206,8 @@ func (g *syscallGate) serve(ctx context.Context, cleared Clearance, archivable A
 			}
 		} else if n.number == unix.SYS_OPENAT && n.args[2]&unix.O_DIRECTORY != 0 {
 			if slot := n.opens(slotPath); slot != "" && g.decodes != nil {
-				waiting.Go(func() { g.decodes(n.pid, slot); g.answer(n, true) })
+				// A signal makes a process repeat its call. If the repeat went on first, the earlier verdict could cancel a later statement.
+				waiting.Go(decodings.next(n.pid, func() { g.decodes(n.pid, slot); g.answer(n, true) }))
 				continue
 			}
 			if g.door != nil && n.opens(commitLogPath) != "" {

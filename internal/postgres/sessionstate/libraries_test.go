@@ -39,6 +39,7 @@ func TestNoInstalledLibraryThatLetsASessionMoveCanMakeUpASetting(t *testing.T) {
 		"plpgsql.so": "a survey reads its functions",
 		"pg_trgm.so": "it sets only its own setting, which the server lists",
 		"refint.so":  "it runs only statements of its own making",
+		"amcheck.so": "it sets only search_path, and puts that back before it returns",
 		"pg_cron.so": "its jobs run in other processes",
 	}
 	programs, err := server.FindPrograms()

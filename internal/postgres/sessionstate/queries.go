@@ -55,8 +55,25 @@ select kind, name, pg_catalog.left(value, $2::pg_catalog.int4), types from (
 	union all ` + markRows + `
 ) found (kind, name, value, types, rank) order by rank, name collate pg_catalog."C"`
 
-// callsSetConfig matches a stored expression by the number of that function or of setseed, which is the same in every version.
-const callsSetConfig = "like any (array['%:funcid 2078 %', '%:funcid 1599 %'])"
+// goneQuery takes a list from CodeLog.Since. It gives a row if one of those commits, in the session's database, has left no function or rule.
+// The marks judge what is still there. A temporary object counts for nothing, since only its own session can use it, whose requests show its text.
+const goneQuery = signature + `select 'gone', '', '', '' from pg_catalog.unnest(pg_catalog.string_to_array($1, ' ')) change,
+		pg_catalog.pg_stat_get_activity(pg_catalog.pg_backend_pid())
+	where pg_catalog.split_part(change, ':', 1) = datid::pg_catalog.text and pg_catalog.split_part(change, ':', 2) not in (
+		select xmin::pg_catalog.text from pg_catalog.pg_proc where oid >= 16384
+		union all select xmin::pg_catalog.text from pg_catalog.pg_rewrite where oid >= 16384)
+		and pg_catalog.split_part(change, ':', 3) not in (
+			select oid::pg_catalog.text from pg_catalog.pg_namespace where pg_catalog.starts_with(nspname, 'pg_temp_'))
+	limit 1`
+
+// leavers matches the numbers of set_config and of the functions in unlistedCalls, which are the same in every version.
+const leavers = "(2078|1599|2172|2924|2927|2930|3685|3689|3690|6006)"
+
+// callsLeaver matches a stored expression that calls one.
+const callsLeaver = "~ ':funcid " + leavers + " '"
+
+// traceable says that a database's code is small enough for its calls to be traced while a client waits.
+const traceable = "(select pg_catalog.count(*) <= 200 and pg_catalog.sum(pg_catalog.octet_length(source)) <= 300000 from code)"
 
 // codeQuery finds the code of the database that may leave something in a session that no query shows. It takes the words with which
 // the session may have called functions, or * for any. Language 14 is SQL.
@@ -66,36 +83,47 @@ const callsSetConfig = "like any (array['%:funcid 2078 %', '%:funcid 1599 %'])"
 //     can call, or whose name is no plain word; and the ones that those name, and so on. That last step is slow,
 //     so it is left out if the risky ones are few and no function names any.
 //   - askers has those that ask for a draw, and the ones that name those, and so on.
+//
+// Where the code is not traceable, any function is taken to reach any other.
 const codeQuery = signature + `with recursive code (id, name, language, source) as (
 		select oid, pg_catalog.lower(proname), prolang,
 			pg_catalog.lower(case when prosqlbody is null then prosrc else pg_catalog.pg_get_function_sqlbody(oid) end)
 		from pg_catalog.pg_proc where oid >= 16384 and prolang > 13
 	), risky as (
 		select id, name, source from code where source ~ '` + unlistedCalls + `|synchronous_commit' or language <> 14 and source ~ 'execute'
+	), indirect (may) as (
+		select (select pg_catalog.count(*) > 20 from risky)
+			or exists (select from risky join code caller on pg_catalog.strpos(caller.source, risky.name) > 0)
 	), reached (id, source) as (
 		select id, source from code where $1 = '*' or name in (select pg_catalog.unnest(pg_catalog.string_to_array($1, ' ')))
 			or name !~ '^[a-z_][a-z0-9_]*$' or id in (select refobjid from pg_catalog.pg_depend where refclassid = 1255)
 		union select id, source from code
 			join (select distinct pg_catalog.regexp_split_to_table(source, '[^a-z0-9_]+') from reached) words (name) using (name)
-			where (select pg_catalog.count(*) > 20 from risky)
-				or exists (select from risky join code caller on pg_catalog.strpos(caller.source, risky.name) > 0)
+			where ` + traceable + ` and (table indirect)
 	), askers (name, language, source) as (
 		select name, language, source from code where source ~ 'currval|lastval'
 		union select code.name, code.language, code.source from askers join code
 			on case when pg_catalog.strpos(code.source, askers.name) > 0 then code.source ~
 				('(^|[^[:alnum:]_])' || pg_catalog.regexp_replace(askers.name, '[^[:alnum:]_]', '.+', 'g') || '[^[:alnum:]_]') end
+			where ` + traceable + `
 	)
 select kind, '', pg_catalog.left(value, $2::pg_catalog.int4), '' from (
-	select distinct case when language <> 14 and source ~ '` + catchesMiss + `|except[^i]|catch|eval' then 'catches' else 'asks' end, '' from askers
-	union all select 'reached', source from risky where id in (select id from reached) and exists (select from risky)
+	select distinct case when language <> 14 and source ~ '` + catchesMiss + `|except[^i]|catch|eval' then 'catches' else 'asks' end, '' from (
+		select language, source from askers
+		union all select language, source from code where not ` + traceable + ` and exists (table askers)
+	) callers
+	union all select 'reached', source from risky
+		where exists (select from risky) and (not ` + traceable + ` and (table indirect) or id in (select id from reached))
 	union all select 'function', source from code
 		where source ~ 'set_config|synchronous_commit|seed|set[[:space:]]*(--|/[*])|set[[:space:]][^;=]*[.]|[''$;][[:space:]]*set[[:space:]]'
 	union all select distinct 'clause', pg_catalog.lower(pg_catalog.split_part(given, '=', 1))
 		from pg_catalog.pg_proc, pg_catalog.unnest(proconfig) given where oid >= 16384
 	union all select 'expression', pg_catalog.pg_get_ruledef(oid) from pg_catalog.pg_rewrite
-		where oid >= 16384 and ev_action::pg_catalog.text ` + callsSetConfig + `
+		where oid >= 16384 and ev_action::pg_catalog.text ` + callsLeaver + `
+	union all select 'expression', pg_catalog.concat(oprcode, '(?') from pg_catalog.pg_operator
+		where oid >= 16384 and oprcode::pg_catalog.oid::pg_catalog.text ~ '^` + leavers + `$'
 	union all select 'expression', pg_catalog.pg_get_triggerdef(oid) from pg_catalog.pg_trigger
-		where tgqual::pg_catalog.text ` + callsSetConfig + `
+		where tgqual::pg_catalog.text ` + callsLeaver + `
 	union all select 'expression', pg_catalog.pg_get_expr(tree, relation) from (
 		select polqual, polrelid from pg_catalog.pg_policy
 		union all select polwithcheck, polrelid from pg_catalog.pg_policy
@@ -103,7 +131,7 @@ select kind, '', pg_catalog.left(value, $2::pg_catalog.int4), '' from (
 		union all select conbin, conrelid from pg_catalog.pg_constraint
 		union all select typdefaultbin, 0 from pg_catalog.pg_type where oid >= 16384
 		union all select proargdefaults, 0 from pg_catalog.pg_proc where oid >= 16384
-	) e (tree, relation) where tree::pg_catalog.text ` + callsSetConfig + `
+	) e (tree, relation) where tree::pg_catalog.text ` + callsLeaver + `
 ) found (kind, value)`
 
 // patience keeps a survey, and so its client, from waiting behind a lock on a table.

@@ -55,6 +55,9 @@ type Survey struct {
 	// shapes is set once the statements are being described.
 	shapes hash.Hash
 	stays  error
+	// codeChanges is from the port's CodeLog, and codeGone says that what one of those made is no longer there.
+	codeChanges string
+	codeGone    bool
 }
 
 // Mark begins a survey that reads only a session's Marks, before its first request. It has no Result.
@@ -84,9 +87,17 @@ func (t *Tracker) Survey(unnamed Fate) (*Survey, []byte) {
 	return s, encode(appendQuery(appendQuery(opening(), uncompiled), codeQuery, t.calls.list(), strconv.Itoa(maxState)), &pgproto3.Sync{})
 }
 
+// TakeCodeChanges is given what CodeLog.Since lists for the session's login, before the server's first answer.
+func (s *Survey) TakeCodeChanges(list []byte) { s.codeChanges = string(list) }
+
 func (s *Survey) askSession() []byte {
 	s.next = s.askShapes
-	return encode(appendQuery(opening(), sessionQuery, s.tracker.names.list(), strconv.Itoa(maxState)), &pgproto3.Sync{})
+	questions := appendQuery(opening(), sessionQuery, s.tracker.names.list(), strconv.Itoa(maxState))
+	// This comes after the marks, so that a function which is dropped between the two shows in either.
+	if s.codeChanges != "" {
+		questions = appendQuery(questions, goneQuery, s.codeChanges)
+	}
+	return encode(questions, &pgproto3.Sync{})
 }
 
 func (s *Survey) askShapes() []byte {
@@ -110,7 +121,7 @@ func (s *Survey) doubt() error {
 		return errUnmarked
 	case t.marks.defaults != now.defaults:
 		return errOtherDefaults
-	case t.marks != now:
+	case t.marks != now || s.codeGone:
 		return errOtherCode
 	}
 	return nil
@@ -159,6 +170,8 @@ func (s *Survey) takeRow(kind, name, value, types string) error {
 		return errAsynchronous
 	case "code":
 		s.state.marks.code = value
+	case "gone":
+		s.codeGone = true
 	case "defaults":
 		s.state.marks.defaults = value
 	case "roles":

@@ -41,6 +41,18 @@ type run struct {
 	fallback *Fallback
 }
 
+// attempt is what a start on the operator's own files was given.
+type attempt struct {
+	declaration *declaration
+	files       files
+}
+
+// changedSinceAttempt reports whether the settings are no longer those that were last tried. That start's failure then says nothing
+// of the present ones. The caller holds writing.
+func (k *Keeper) changedSinceAttempt() bool {
+	return k.attempt.declaration != k.declaration.Load() || !k.attempt.files.equal(k.readFiles())
+}
+
 // Fallbacks returns those that are worth a try after a start has failed for this reason, the newest first.
 func (k *Keeper) Fallbacks(why error) (found []*Fallback) {
 	k.writing.Lock()
@@ -83,11 +95,16 @@ func differing[V any](a, b map[string]V, same func(V, V) bool) []string {
 //
 // A fallback's copies take the place of the operator's files only until the server has read them. So the files stay
 // as the operator left them, each start tries them first, and a reload takes from them whatever it can.
+//
+// The fallback is left out if the settings have changed since they failed. The change may be the cure, and the copies would get the credit.
 func (k *Keeper) Start(ctx context.Context, fallback *Fallback, output io.Writer, cleared server.Clearance) (*server.Process, error) {
 	k.writing.Lock()
 	defer k.writing.Unlock()
 	k.latest.Store(new(run))
 	err := errors.Join(k.putBack(), k.enforce())
+	if fallback != nil && k.changedSinceAttempt() {
+		fallback = nil
+	}
 	if err == nil && fallback != nil {
 		// The copies may be older than the declaration.
 		err = errors.Join(k.substitute(fallback.good), k.enforce())
@@ -99,6 +116,7 @@ func (k *Keeper) Start(ctx context.Context, fallback *Fallback, output io.Writer
 		k.latest.Store(&run{process: process, files: k.readFiles(), fallback: fallback})
 	}
 	if k.unloaded = false; fallback == nil {
+		k.attempt = attempt{k.declaration.Load(), k.readFiles()}
 		return process, err
 	}
 	if err == nil {
@@ -179,12 +197,12 @@ func (k *Keeper) noteStart(ctx context.Context, r *run) error {
 }
 
 // HasRunWithItsLibraries reports whether the operator's settings name just the libraries that a server last started with.
-// One that is missing then is no slip of the operator's.
+// One that is missing then is no slip of the operator's, unless the slip has been corrected since the start that failed.
 func (k *Keeper) HasRunWithItsLibraries(ctx context.Context) bool {
 	k.writing.Lock()
 	defer k.writing.Unlock()
 	named, err := k.home.Libraries(ctx, k.opts.Data)
-	return err == nil && slices.Equal(named, k.readCopies().Libraries)
+	return err == nil && slices.Equal(named, k.readCopies().Libraries) && !k.changedSinceAttempt()
 }
 
 // noteChange keeps a copy of changed files, unless they have a line that the server refuses.

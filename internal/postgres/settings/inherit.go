@@ -30,8 +30,10 @@ const (
 // inheritance is a new primary's debt to the last one's note. It lasts until the note's settings have been taken over.
 type inheritance struct {
 	// own has the overrides as they were at the promotion. One that has changed since is newer than the note.
-	own          map[string]string
-	failedLogins int
+	own map[string]string
+	// unacknowledged is what unacknowledgedFile had.
+	unacknowledged []byte
+	failedLogins   int
 }
 
 // Debt keeps clients out of a primary that has yet to take over the last one's settings.
@@ -111,11 +113,17 @@ func (k *Keeper) settle(ctx context.Context, last note) error {
 	k.writing.Lock()
 	defer k.writing.Unlock()
 	before, err := k.read(k.overrides)
+	if err == nil {
+		k.owed.unacknowledged, err = k.read(unacknowledgedFile)
+	}
 	// The file of the note's author is at least as new as the note, unless it has been lost.
 	if err == nil && (last.Author != k.opts.Author() || len(before) == 0) {
 		err = k.inherit(ctx, last, before)
 	}
 	if err == nil {
+		if err := k.beginTerm(); err != nil {
+			k.opts.Log.Warn("an ALTER SYSTEM that a failover loses would stay on this replica", "error", err)
+		}
 		k.owed = nil
 		k.Debt.state.Store(paid)
 	}
@@ -126,10 +134,11 @@ func (k *Keeper) settle(ctx context.Context, last note) error {
 func (k *Keeper) differences(last note, overrides []byte) (lacking, outdated map[string]string) {
 	lacking, outdated = k.home.ParseOverrides(k.opts.Data, last.Settings), map[string]string{}
 	own, former, d := k.home.ParseOverrides(k.opts.Data, overrides), last.former(), k.declaration.Load()
+	sure := k.beyond(overrides, k.owed.unacknowledged)
 	for name, value := range own {
 		if wanted, given := lacking[name]; given && wanted == value {
 			delete(lacking, name)
-		} else if given || former[name] != "" {
+		} else if _, kept := sure[name]; given || former[name] != "" || !kept {
 			outdated[name] = value
 		}
 	}

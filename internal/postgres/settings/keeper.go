@@ -84,12 +84,16 @@ type Keeper struct {
 	// overrides is the name of the file that ALTER SYSTEM writes.
 	overrides string
 
+	// acknowledging is held to change acknowledgedFile. It is never held across a question to the server.
+	acknowledging sync.Mutex
+
 	// writing is held to change the server's files, to compare them with the declaration, and to start a server on them.
 	writing sync.Mutex
 	// unloaded means that the files have changed since the server last read them, and failure is why they could not be written.
-	// writing guards both.
+	// writing guards both, and the latest attempt.
 	unloaded bool
 	failure  error
+	attempt  attempt
 
 	// noting holds a value while the note is compared with the overrides, or written. It guards owed.
 	noting chan struct{}

@@ -95,6 +95,7 @@ func (k *Keeper) Replicate(ctx context.Context) error {
 	}
 	session := k.home.NewSession()
 	defer session.Close()
+	file, _ := k.read(k.overrides) // updateNote fails on a file that can't be read
 	err := k.updateNote(ctx, session)
 	for (server.Blocked(err) || server.Full(err)) && sched.Rest(ctx, overridesEvery) {
 		err = k.updateNote(ctx, session)
@@ -104,7 +105,10 @@ func (k *Keeper) Replicate(ctx context.Context) error {
 		return err
 	}
 	k.leftOut.Store(nil)
-	return k.opts.Replica.AwaitQuorum(ctx)
+	if err := k.opts.Replica.AwaitQuorum(ctx); err != nil {
+		return err
+	}
+	return k.noteAcknowledged(file)
 }
 
 // updateNote has a primary's catalog hold its own note. It overwrites the last primary's only once that has been taken over.
@@ -198,23 +202,27 @@ func (k *Keeper) watchNote(ctx context.Context) {
 			settled = last.Libraries == own
 		} else if err == nil {
 			k.opts.Replica.CompareLibraries(ctx, own, own)
-			settled = k.refreshNote(ctx, last, own)
+			settled = k.refreshNote(ctx, last, own, overrides)
 		}
 		noted, due = overrides, time.Now().Add(max(noteEvery, min(10*time.Since(began), noteAtLeastEvery)))
 	}
 }
 
 // refreshNote is updateNote, with no login unless there is something to write. The write has a session of its own since it waits for the disk.
-func (k *Keeper) refreshNote(ctx context.Context, last note, libraries Libraries) (wasCurrent bool) {
+// overrides is the file as it was just before.
+func (k *Keeper) refreshNote(ctx context.Context, last note, libraries Libraries, overrides []byte) (wasCurrent bool) {
 	own, err := k.draftNote(ctx, last)
 	if own.Libraries = libraries; err != nil || own.same(last) && k.Debt.state.Load() == paid {
 		k.unarchived.Store(last.Unarchived)
-		return err == nil
+		return err == nil && k.acknowledgeEdits(ctx, overrides)
 	}
 	session := k.home.NewSession()
 	defer session.Close()
-	_ = k.updateNote(ctx, session)
+	err = k.updateNote(ctx, session)
 	k.opts.Replica.Changed() // that may have paid the debt
+	if err == nil {
+		k.acknowledgeEdits(ctx, overrides)
+	}
 	return false
 }
 

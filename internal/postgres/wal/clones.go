@@ -126,6 +126,10 @@ type blockRef struct {
 	// used says that the page is not all zeros after the record. A bare image may be, as when a file is copied page by page.
 	// One with its free space left out is not, since only a page's header can say where that is.
 	used bool
+	// Its image and its data take payload bytes, from payloadAt among all that the record's blocks have. The image comes first, and has image bytes.
+	payloadAt, payload, image int
+	// plainImage says that it has one, which is not compressed.
+	plainImage bool
 }
 
 // blocks passes visit each page that a record names, and returns what follows their headers.
@@ -137,10 +141,13 @@ func (r *record) blocks(body fields, visit func(blockRef)) (rest fields) {
 		before, header := len(body), body.take(4)
 		page.id, page.whole = header[0], header[1]&(hasImage|startsAfresh) != 0
 		page.fork, page.used = header[1]&forkMask, r.header[recordManagerAt] != xlogManager
-		if left -= int(le.Uint16(header[2:])); header[1]&hasImage != 0 {
+		page.payloadAt, page.payload, page.image, page.plainImage = page.payloadAt+page.payload, int(le.Uint16(header[2:])), 0, false
+		if header[1]&hasImage != 0 {
 			image := body.take(5)
 			page.used = page.used || image[4]&hasHole != 0
-			if left -= int(le.Uint16(image)); image[4]&hasHole != 0 && image[4]&compressed != 0 {
+			page.image, page.plainImage = int(le.Uint16(image)), image[4]&compressed == 0
+			page.payload += page.image
+			if image[4]&hasHole != 0 && image[4]&compressed != 0 {
 				body.take(2)
 			}
 		}
@@ -149,7 +156,7 @@ func (r *record) blocks(body fields, visit func(blockRef)) (rest fields) {
 		}
 		page.Block = body.number()
 		visit(page)
-		left -= before - len(body)
+		left -= page.payload + before - len(body)
 	}
 	return body
 }

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 )
 
@@ -63,7 +62,7 @@ type changes struct {
 
 // commit takes the next record, and reports whether it is such a commit.
 func (ch *changes) commit(r *record, c cursor) (Commit, bool) {
-	id := binary.LittleEndian.Uint32(r.header[recordTransactionAt:])
+	id := r.transaction()
 	later := !ch.any || int32(id-ch.newest) > 0 // IDs wrap around
 	switch manager, operation := r.header[recordManagerAt], r.header[recordInfoAt]&xactOperation; {
 	case r.commits():

@@ -36,7 +36,7 @@ type sharedRow struct {
 
 // note takes the next record, and its time if it ends a transaction. Once the moment is passed, no drop begins or ends any more.
 func (d *drops) note(r *record, c cursor, stamp time.Time, m *Moment) {
-	transaction := binary.LittleEndian.Uint32(r.header[recordTransactionAt:])
+	transaction := r.transaction()
 	switch {
 	case r.is(heapManager, inPlaceInfo) && !m.Passed:
 		if row, shared := r.sharedRow(c, 0); shared {

@@ -1,7 +1,5 @@
 package wal
 
-import "encoding/binary"
-
 // ending is what a commit or an abort lists. Any other record has the zero value.
 type ending struct {
 	own                    uint32
@@ -30,7 +28,7 @@ func (r *record) ending(c cursor) (e ending) {
 		return e
 	}
 	e.commits = operation == commitInfo || operation == commitPreparedInfo
-	if e.own = binary.LittleEndian.Uint32(r.header[recordTransactionAt:]); info&hasMoreInfo == 0 {
+	if e.own = r.transaction(); info&hasMoreInfo == 0 {
 		return e
 	}
 	body := r.data(c)
@@ -49,8 +47,8 @@ func (r *record) ending(c cursor) (e ending) {
 	if has&hasFiles != 0 {
 		e.files = list(12)
 	}
-	if prepared {
-		e.prepared, e.has = body, has
+	if e.has = has; prepared {
+		e.prepared = body
 	}
 	return e
 }

@@ -27,6 +27,7 @@ const (
 	MultiMembers
 	// Prepared is the state of one prepared transaction, whose ID is its number. It counts as one page, and a checkpoint writes it.
 	Prepared
+	CommitTimes
 )
 
 // File names the main fork of a table or index. With no Space it is a file of transactions' statuses, and Database is its kind.
@@ -38,6 +39,14 @@ type File struct {
 
 // IsRelation reports whether a catalog can say what the file holds.
 func (f File) IsRelation() bool { return f.Space != 0 }
+
+// Owner returns the database that the file belongs to, or 0 if all share it.
+func (f File) Owner() uint32 {
+	if !f.IsRelation() {
+		return 0
+	}
+	return f.Database
+}
 
 // Page is one page of a File.
 type Page struct {
@@ -77,6 +86,7 @@ func (x Extents) Settle(s SegmentSize, version int, records []byte, at LSN) {
 		x.shrink(r, c, head, true)
 		x.grow(r, c.at, head)
 		x.tally(r, c, version)
+		x.tallyTimes(r, c, version)
 	})
 }
 
@@ -102,6 +112,20 @@ func (s SegmentSize) Written(records []byte, at LSN, visit func(Page)) {
 			}
 		})
 	})
+}
+
+// Prepares reports whether whole records, which begin at the boundary at, prepare a transaction.
+func (s SegmentSize) Prepares(records []byte, at LSN, id uint32) (found bool) {
+	s.each(records, at, func(r *record, _ cursor, _ fields) { found = found || r.prepares() && r.transaction() == id })
+	return found
+}
+
+func (r *record) prepares() bool {
+	return r.header[recordManagerAt] == xactManager && r.header[recordInfoAt]&xactOperation == prepareInfo
+}
+
+func (r *record) transaction() uint32 {
+	return binary.LittleEndian.Uint32(r.header[recordTransactionAt:])
 }
 
 // each passes visit every whole record, with a cursor at its start, and its head.
@@ -130,8 +154,8 @@ func (x Extents) grow(r *record, at LSN, body fields) {
 	}
 	var kind uint32
 	switch {
-	case r.header[recordManagerAt] == xactManager && r.header[recordInfoAt]&xactOperation == prepareInfo:
-		x[File{Database: Prepared, Number: binary.LittleEndian.Uint32(r.header[recordTransactionAt:])}] = Extent{Pages: 1}
+	case r.prepares():
+		x[File{Database: Prepared, Number: r.transaction()}] = Extent{Pages: 1}
 	case r.is(commitLogManager, newPageInfo):
 		kind = CommitLog
 	case r.is(multiManager, newPageInfo):
@@ -194,6 +218,8 @@ func (x Extents) shrink(r *record, c cursor, body fields, settled bool) {
 		maps.DeleteFunc(x, func(f File, _ Extent) bool {
 			return !f.IsRelation() && f.Database == MultiMembers && f.Number-from < to-from
 		})
+	default:
+		x.shrinkTimes(r, c)
 	}
 }
 

@@ -1,6 +1,9 @@
 package wal
 
-import "maps"
+import (
+	"iter"
+	"maps"
+)
 
 // The layout of relpath.h, visibilitymap.c and heapam_xlog.h.
 const (
@@ -43,6 +46,12 @@ func (x Extents) stamp(page Page, stamp Stamp) {
 
 // Stamps returns a file's, which are valid until the next change.
 func (n *Recent) Stamps(file File) Stamps { return n.changed[file].Stamps }
+
+// Files gives those that have been changed.
+func (n *Recent) Files() iter.Seq[File] { return maps.Keys(n.changed) }
+
+// Newest returns an address that rises whenever a record changes some pages of a file.
+func (n *Recent) Newest(file File, run Run) LSN { return n.changed[file].Newest(run) }
 
 // Remapped reports whether a record has changed what the visibility map says of a page.
 func (n *Recent) Remapped(page Page) bool {

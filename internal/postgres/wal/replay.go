@@ -25,6 +25,8 @@ type Checkpoint struct {
 	NextTransaction uint32
 	// Every transaction from OldestTransaction up to OldestRunning had ended. A shutdown's checkpoint has 0 for the second.
 	OldestTransaction, OldestRunning uint32
+	// KeepsTimes says that its server had track_commit_timestamp.
+	KeepsTimes bool
 }
 
 func (r *record) is(manager, info byte) bool {
@@ -71,7 +73,9 @@ func parseCheckpoint(body fields) (c Checkpoint) {
 	c.NextTransaction = body.number()
 	body.take(16)
 	c.OldestTransaction = body.number()
-	body.take(32)
+	body.take(24)
+	c.KeepsTimes = body.number() != 0
+	body.take(4)
 	c.OldestRunning = body.number()
 	return c
 }

@@ -19,16 +19,16 @@ const (
 	sharedComments = 2396
 	// roleSettings is pg_db_role_setting.
 	roleSettings = 2964
+	// Most commits are shorter than any with an invalidation.
+	shortestInvalidating = recordHeader + 2 + 8 + 4 + 8 + 4 + invalidationBytes
 )
 
 // LastRoleChange returns the end of the last commit that may change who can log in, or 0, among whole records that begin at
 // the boundary at. Such a commit tells sessions to forget what they know of a catalog that all databases share, as the roles,
 // their members, settings and comments, and the databases are. version gives the server's major version, and is seldom called.
 func (s SegmentSize) LastRoleChange(records []byte, at LSN, version func() int) (changed LSN) {
-	// Most commits are shorter than any with an invalidation.
-	const shortest = recordHeader + 2 + 8 + 4 + 8 + 4 + invalidationBytes
 	for r, c := range s.detailedCommits(records, at) {
-		if r.length() >= shortest && invalidatesShared(c.gather(nil, r.length())[recordHeader:], version) {
+		if r.length() >= shortestInvalidating && invalidates(c.gather(nil, r.length())[recordHeader:], version, decidesLogins) {
 			changed = r.end
 		}
 	}
@@ -64,8 +64,31 @@ func (s SegmentSize) detailedCommits(records []byte, at LSN) iter.Seq2[record, c
 	}
 }
 
-// invalidatesShared reads the body of a commit record. It also says yes to one that it does not understand.
-func invalidatesShared(body fields, version func() int) bool {
+// ChangesRole reports whether whole records that begin at the boundary at have a commit that may have made, altered, renamed or dropped a role.
+// Such a commit has sessions forget the role by the hash of its name, which is what the server's hashname gives.
+func (s SegmentSize) ChangesRole(records []byte, at LSN, version func() int, nameHash uint32) bool {
+	for r, c := range s.detailedCommits(records, at) {
+		if r.length() >= shortestInvalidating && invalidates(c.gather(nil, r.length())[recordHeader:], version,
+			func(m invalidation) bool { return m.database == 0 && m.kind >= 0 && m.key == nameHash }) {
+			return true
+		}
+	}
+	return false
+}
+
+// decidesLogins is true of every cached shared catalog, and of the two others that a login reads.
+func decidesLogins(m invalidation) bool {
+	return m.database == 0 && (m.kind >= 0 || m.kind == snapshotMessage && (m.key == sharedComments || m.key == roleSettings))
+}
+
+// invalidation tells sessions to forget something. A kind from 0 up is a cache, and its key is a hash. A shared catalog's database is 0.
+type invalidation struct {
+	kind          int8
+	database, key uint32
+}
+
+// invalidates reports whether the body of a commit record has a message that matches. It also says yes to one that it does not understand.
+func invalidates(body fields, version func() int, matches func(invalidation) bool) bool {
 	if !body.skipHeaders() {
 		return true
 	}
@@ -89,9 +112,7 @@ func invalidatesShared(body fields, version func() int) bool {
 		body.skipList(12)
 	}
 	for range body.number() {
-		kind, database, table := int8(body.take(4)[0]), body.number(), body.number()
-		uncached := kind == snapshotMessage && (table == sharedComments || table == roleSettings)
-		if database == 0 && (kind >= 0 || uncached) {
+		if matches(invalidation{int8(body.take(4)[0]), body.number(), body.number()}) {
 			return true
 		}
 		body.take(invalidationBytes - 12)

@@ -1,7 +1,5 @@
 package wal
 
-import "encoding/binary"
-
 // Stride is how many transaction IDs one record vouches for. A record that is the first of its
 // stride counts as a draw, as one that moves a sequence does, and a promotion passes over the rest.
 const Stride = 1024
@@ -23,7 +21,7 @@ type Drawing struct {
 func (d *Drawing) StrideEnd() (id uint32, known bool) { return d.next, d.begun }
 
 func (d *Drawing) draws(r *record, c cursor) bool {
-	id := binary.LittleEndian.Uint32(r.header[recordTransactionAt:])
+	id := r.transaction()
 	opens := id != 0 && (!d.begun || int32(id-d.next) >= 0) // IDs wrap around
 	if opens {
 		d.next, d.begun = id-id%Stride+Stride, true

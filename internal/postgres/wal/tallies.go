@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 )
@@ -9,7 +10,7 @@ import (
 const (
 	newMultiInfo                                  = 0x20
 	commitsPerPage, multisPerPage, membersPerPage = 32768, 2048, 1636
-	committedStatus                               = 1
+	committedStatus, abortedStatus                = 1, 2
 	// Members come in groups, each with their flags and then their IDs.
 	groupMembers, groupBytes = 4, 20
 )
@@ -47,13 +48,15 @@ func (t *Tally) MetBy(kind uint32, page []byte) bool {
 // entryOf gives only whether a transaction committed, since a checkpoint does not wait for an abort to be marked.
 func entryOf(kind uint32, page []byte, place uint32) uint64 {
 	switch kind {
+	case CommitTimes:
+		return timeEntry(page, place)
 	case MultiOffsets:
 		return uint64(binary.LittleEndian.Uint32(page[4*place:]))
 	case MultiMembers:
 		group, member := page[place/groupMembers*groupBytes:], place%groupMembers
 		return memberEntry(binary.LittleEndian.Uint32(group[groupMembers+4*member:]), group[member])
 	}
-	return commitEntry(page[place/4]>>(2*(place%4))&3 == committedStatus)
+	return commitEntry(commitStatus(page, place) == committedStatus)
 }
 
 func memberEntry(id uint32, status byte) uint64 { return uint64(id)<<8 | uint64(status) }
@@ -85,30 +88,34 @@ func (x Extents) tally(r *record, c cursor, version int) {
 
 // LearnCommits adds the statuses that a page of the commit log has for transactions that had ended before a checkpoint, and that
 // the log has not given. Data from a backup, an adoption or an earlier version has those. It calls read only if there are any.
+// Of those that had only begun by then, it adds the ones that the page itself shows as ended.
 func (x Extents) LearnCommits(at Page, before Checkpoint, settled LSN, read func() []byte) {
 	number := at.Number*StatusPages + at.Block
 	place := func(id uint32) uint32 { return uint32(min(max(int32(id-number*commitsPerPage), 0), commitsPerPage)) } // IDs wrap around
-	ended := Run{From: place(before.OldestTransaction), To: place(before.OldestRunning)}
-	lag := number*commitsPerPage + ended.From - before.OldestTransaction
-	if before.OldestRunning == 0 || ended.From >= ended.To || lag >= before.OldestRunning-before.OldestTransaction {
+	begun := Run{From: place(before.OldestTransaction), To: place(before.NextTransaction)}
+	lag := number*commitsPerPage + begun.From - before.OldestTransaction
+	if before.NextTransaction == 0 || begun.From >= begun.To || lag >= before.NextTransaction-before.OldestTransaction {
 		return
 	}
-	if t := x[at.File].Tallies[at.Block]; t != nil && slices.Equal(t.Entries.Within(Blocks{ended}), Blocks{ended}) {
+	if t := x[at.File].Tallies[at.Block]; t != nil && slices.Equal(t.Entries.Within(Blocks{begun}), Blocks{begun}) {
 		return
 	}
 	page := read()
 	if len(page) == 0 {
 		return
 	}
-	t := x.tallyOf(CommitLog, number, settled-1)
-	for place := ended.From; place < ended.To; place++ {
-		if !t.Entries.Has(place) {
+	t, ended := x.tallyOf(CommitLog, number, settled-1), place(cmp.Or(before.OldestRunning, before.OldestTransaction))
+	for place := begun.From; place < begun.To; place++ {
+		status := commitStatus(page, place)
+		final := place < ended || status == committedStatus || status == abortedStatus
+		if final && t.Entries.merge(Run{From: place, To: place + 1}) {
 			t.Sum += weigh(place, entryOf(CommitLog, page, place))
 		}
 	}
-	t.Entries.merge(ended)
 	t.Last = max(t.Last, settled-1)
 }
+
+func commitStatus(page []byte, place uint32) byte { return page[place/4] >> (2 * (place % 4)) & 3 }
 
 func (x Extents) count(kind, page, place uint32, value uint64, at LSN) {
 	if t := x.tallyOf(kind, page, at); t.Entries.merge(Run{From: place, To: place + 1}) {

@@ -74,8 +74,13 @@ func (c *session) runBatch() {
 	var giveUp time.Time
 	for len(widths) > 0 && !c.broken {
 		commands, n := c.nextRun(requests, widths)
-		answered, n := c.run(requests[:n], widths[:commands], giveUp.IsZero() || time.Now().Before(giveUp))
+		mayRepeat := giveUp.IsZero() || time.Now().Before(giveUp)
+		answered, n := c.run(requests[:n], widths[:commands], mayRepeat)
 		if requests, widths = requests[n:], widths[answered:]; answered > 0 {
+			// Each read has its own wait. Once one has waited in vain, the rest of the batch does not wait.
+			if mayRepeat {
+				giveUp = time.Time{}
+			}
 			continue
 		}
 		if giveUp.IsZero() {

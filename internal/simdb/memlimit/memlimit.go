@@ -2,6 +2,7 @@
 package memlimit
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"math"
@@ -21,6 +22,8 @@ type Limit struct {
 	Bytes int64
 	// Source says where it comes from, for a person. It has no figure that varies.
 	Source string
+	// Capacity is what the limit would be if nothing else took any memory, or 0 if that is not known.
+	Capacity int64
 }
 
 // Parse returns the limit for a size that an operator wrote, or the default one for "".
@@ -32,7 +35,7 @@ func Parse(text string) (func(used int64) Limit, error) {
 	if err != nil || bytes < Least || bytes > math.MaxInt64 {
 		return nil, fmt.Errorf("%q is not a size of %s or more, such as 4GiB", text, size(Least))
 	}
-	fixed := Limit{int64(bytes), size(int64(bytes)) + " by --max-memory"}
+	fixed := Limit{int64(bytes), size(int64(bytes)) + " by --max-memory", int64(bytes)}
 	return func(int64) Limit { return fixed }, nil
 }
 
@@ -56,10 +59,11 @@ func Default(root fs.FS, used int64) Limit {
 			continue
 		}
 		if third := p.size / 3; third < limit.Bytes {
-			limit = Limit{third, "a third of " + p.name}
+			limit.Bytes, limit.Source = third, "a third of "+p.name
 		}
+		limit.Capacity = min(cmp.Or(limit.Capacity, math.MaxInt64), max(p.size/3, Least))
 		if rest := p.free - p.size/20; rest < limit.Bytes-used {
-			limit = Limit{used + rest, "what is left of " + p.name}
+			limit.Bytes, limit.Source = used+rest, "what is left of "+p.name
 		}
 	}
 	limit.Bytes = max(limit.Bytes, Least)

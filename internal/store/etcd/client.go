@@ -139,6 +139,16 @@ func Dial(turns *sched.Real, o Options) *Client {
 	return c
 }
 
+// Members returns a Client for each member alone. The caller closes them.
+func (c *Client) Members() (members []*Client) {
+	for _, addr := range c.options.Addrs {
+		o := c.options
+		o.Addrs = []string{addr}
+		members = append(members, Dial(c.real, o))
+	}
+	return members
+}
+
 // Close ends every call and watch. It needs no turn.
 func (c *Client) Close() {
 	c.mu.Lock()

@@ -85,18 +85,25 @@ func (m *member) readFounding() (f founding, err error) {
 
 // amend changes what a running member keeps.
 func (m *member) amend(door *peerDoor, change func(*founding)) error {
-	door.amending.Lock()
-	defer door.amending.Unlock()
-	if door.ended {
+	return door.unlessEnded(func() error {
+		f := *door.founded.Load()
+		change(&f)
+		err := f.write(m.dir())
+		if err == nil {
+			door.founded.Store(&f)
+		}
+		return err
+	})
+}
+
+// unlessEnded makes a change to the member's directory, which belongs to whoever ran the member once that has ended.
+func (d *peerDoor) unlessEnded(change func() error) error {
+	d.amending.Lock()
+	defer d.amending.Unlock()
+	if d.ended {
 		return http.ErrServerClosed
 	}
-	f := *door.founded.Load()
-	change(&f)
-	err := f.write(m.dir())
-	if err == nil {
-		door.founded.Store(&f)
-	}
-	return err
+	return change()
 }
 
 // end waits for a change that is under way. Closing the peer port does not wait for its handlers.

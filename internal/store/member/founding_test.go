@@ -3,6 +3,8 @@ package member
 import (
 	"errors"
 	"io/fs"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"testing"
 )
@@ -21,5 +23,14 @@ func TestAMemberThatHasEndedWritesNoMoreOfItsFounding(t *testing.T) {
 	}
 	if _, err := os.Stat(m.foundingFile()); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("its file is back (%v)", err)
+	}
+}
+
+func TestAPingLeavesNoFileOnceItsMemberHasEnded(t *testing.T) {
+	m, door := &member{Options: Options{DataDir: t.TempDir()}}, new(peerDoor)
+	door.end()
+	m.pingHandler(door)(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, pingPath, nil))
+	if left, err := os.ReadDir(m.dir()); err != nil || len(left) > 0 {
+		t.Errorf("its directory has %v (%v)", left, err)
 	}
 }

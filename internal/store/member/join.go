@@ -61,7 +61,7 @@ type peerDoor struct {
 	unelected bool
 	running   atomic.Pointer[runningServer]
 	founded   atomic.Pointer[founding]
-	// amending is held while founded is changed, which it no longer is once the member has ended.
+	// amending is held while founded or the directory is changed, which they no longer are once the member has ended.
 	amending sync.Mutex
 	ended    bool
 	ping     http.Handler

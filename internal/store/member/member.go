@@ -136,7 +136,8 @@ func Run(ctx context.Context, o Options) error {
 	}
 	asking := m.peerClient(m.Timing.FirstAnswer())
 	defer asking.CloseIdleConnections()
-	door := &peerDoor{ping: m.pingHandler(), unelected: m.unelected(founded)}
+	door := &peerDoor{unelected: m.unelected(founded)}
+	door.ping = m.pingHandler(door)
 	door.admits = (&porter{member: m, client: asking, door: door}).admits
 	defer door.end()
 	door.empty.Store(!m.hasData())

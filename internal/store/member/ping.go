@@ -21,7 +21,7 @@ const (
 )
 
 // pingHandler answers after a sync, so that a ping's time covers all that a write needs of a member.
-func (m *member) pingHandler() http.HandlerFunc {
+func (m *member) pingHandler(door *peerDoor) http.HandlerFunc {
 	// A stalled disk then holds up one thread, however many pings come.
 	syncing := make(chan struct{}, 1)
 	return func(w http.ResponseWriter, r *http.Request) {
@@ -31,7 +31,15 @@ func (m *member) pingHandler() http.HandlerFunc {
 		case <-r.Context().Done():
 			return
 		}
-		file, err := os.OpenFile(filepath.Join(m.dir(), "ping"), os.O_WRONLY|os.O_CREATE, 0o600)
+		path := filepath.Join(m.dir(), "ping")
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		// The member's end waits only for the ping that makes the file, since any may stall.
+		if errors.Is(err, os.ErrNotExist) {
+			err = door.unlessEnded(func() (err error) {
+				file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+				return err
+			})
+		}
 		if err == nil {
 			defer file.Close()
 			_, err = file.Write([]byte{0})

@@ -240,7 +240,9 @@ $('find').addEventListener('keydown', async ({key}) => {
   const text = sought();
   if (key !== 'Enter' || !overview || !text) return;
   await find();
-  const names = Object.values(matches(overview, placement, text)).flat();
+  const {Replicas: replicas, ...rest} = matches(overview, placement, text);
+  // A replica opens its shard's panel, so it is no other choice than a shard that matches too.
+  const names = [...Object.values(rest).flat(), ...replicas.filter(id => rest.Shards.length !== 1 || !id.startsWith(`${rest.Shards[0]}-`))];
   if (text !== sought()) return;
   if (names.includes(text) || !placement && names.length === 0) open(text);
   else if (names.length === 1) open(names[0]);

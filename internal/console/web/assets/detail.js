@@ -6,19 +6,22 @@ import {clock, count, el, facts, few, line, link, links, number, shape, span, ta
 const MAX_REASONS = 5;
 const MAX_ON_HOST = 10;
 
-// replicasOf gives each replica its role, and its condition as the nearest agent finds it.
-function replicasOf({inspection: {record, replicas}, conditions}) {
-  const end = replicas.find(r => r.member.id === record?.primary)?.status?.position?.index ?? 0;
-  return replicas.map(({member, status, unreachable}) => ({
-    member, status: unreachable ? null : status,
-    role: member.id === record?.primary ? 'primary' : record?.cohort.some(m => m.id === member.id) ? 'follower' : 'observer',
-    condition: word(conditions.find(c => c.replica === member.id)?.condition ?? '_unknown'),
-    lag: status?.applied_index > 0 && !unreachable ? number(Math.max(0, Math.max(end, status.source_index) - status.applied_index)) : '',
-  }));
+// lagOf writes a lag that, unless it is known, is only the least that it can be.
+const lagOf = ({lag, lag_known: known}) => known ? number(BigInt(lag)) : lag === '0' ? 'unknown' : `${number(BigInt(lag))}+`;
+
+// replicasOf gives each replica its own answer, and its condition as the nearest agent finds it.
+function replicasOf({replicas, inspection, conditions}) {
+  return replicas.map(r => {
+    const status = inspection.replicas.find(s => s.member.id === r.replica && !s.unreachable)?.status;
+    return {
+      member: {id: r.replica, host: r.host}, role: r.role, status, lag: status ? lagOf(r) : '',
+      condition: word(conditions.find(c => c.replica === r.replica)?.condition ?? '_unknown'),
+    };
+  });
 }
 
 function linksPicture(replicas) {
-  const primary = replicas.find(r => r.role === 'primary'), others = replicas.filter(r => r !== primary);
+  const primary = replicas.find(r => r.role === 'primary'), others = replicas.filter(r => r !== primary && r.role !== 'replaced');
   const step = 130, width = Math.max(3, others.length) * step;
   const at = i => width / 2 + (i - (others.length - 1) / 2) * step;
   const tone = ({condition}) => ({serving: '', following: '', unknown: 'unseen'})[condition] ?? 'broken';
@@ -121,13 +124,14 @@ function hostPart(overview, placement, name, unseen) {
   const replicas = placement.shards.flatMap(shard => shard.replicas.filter(replica => replica.host === name).map(replica => ({shard, ...replica})));
   const here = new Set(replicas.map(r => r.id)), led = new Set(replicas.filter(r => r.id === r.shard.primary).map(r => r.shard.name));
   const faults = overview.faults.filter(({fault}) => fault.replica ? here.has(fault.replica) : led.has(fault.shard));
-  const role = r => r.id === r.shard.primary ? 'primary' : r.member ? 'follower' : 'observer';
+  const role = r => r.id === r.shard.primary ? 'primary' : r.member ? 'follower' : r.replaced ? 'replaced' : 'observer';
+  const replaced = replicas.filter(r => r.replaced).length;
   const [silence, tone] = unseen ? ['unknown', 'warn'] : ['no', 'bad'];
-  const row = r => Object.assign([link(r.id), role(r), r.answers ? 'yes' : silence, word(r.shard.health)], {tone: r.answers ? '' : tone});
+  const row = r => Object.assign([link(r.id), role(r), r.answers ? 'yes' : silence, word(r.shard.health)], {tone: r.replaced ? 'faint' : r.answers ? '' : tone});
   const heading = unseen ? el('h3', {class: 'warn'}, 'Faults unknown', faults.length > 0 && `, beyond these ${number(faults.length)}`) : el('h3', {}, count(faults.length, 'fault'));
   return [
     el('section', {}, heading, faultsPart(overview, faults)),
-    el('section', {}, el('h3', {}, count(replicas.length, 'replica')),
+    el('section', {}, el('h3', {}, count(replicas.length - replaced, 'replica'), replaced > 0 && `, and ${number(replaced)} replaced`),
       replicas.length > 0 && table(['Replica', 'Role', 'Answers', 'Its shard'], replicas.toSorted((a, b) => a.answers - b.answers).map(row), MAX_ON_HOST)),
   ];
 }

@@ -24,11 +24,12 @@ function storeLines(overview, store) {
 export function cellLines(overview, cell) {
   const answering = cell.agents.filter(agent => !agent.unreachable).length;
   const unseen = answering === 0 || cell.unknown_replicas > 0 && cell.unknown_replicas === cell.replicas;
+  const replicas = `${cell.incomplete ? 'at least ' : ''}${count(cell.replicas, 'replica')}`;
   return [
     storeLines(overview, overview.stores.find(s => s.name === cell.name)),
     line(answering < cell.agents.length ? 'warn' : '', `${answering} of ${count(cell.agents.length, 'agent')} answering`),
-    unseen ? line('warn', `? ${count(cell.replicas, 'replica')}, health unknown`)
-      : line('', `${number(cell.healthy_replicas)} of ${count(cell.replicas, 'replica')} healthy`, cell.unknown_replicas > 0 && `, ${number(cell.unknown_replicas)} unknown`),
+    unseen ? line('warn', `? ${replicas}, health unknown`)
+      : line('', `${number(cell.healthy_replicas)} of ${replicas} healthy`, cell.unknown_replicas > 0 && `, ${number(cell.unknown_replicas)} unknown`),
     line('', `Primaries${unseen ? ' last known' : ''}: ${number(cell.primaries)}. Faults:\u00a0${unseen ? 'unknown' : number(cell.faults)}.`),
     answering > 0 && cell.hosts_down.length > 0 && line('bad', `× ${count(cell.hosts_down.length, 'host')} down: ${cell.hosts_down.slice(0, 3).join(', ')}${cell.hosts_down.length > 3 ? ', …' : ''}`),
     machinesLine(cell, 'sick'), machinesLine(cell, 'full'),
@@ -56,7 +57,7 @@ function gatewaysCard({gateways}) {
   return gateways.length > 0 && el('div', {class: `card ${down.length > 0 ? 'trouble' : unknown.length > 0 ? 'stale' : ''}`}, el('h2', {}, 'Gateways'),
     line(up.length === gateways.length ? 'good' : '', `${number(up.length)} of ${number(gateways.length)} up`),
     down.length > 0 && line('bad', `× Down: ${down.join(', ')}`),
-    unknown.length > 0 && line('warn', `? No word yet from ${unknown.join(', ')}`));
+    unknown.length > 0 && line('warn', `? No recent word from ${unknown.join(', ')}`));
 }
 
 export function cards(overview) {
@@ -148,14 +149,13 @@ export function faultsPanel(overview) {
 }
 
 // matches lists, by kind, the names that have the text in them. The placement, which names the replicas, may not have come yet.
-// A replica's name begins with its shard's, so it is left out if that is where the text is.
 export function matches(overview, placement, text) {
   const having = names => names.filter(name => name.includes(text));
   return {
     Cells: having(overview.cells.map(cell => cell.name)),
     Hosts: having(overview.cells.flatMap(cell => cell.hosts)),
     Shards: having(overview.shards.map(shard => shard.name)),
-    Replicas: having((placement?.shards ?? []).flatMap(shard => shard.removed || shard.name.includes(text) ? [] : shard.replicas.map(replica => replica.id))),
+    Replicas: having((placement?.shards ?? []).flatMap(shard => shard.removed ? [] : shard.replicas.map(replica => replica.id))),
   };
 }
 

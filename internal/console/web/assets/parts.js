@@ -50,9 +50,12 @@ export function links(key, names, limit = MAX_LINKS) {
   return line('links', shown.map(name => link(name)), more);
 }
 
+// unbroken keeps a line from ending at a hyphen inside a name.
+const unbroken = cell => nodes([cell]).map(part => typeof part === 'string' ? part.split(/(\s+)/).map(piece => piece.includes('-') ? el('span', {class: 'whole'}, piece) : piece) : part);
+
 export function table(titles, rows, limit = MAX_ROWS) {
   const [shown, more] = few(titles.join(), rows, limit);
-  const row = cells => el('tr', {class: cells.tone ?? ''}, cells.map(cell => el('td', {}, cell)));
+  const row = cells => el('tr', {class: cells.tone ?? ''}, cells.map((cell, i) => el('td', {}, i < cells.length - 1 ? cell : unbroken(cell))));
   return el('div', {class: 'table'}, el('table', {}, el('tr', {}, titles.map(title => el('th', {scope: 'col'}, title))), shown.map(row)), more);
 }
 
