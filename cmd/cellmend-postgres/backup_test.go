@@ -18,6 +18,7 @@ import (
 	"cellmend/internal/backupplan"
 	"cellmend/internal/engine/kind"
 	"cellmend/internal/lab"
+	"cellmend/internal/need"
 	"cellmend/internal/postgres/pgbackrest"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/shard"
@@ -35,10 +36,8 @@ type backedUp struct {
 // newRepository makes the folder and its key, and starts no fleet.
 func newRepository(t *testing.T) backedUp {
 	postgres, err := server.FindPrograms()
-	if err == nil {
-		err = pgbackrest.Supports(t.Context(), postgres)
-	}
-	if err != nil {
+	need.Postgres.Require(t, err)
+	if err := pgbackrest.Supports(t.Context(), postgres); err != nil {
 		t.Skip(err)
 	}
 	b := backedUp{t: t, repository: openDir(t), keys: filepath.Join(openDir(t), "keys.conf")}

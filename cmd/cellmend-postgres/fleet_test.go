@@ -20,6 +20,7 @@ import (
 	"cellmend/internal/config"
 	"cellmend/internal/lab"
 	"cellmend/internal/lab/labtest"
+	"cellmend/internal/need"
 	"cellmend/internal/pki"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/servertest"
@@ -84,9 +85,7 @@ func startFleetAs(t *testing.T, declare func(lab.Topology)) *fleet {
 
 func startFleetOf(t *testing.T, topology lab.Topology) *fleet {
 	postgres, err := server.FindPrograms()
-	if err != nil {
-		t.Skip(err)
-	}
+	need.Postgres.Require(t, err)
 	programs := labtest.Programs(t)
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-w", "-o", programs, ".").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)

@@ -21,6 +21,7 @@ import (
 	"cellmend/internal/disk"
 	"cellmend/internal/engine"
 	"cellmend/internal/engine/enginetest"
+	"cellmend/internal/need"
 	"cellmend/internal/pki"
 	"cellmend/internal/pki/pkitest"
 	"cellmend/internal/postgres/server"
@@ -159,9 +160,7 @@ func (g openGate) ConfirmRead(time.Duration) error {
 
 func programs(t *testing.T) string {
 	dir, err := server.FindPrograms()
-	if err != nil {
-		t.Skip(err)
-	}
+	need.Postgres.Require(t, err)
 	return dir
 }
 

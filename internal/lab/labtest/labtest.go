@@ -6,6 +6,8 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"cellmend/internal/need"
 )
 
 // Programs builds cellmend, cellmend-lab and simdb into a directory that lasts as long as t.
@@ -15,6 +17,7 @@ func Programs(t testing.TB) string {
 	if testing.Short() {
 		t.Skip("it starts real processes")
 	}
+	need.Lab.Require(t, nil)
 	dir := t.TempDir()
 	// With no flag that changes compilation, it reuses the packages that go test has just built.
 	build := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-w", "-o", dir, "cellmend/cmd/cellmend", "cellmend/cmd/cellmend-lab", "cellmend/cmd/simdb")

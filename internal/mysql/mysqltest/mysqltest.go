@@ -11,21 +11,20 @@ import (
 	"github.com/go-sql-driver/mysql"
 
 	"cellmend/internal/mysql/server"
+	"cellmend/internal/need"
 )
 
 // Patience only ends a test that has hung.
 const Patience = 2 * time.Minute
 
-// Program returns the mysqld on PATH, or skips the test.
+// Program returns the mysqld on PATH, if tests of MySQL are to run.
 func Program(t testing.TB) server.Program {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("it starts real servers")
 	}
 	program, err := server.Find("")
-	if err != nil {
-		t.Skip(err)
-	}
+	need.MySQL.Require(t, err)
 	Must(t, program.Supported())
 	return program
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cellmend/internal/need"
 	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/servertest"
@@ -44,9 +45,7 @@ func must(t *testing.T, err error) {
 
 func startOracle(t *testing.T) *oracle {
 	programs, err := server.FindPrograms()
-	if err != nil {
-		t.Skip(err)
-	}
+	need.Postgres.Require(t, err)
 	home, err := server.OpenHome(t.TempDir(), programs)
 	must(t, err)
 	must(t, home.Init(t.Context(), "data", "a secret", server.NewSecret()))

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"cellmend/internal/need"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
@@ -50,9 +51,8 @@ func must(t *testing.T, err error) {
 
 // startServer returns the Checker of a new cluster whose commits wait for no standby.
 func startServer(t *testing.T) *Checker {
-	if _, err := server.FindPrograms(); err != nil {
-		t.Skip(err)
-	}
+	_, err := server.FindPrograms()
+	need.Postgres.Require(t, err)
 	dir, secret := t.TempDir(), server.NewSecret()
 	must(t, os.Chmod(filepath.Dir(dir), 0o755))
 	home, err := server.OpenHome(filepath.Join(dir, "home"), "")

@@ -5,14 +5,14 @@ import (
 	"os/exec"
 	"slices"
 	"testing"
+
+	"cellmend/internal/need"
 )
 
 func TestPlainSettingsAreReadAsTheServerReadsThem(t *testing.T) {
 	t.Parallel()
 	programs, err := FindPrograms()
-	if err != nil {
-		t.Skip(err)
-	}
+	need.Postgres.Require(t, err)
 	home, err := OpenHome(t.TempDir(), programs)
 	must(t, err)
 	defer home.Close()
