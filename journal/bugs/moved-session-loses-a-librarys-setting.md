@@ -7,9 +7,9 @@
 **Why.** A library that is not on the list keeps a session from moving, so only listed ones can make a setting unseen. The list had been written from memory. `tablefunc` runs any SQL that it is given as a value,
 as do the server's own `ts_stat` and `ts_rewrite`. `postgres_fdw` keeps sessions on other servers, which have state of their own.
 
-**The fix.** A session that has used any of the four is ended with `57P01`. A test reads the imports of every installed library that is listed, and fails if one can change a setting, run SQL or connect, unless it is one of four that are understood.
+**The fix.** A session that has used any of the four is ended with `57P01`. A test reads the imports of every installed library that is listed, and fails if one can change a setting, run SQL or connect, unless it is one that is understood.
 
-**What is left.** The test says nothing of a library's private memory, or of listed ones that are not installed. It has run on the modules that come with 15 and 18, and on pg_cron, but not on PostGIS, pgvector, pgAudit or the other outside ones.
+**What is left.** The test says nothing of a library's private memory, or of listed ones that are not installed. It has run on the modules that come with 15 and 18, and on pg_cron. The other outside ones were [judged later](moved-session-loses-a-setting-made-through-pg-repack.md).
 
 **Cost.** Such sessions no longer move.
 

@@ -8,13 +8,13 @@ import (
 )
 
 // forgetful lists the libraries whose answers depend on nothing that they keep in a backend between transactions, apart from settings
-// that the server lists. One that runs SQL which it is given as a value, as tablefunc does, can make any other.
+// that the server lists. One that runs SQL which it is given as a value, as tablefunc and pg_repack do, can make any other.
 const forgetful = ` plpgsql llvmjit dict_snowball dict_int dict_xsyn unaccent euc2004_sjis2004
  amcheck auth_delay auto_explain autoinc basic_archive bloom btree_gin btree_gist citext cube earthdistance file_fdw fuzzystrmatch
  hstore insert_username _int lo ltree moddatetime pageinspect passwordcheck pg_buffercache pg_freespacemap pg_prewarm
  pg_stat_statements pg_trgm pg_visibility pg_walinspect pgcrypto pgoutput pgrowlocks pgstattuple refint seg sslinfo
  tcn test_decoding tsm_system_rows tsm_system_time uuid
- pg_cron pg_partman_bgw pg_repack pg_stat_kcache pg_wait_sampling pgaudit postgis vector wal2json `
+ pg_cron pg_partman_bgw pg_stat_kcache pg_wait_sampling pgaudit postgis vector wal2json `
 
 var (
 	// systemLibrary matches the path of one that the server is linked with. That has a version after its suffix, or is in one of the
