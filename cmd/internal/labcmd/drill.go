@@ -67,6 +67,7 @@ It exits 0 only if every promise and expectation held, and writes the history an
 	flags.StringVar(&o.Work, "work", "", "the `directory` to make the lab's own in, for its data and logs (default: --out)")
 	flags.StringVar(&o.From, "from", "", "start the fleet on the older programs in this `directory`, which an upgrade step replaces")
 	flags.BoolVar(&keep, "keep", false, "keep the lab's data and logs even if the drill passes")
+	flags.BoolVar(&o.Timetable, "timetable", false, "also record and report where the machines' time goes in each labelled phase")
 	flags.BoolVar(&asJSON, "json", false, "print the summary as one JSON object")
 	flags.BoolVar(&dryRun, "dry-run", false, "check the file and say what it would run, but start nothing")
 	flags.StringVar(&o.Prepared, "prepared", "", "run one machine's part, from a copy of the `directory` that \"drill prepare\" wrote")

@@ -125,13 +125,14 @@ func sameRun(sources []*source) error {
 // judge takes a run's events in the order of their times.
 type judge struct {
 	*Summary
-	begin    history.Begin
-	schedule *schedule
-	tokens   *tokens
-	terms    *terms
-	samples  samples
-	stages   stages
-	tallies  []*history.Tally
+	begin     history.Begin
+	schedule  *schedule
+	tokens    *tokens
+	terms     *terms
+	samples   samples
+	stages    stages
+	timetable *timetable
+	tallies   []*history.Tally
 }
 
 func newJudge(begin history.Begin) *judge {
@@ -149,7 +150,7 @@ func newJudge(begin history.Begin) *judge {
 	if begin.Machines > 1 {
 		clock.slack = int64(clockSlack)
 	}
-	j := &judge{Summary: s, begin: begin, samples: samples{}, stages: newStages()}
+	j := &judge{Summary: s, begin: begin, samples: samples{}, stages: newStages(), timetable: newTimetable(clock, begin.Timetable)}
 	j.schedule = newSchedule(s, clock)
 	j.tokens = &tokens{clock: clock, p2: s.Promises["P2"], replicas: map[string]*replicaTokens{}}
 	j.terms = &terms{clock: clock, summary: s, p3: s.Promises["P3"], p4: s.Promises["P4"], shards: map[string]*shardTerms{}}
@@ -179,6 +180,7 @@ func (j *judge) requireAll(sources []*source) {
 func (j *judge) event(from *source, e history.Event) {
 	j.schedule.advance(e.At)
 	j.stages.event(e, j.Summary)
+	j.timetable.event(from, e)
 	switch {
 	case e.Fault != nil:
 		j.terms.stepped = j.terms.stepped || e.Fault.Action == "clock-step"
@@ -322,7 +324,7 @@ func (j *judge) close() *Summary {
 		stopped.close()
 	}
 	j.closeUse()
-	j.Footprint = j.samples.footprints()
+	j.Footprint, j.Timetable = j.samples.footprints(), j.timetable.phases()
 	for _, label := range j.Labels {
 		label.Wall.close()
 		label.Slowdowns.close()

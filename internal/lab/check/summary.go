@@ -50,6 +50,8 @@ type Summary struct {
 	Labels map[string]*Label `json:"labels"`
 	// Remedies says where repairs' time went, by the agents' own account.
 	Remedies map[string]*Remedy `json:"remedies"`
+	// Timetable says where the machines' time went, if the drill recorded that.
+	Timetable []*Phase `json:"timetable,omitempty"`
 
 	Expectations []Judged `json:"expectations"`
 	// Goals are reported, and do not decide Passed.

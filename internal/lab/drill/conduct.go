@@ -39,6 +39,7 @@ func (r *run) conduct(awaitStart func(time.Time) reading) error {
 	var auditor sync.WaitGroup
 	auditor.Go(func() { audit.follow(auditing) })
 	auditor.Go(func() { r.recordSteal(auditing) })
+	auditor.Go(func() { r.recordUsage(auditing) })
 
 	r.measure(awaitStart(r.start), "", r.play)
 	r.Progress("waiting for the fleet to recover")

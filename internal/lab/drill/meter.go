@@ -132,7 +132,7 @@ func readAhead(ctx context.Context, read func(context.Context) reading) (awaitSt
 func (r *run) measure(first reading, label string, during func()) {
 	during()
 	last := r.read(r.life)
-	meter := &history.Meter{Label: label, Stores: map[string]history.StoreUse{}, Processes: map[string]history.ProcessUse{}}
+	meter := &history.Meter{Label: label, From: first.at.UnixNano(), Until: last.at.UnixNano(), Stores: map[string]history.StoreUse{}, Processes: map[string]history.ProcessUse{}}
 	for name, usage := range last.stores {
 		used := usage.Since(first.stores[name])
 		use := history.StoreUse{Requests: int64(used.Requests), RecordsRead: int64(used.RecordsRead), LockAttempts: int64(used.LockAttempts), Latency: history.Histogram{}}

@@ -39,6 +39,9 @@ type Options struct {
 	Outside []string
 	// ClientCores is how many processors the fleet leaves to the clients. If it is nil, the load decides.
 	ClientCores *int
+	// Timetable records where the machine's time goes, for the report. It is off by default, because reading every thread's
+	// counts takes time from the fleet. Turn it on to choose what to speed up. journal/where-the-time-goes.md has its cost.
+	Timetable bool
 	// Progress is told of each stage.
 	Progress func(string)
 }
@@ -288,7 +291,7 @@ func (r *run) record(ctx context.Context) (err error) {
 	r.history, err = history.Create(r.Out, history.Begin{
 		Drill: r.Name, About: r.About, Seed: r.Seed, Size: r.Size, Engine: r.lab.Topology().Engine, Packed: r.lab.Topology().Packed,
 		Shards: len(r.roster.shards), Replicas: r.Topology.Replicas(), Machine: r.Machine, Machines: r.roster.machines,
-		Start: r.start.UnixNano(), Doomed: r.doomed, Rejoined: !r.rejoined.IsZero(), Expect: r.expect, Goals: r.goals,
+		Start: r.start.UnixNano(), Doomed: r.doomed, Rejoined: !r.rejoined.IsZero(), Timetable: r.Timetable, Expect: r.expect, Goals: r.goals,
 	})
 	if err != nil {
 		return err

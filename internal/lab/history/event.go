@@ -28,6 +28,7 @@ type Event struct {
 	Meter    *Meter    `json:"meter,omitempty"`
 	Sample   *Sample   `json:"sample,omitempty"`
 	Steal    *Steal    `json:"steal,omitempty"`
+	Usage    *Usage    `json:"usage,omitempty"`
 	Shown    *Shown    `json:"shown,omitempty"`
 	Problem  *Problem  `json:"problem,omitempty"`
 	Tally    *Tally    `json:"tally,omitempty"`
@@ -61,9 +62,11 @@ type Begin struct {
 	// outside. They drive no load, and their histories stop early.
 	Doomed []int `json:"doomed,omitempty"`
 	// Rejoined marks the second history of such a machine, from its restart on.
-	Rejoined bool    `json:"rejoined,omitempty"`
-	Expect   []Bound `json:"expect,omitempty"`
-	Goals    []Bound `json:"goals,omitempty"`
+	Rejoined bool `json:"rejoined,omitempty"`
+	// Timetable says that the history has Usage events.
+	Timetable bool    `json:"timetable,omitempty"`
+	Expect    []Bound `json:"expect,omitempty"`
+	Goals     []Bound `json:"goals,omitempty"`
 }
 
 // Bound limits one figure of a run's summary.
@@ -286,6 +289,8 @@ type Step struct {
 type Meter struct {
 	// Label is empty for the whole run.
 	Label     string                `json:"label,omitempty"`
+	From      int64                 `json:"from,omitempty"`
+	Until     int64                 `json:"until,omitempty"`
 	Stores    map[string]StoreUse   `json:"stores,omitempty"`
 	Processes map[string]ProcessUse `json:"processes,omitempty"`
 }
