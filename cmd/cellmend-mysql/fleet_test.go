@@ -39,7 +39,7 @@ func startFleet(t *testing.T) fleet {
 	must(t, err)
 	topology.Engine = lab.MySQL
 	topology.Declare(map[string]string{"max_connections": "77", "lower_case_table_names": "1"})
-	f.Lab, err = lab.Up(t.Context(), lab.Options{Dir: t.TempDir(), Programs: f.programs, Topology: topology})
+	f.Lab, err = lab.Up(t.Context(), lab.Options{Dir: labtest.KeepingLogs(t, t.TempDir()), Programs: f.programs, Topology: topology})
 	must(t, err)
 	t.Cleanup(func() { must(t, f.Down()) })
 

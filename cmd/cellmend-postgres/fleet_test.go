@@ -90,7 +90,7 @@ func startFleetOf(t *testing.T, topology lab.Topology) *fleet {
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-w", "-o", programs, ".").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
-	l, err := lab.Up(t.Context(), lab.Options{Dir: openDir(t), Programs: programs, Topology: topology})
+	l, err := lab.Up(t.Context(), lab.Options{Dir: labtest.KeepingLogs(t, openDir(t)), Programs: programs, Topology: topology})
 	must(t, err)
 	t.Cleanup(func() { must(t, l.Down()) })
 

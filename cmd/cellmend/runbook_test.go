@@ -57,7 +57,7 @@ func runScripts(t *testing.T, programs, kind string) {
 }
 
 func startRunbookLab(t *testing.T, programs, kind string) *lab.Lab {
-	l, err := lab.Up(t.Context(), lab.Options{Dir: t.TempDir(), Programs: programs, Isolated: kind == "isolated", Topology: runbookFleet(t, kind)})
+	l, err := lab.Up(t.Context(), lab.Options{Dir: labtest.KeepingLogs(t, t.TempDir()), Programs: programs, Isolated: kind == "isolated", Topology: runbookFleet(t, kind)})
 	if errors.Is(err, lab.ErrNoNamespace) {
 		t.Skip(err)
 	}

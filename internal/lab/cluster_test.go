@@ -59,7 +59,7 @@ func tiny() lab.Topology {
 
 func up(t *testing.T, options lab.Options) *fleet {
 	t.Helper()
-	options.Dir = t.TempDir()
+	options.Dir = labtest.KeepingLogs(t, t.TempDir())
 	l, err := lab.Up(t.Context(), options)
 	if errors.Is(err, lab.ErrNoNamespace) {
 		t.Skip(err)
