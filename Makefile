@@ -1,4 +1,4 @@
-.PHONY: build demo test generate bench dist
+.PHONY: build demo test test-postgres test-mysql test-lab generate bench dist
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -6,11 +6,23 @@ build:
 demo: build
 	bin/cellmend demo
 
-# A package runs as many tests at once as there are cores, and many of them start whole fleets.
-# The simulation is named first because it is long, and needs few cores.
-# A package's labs need about two processors, so a small machine tests one package at a time.
+# Half as many packages as there are cores run two tests each, so no more tests run at once than there are cores.
+# The simulation is named first because it is the longest. CONTRIBUTING.md describes these commands.
+SIMULATION = ./internal/lab/sim
 test:
-	go test -p $$(($$(nproc) < 6 ? 1 : 3)) -timeout 60m ./internal/lab/sim ./...
+	CELLMEND_TESTS=none go test -p $$((($$(nproc) + 1) / 2)) -parallel 2 -timeout 30m $(TESTFLAGS) $(SIMULATION) $$(go list ./... | grep -vx cellmend/internal/lab/sim)
+
+# These run one package at a time, since each runs as many tests at once as there are cores.
+SERVER_TESTS = go test -count 1 -p 1 -timeout 3h $(TESTFLAGS)
+
+test-postgres:
+	CELLMEND_TESTS=postgres,lab $(SERVER_TESTS) ./internal/postgres/... ./cmd/cellmend-postgres
+
+test-mysql:
+	CELLMEND_TESTS=mysql,lab $(SERVER_TESTS) ./internal/mysql/... ./cmd/cellmend-mysql
+
+test-lab:
+	CELLMEND_TESTS=lab $(SERVER_TESTS) ./cmd/cellmend ./internal/lab ./internal/lab/bench ./internal/lab/drill
 
 generate:
 	cd tools && go tool buf generate
