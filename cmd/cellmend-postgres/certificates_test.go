@@ -18,8 +18,8 @@ import (
 	"cellmend/internal/clientcert/certtest"
 	"cellmend/internal/lab"
 	"cellmend/internal/pki"
-	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/handshake"
+	"cellmend/internal/postgres/pgwire"
 	"cellmend/internal/shard"
 )
 
@@ -133,7 +133,7 @@ func recordedBy(t *testing.T, server *tls.Config, client certtest.Pair) []byte {
 		_ = tls.Client(near, &tls.Config{Certificates: client.TLS(), InsecureSkipVerify: true}).Handshake()
 	}()
 	var recorder handshake.Recorder
-	conn := recorder.Server(far, front.AskingForCertificates(server))
+	conn := recorder.Server(far, pgwire.AskingForCertificates(server))
 	must(t, conn.Handshake())
 	return recorder.Finish(conn.ConnectionState())
 }
@@ -165,7 +165,7 @@ func (c certified) testGatewaysWord(t *testing.T) {
 		_, unsent := socket.Write(packets)
 		_, err = socket.Read(packets[:1])
 		must(t, errors.Join(unsent, err))
-		packets, _ = front.Introduce(&api.Introduction{
+		packets, _ = pgwire.Introduce(&api.Introduction{
 			Target: shard.Identity(c.config.Fleet, "s0001", primary), Client: "127.0.0.1:1", Tls: true,
 			Certificates: [][]byte{client.Raw}, Handshake: try.handshake,
 		})

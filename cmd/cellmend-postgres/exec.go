@@ -24,7 +24,7 @@ import (
 	"cellmend/internal/console/operator"
 	"cellmend/internal/console/text"
 	"cellmend/internal/pki"
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/pgwire"
 	"cellmend/internal/postgres/script"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/shard"
@@ -197,7 +197,7 @@ func (f *execFlags) logIn(ctx context.Context, cfg *config.Config, record *api.R
 	options := url.Values{
 		"sslmode": {"verify-full"}, "sslrootcert": {pki.Paths(cfg.Certs, "").CA}, "connect_timeout": {"10"},
 		"target_session_attrs": {"primary"}, "application_name": {"cellmend_exec"}, "client_encoding": {"UTF8"},
-		"options": {"-c " + front.ShardOption + "=" + record.GetShard()},
+		"options": {"-c " + pgwire.ShardOption + "=" + record.GetShard()},
 		// A host that has been broken into must not get the password itself by asking for it.
 		"require_auth": {"!password,!md5"},
 	}

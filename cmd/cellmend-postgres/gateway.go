@@ -18,8 +18,8 @@ import (
 	"cellmend/internal/config"
 	"cellmend/internal/cpu"
 	"cellmend/internal/pki"
-	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/gateway"
+	"cellmend/internal/postgres/pgwire"
 	"cellmend/internal/transport/mtls"
 )
 
@@ -58,7 +58,7 @@ List the gateway under "gateways" in cellmend.yaml, and run cellmend init to iss
 	flags.StringVar(&f.certFile, "tls-cert", "", "a PEM certificate to show clients (default: the gateway's own)")
 	flags.StringVar(&f.keyFile, "tls-key", "", "that certificate's private key")
 	flags.DurationVar(&f.Wait, "timeout", gateway.DefaultWait, "how long a new session waits for its shard")
-	flags.DurationVar(&f.MaxStaleness, "max-staleness", front.DefaultStaleness, "how old a standby's rows may be when a transaction begins")
+	flags.DurationVar(&f.MaxStaleness, "max-staleness", pgwire.DefaultStaleness, "how old a standby's rows may be when a transaction begins")
 	flags.DurationVar(&f.Drain, "drain", gateway.DefaultDrain, "how long open transactions may take once it is told to stop")
 	flags.StringVar(&f.monitor, "http", "", "an `address` on which to serve /healthz and /metrics, with no password")
 	flags.IntVar(&f.Sessions, "max-connections", gateway.DefaultSessions, "the most sessions at once")
@@ -145,7 +145,7 @@ func (f *gatewayFlags) load() (routing client.Options, err error) {
 		}
 	}
 	if own.ClientCertificates {
-		f.TLS = front.AskingForCertificates(f.TLS)
+		f.TLS = pgwire.AskingForCertificates(f.TLS)
 	}
 	return client.RouterOptions(f.config, own.Cell)
 }

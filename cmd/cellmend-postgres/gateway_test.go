@@ -19,7 +19,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/lab"
 	"cellmend/internal/pki"
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/pgwire"
 	"cellmend/internal/shard"
 )
 
@@ -273,9 +273,9 @@ func (d door) testIntroductions(t *testing.T) {
 	} {
 		creds, err := pki.Load(d.config.Certs, d.config.Fleet, c.holder)
 		must(t, err)
-		conn, err := front.DialPeer(t.Context(), new(net.Dialer), creds, c.member.GetDbAddr())
+		conn, err := pgwire.DialPeer(t.Context(), new(net.Dialer), creds, c.member.GetDbAddr())
 		must(t, err)
-		packets, err := front.Introduce(&api.Introduction{Target: shard.Identity(d.config.Fleet, c.shard, c.member), Client: "127.0.0.1:1", Standby: c.standby})
+		packets, err := pgwire.Introduce(&api.Introduction{Target: shard.Identity(d.config.Fleet, c.shard, c.member), Client: "127.0.0.1:1", Standby: c.standby})
 		must(t, err)
 		packets, err = (&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{"user": "postgres"}}).Encode(packets)
 		must(t, err)

@@ -21,7 +21,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/lab"
 	"cellmend/internal/pki"
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/pgwire"
 	"cellmend/internal/shard"
 )
 
@@ -93,7 +93,7 @@ func expectFarewell(t *testing.T, conn *pgx.Conn, reason string) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	_, err := conn.WaitForNotification(ctx)
-	if expectCode(t, err, front.AdminShutdown); !strings.Contains(fmt.Sprint(err), reason) {
+	if expectCode(t, err, pgwire.AdminShutdown); !strings.Contains(fmt.Sprint(err), reason) {
 		t.Errorf("got %v, want the reason %q", err, reason)
 	}
 }
@@ -284,7 +284,7 @@ func (d door) testSessionState(t *testing.T) {
 	expectValue(t, redraws, "select (nextval('tickets') = lastval())::text", "true")
 	for statement, conn := range asks {
 		_, err := conn.Exec(t.Context(), statement)
-		expectCode(t, err, front.AdminShutdown)
+		expectCode(t, err, pgwire.AdminShutdown)
 	}
 	for reason, conn := range stay {
 		expectFarewell(t, conn, reason)
@@ -331,7 +331,7 @@ func payForMinutes(t *testing.T, conn *pgx.Conn, name string) func() int {
 	}()
 	return func() int {
 		must(t, raw.Conn.SetDeadline(time.Now().Add(patience)))
-		if <-ended; last != front.AdminShutdown {
+		if <-ended; last != pgwire.AdminShutdown {
 			t.Errorf("the pipeline %s ended with the code %q", name, last)
 		}
 		return paid
@@ -446,11 +446,11 @@ func (d door) testTickets(t *testing.T) {
 	must(t, err)
 	logIn := func(name, login string, ticket []byte) (*pgconn.PgConn, *ticketTaker, error) {
 		primary := shard.Primary(d.record(t, name))
-		link, err := front.DialPeer(t.Context(), new(net.Dialer), creds, primary.GetDbAddr())
+		link, err := pgwire.DialPeer(t.Context(), new(net.Dialer), creds, primary.GetDbAddr())
 		must(t, err)
 		t.Cleanup(func() { _ = link.NetConn().Close() })
 		said := &api.Introduction{Target: shard.Identity(d.config.Fleet, name, primary), Client: "127.0.0.1:1", Moves: true, Ticket: ticket}
-		packet, err := front.Introduce(said)
+		packet, err := pgwire.Introduce(said)
 		must(t, err)
 		_, err = link.Write(packet)
 		must(t, err)

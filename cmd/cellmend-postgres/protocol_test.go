@@ -21,7 +21,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sync/errgroup"
 
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/pgwire"
 )
 
 var sequences = flag.Uint64("sequences", 1500, "how many sequences each half of TestAGatewayAnswersAsAPlainServerDoes sends, at least")
@@ -117,7 +117,7 @@ func (c *comparison) allows(sent *sequence, got, want transcript) bool {
 	if !got.ended {
 		return slices.Equal(got.said, want.said)
 	}
-	excused := want.ended || c.moves && got.fatal == front.AdminShutdown || sent.omitsSync && got.fatal != front.AdminShutdown
+	excused := want.ended || c.moves && got.fatal == pgwire.AdminShutdown || sent.omitsSync && got.fatal != pgwire.AdminShutdown
 	return excused && len(got.said) <= len(want.said) && slices.Equal(got.said, want.said[:len(got.said)])
 }
 

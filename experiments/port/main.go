@@ -17,7 +17,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/port"
 	"cellmend/internal/readgate"
 )
 
@@ -26,21 +26,21 @@ type server string
 
 func (open) Term() *readgate.Gate { return readgate.New(readgate.Options{}) }
 
-func (server) BeginReading(time.Duration) front.Reading { return nil }
+func (server) BeginReading(time.Duration) port.Reading { return nil }
 
-func (server) Defaults(context.Context, front.Client) (front.Defaults, error) {
-	return front.Defaults{}, nil
+func (server) Defaults(context.Context, port.Client) (port.Defaults, error) {
+	return port.Defaults{}, nil
 }
 
-func (server) Admit(context.Context, front.Client) (front.Gate, error) { return open{}, nil }
+func (server) Admit(context.Context, port.Client) (port.Gate, error) { return open{}, nil }
 
 // open is a gate that holds nothing.
 type open struct{}
 
-func (open) TryRelease(front.Answer) bool                     { return true }
-func (open) AwaitRelease(context.Context, front.Answer) error { return nil }
-func (open) Explain(*pgproto3.ErrorResponse) bool             { return false }
-func (open) DropsSlot() func()                                { return func() {} }
+func (open) TryRelease(port.Answer) bool                     { return true }
+func (open) AwaitRelease(context.Context, port.Answer) error { return nil }
+func (open) Explain(*pgproto3.ErrorResponse) bool            { return false }
+func (open) DropsSlot() func()                               { return func() {} }
 
 func (s server) Dial(ctx context.Context) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "unix", string(s))
@@ -56,7 +56,7 @@ func main() {
 	if err := errors.Join(taken, err); err != nil {
 		log.Fatal(err)
 	}
-	go func() { log.Fatal(front.New(server(*path), nil).Serve(context.Background(), lanes)) }()
+	go func() { log.Fatal(port.New(server(*path), nil).Serve(context.Background(), lanes)) }()
 	for {
 		client, err := threads.Accept()
 		if err != nil {

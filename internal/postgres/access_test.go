@@ -12,8 +12,8 @@ import (
 
 	"cellmend/internal/engine"
 	"cellmend/internal/postgres/access"
-	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/hba"
+	"cellmend/internal/postgres/port"
 	"cellmend/internal/postgres/server"
 )
 
@@ -231,7 +231,7 @@ func TestANewClusterTakesPlainTextOnlyFromLoopback(t *testing.T) {
 	for ip, plain := range map[string]bool{"127.3.2.1": true, "::1": true, "192.0.2.1": false, "2001:db8::1": false} {
 		for _, secure := range []*tls.ConnectionState{nil, {}} {
 			for _, physical := range []bool{false, true} {
-				client := front.Client{Parameters: map[string]string{"user": server.Superuser}, Addr: &net.TCPAddr{IP: net.ParseIP(ip)}, TLS: secure}
+				client := port.Client{Parameters: map[string]string{"user": server.Superuser}, Addr: &net.TCPAddr{IP: net.ParseIP(ip)}, TLS: secure}
 				if err := a.engine.access.Permit(t.Context(), client, physical); (err == nil) != (plain || secure != nil) {
 					t.Errorf("from %s, with TLS %v: %v", ip, secure != nil, err)
 				}

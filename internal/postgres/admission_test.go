@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"cellmend/internal/postgres/access"
-	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/hba"
+	"cellmend/internal/postgres/port"
 	"cellmend/internal/postgres/server"
 )
 
@@ -69,7 +69,7 @@ func TestAStandbyThatIsOutOfTouchAdmitsOnlyALocalSuperuser(t *testing.T) {
 	b.unconfirmed.Store(true)
 	b.connect()
 	for user, ip := range map[string]string{"app": "127.0.0.1", server.Superuser: "192.0.2.1"} {
-		client := front.Client{Parameters: map[string]string{"user": user}, Addr: &net.TCPAddr{IP: net.ParseIP(ip)}}
+		client := port.Client{Parameters: map[string]string{"user": user}, Addr: &net.TCPAddr{IP: net.ParseIP(ip)}}
 		if err := b.engine.access.Permit(t.Context(), client, false); !errors.Is(err, access.ErrUnheard) {
 			t.Errorf("%s from %s: %v", user, ip, err)
 		}

@@ -18,7 +18,7 @@
 //
 // Every other concern is a package that owns its state, as listed below. One that needs the engine sees it through
 // a small interface. That is mostly implemented here in the file of the same name, but in supervise.go for package supervisor, in
-// staleness.go for freshness, in settings.go for unlogged, and in port.go and portgate.go for front.
+// staleness.go for freshness, in settings.go for unlogged, and in port.go and portgate.go for port.
 //
 // # Its packages
 //
@@ -26,8 +26,9 @@
 //
 //   - wal and stream have the WAL's format and the replication protocol. sealed and envelope have the engine's own formats.
 //   - server runs PostgreSQL's programs, and serverlog keeps their log.
-//   - front speaks to clients, at a replica's port and in package gateway. hba and access decide who gets in, door which
-//     transactions wait under overload, and commitgate when an answer may leave.
+//   - port speaks to clients at a replica, and gateway for a whole fleet. They share the protocol in pgwire, and stray's
+//     check of restores. hba and access decide who gets in, door which transactions wait under overload, and commitgate
+//     when an answer may leave.
 //   - handshake proves to a replica that a gateway's client has its certificate's key.
 //   - sessionstate and relogin take a session to the next primary.
 //   - settings, unlogged and objects carry out what a fleet file declares, and script runs an operator's SQL on every shard.

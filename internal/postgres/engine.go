@@ -27,9 +27,9 @@ import (
 	"cellmend/internal/postgres/collation"
 	"cellmend/internal/postgres/commitgate"
 	"cellmend/internal/postgres/enclosure"
-	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/objects"
+	"cellmend/internal/postgres/port"
 	"cellmend/internal/postgres/rebuild"
 	"cellmend/internal/postgres/room"
 	"cellmend/internal/postgres/sealed"
@@ -103,7 +103,7 @@ type Options struct {
 	// ServerLog takes the server's own log.
 	ServerLog io.Writer
 	// Logins may be nil.
-	Logins front.LoginWatcher
+	Logins port.LoginWatcher
 }
 
 // Engine implements engine.Engine.
@@ -112,7 +112,7 @@ type Engine struct {
 	opts           Options
 	gate           engine.Gate
 	home           *server.Home
-	front          *front.Front
+	front          *port.Port
 	session        *server.Session
 	files          *integrity.Checker
 	rebuilder      *rebuild.Rebuilder
@@ -192,10 +192,10 @@ func Open(opts Options, gate engine.Gate) (*Engine, error) {
 	e.readers.period = e.t.Reader()
 	e.freshness = freshness.NewJudge(standby{e})
 	e.logins = newLoginSteps(e)
-	e.front = front.New(timedPort{port{e: e}}, portTLS(opts.Creds, func() bool { return e.home.AsksForCertificates() }))
+	e.front = port.New(timedPort{portReplica{e: e}}, portTLS(opts.Creds, func() bool { return e.home.AsksForCertificates() }))
 	e.front.MayAskNoPassword = func() bool { return e.home.MayAskNoPassword() }
 	e.front.WatchLogins = e.logins.counting(newsroom{e}.watchLogin)
-	e.front.Door = port{e: e}.newDoor()
+	e.front.Door = portReplica{e: e}.newDoor()
 	e.front.Usher, e.front.Moves.Log = moves{e}, opts.Log
 	e.life, e.close = context.WithCancel(context.Background())
 	var err error

@@ -10,8 +10,8 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/cpu"
-	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/logins"
+	"cellmend/internal/postgres/port"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/sched"
 )
@@ -35,20 +35,20 @@ type loginSteps struct {
 	// clients counts the sessions that have asked to log in and have yet to end, and gotIn the logins that have succeeded.
 	clients, gotIn atomic.Int64
 	searches       logins.Searches
-	storm          *logins.Storm[*front.Session]
+	storm          *logins.Storm[*port.Session]
 }
 
 func newLoginSteps(e *Engine) *loginSteps {
 	step := func() *logins.Step { return logins.NewStep(loginsStuckAfter, func() { e.announce(func() {}) }) }
 	return &loginSteps{
 		rules: step(), defaults: step(), process: step(), entrance: step(),
-		asking: make(chan struct{}, 1), storm: logins.NewStorm[*front.Session](cpu.Swamped()),
+		asking: make(chan struct{}, 1), storm: logins.NewStorm[*port.Session](cpu.Swamped()),
 	}
 }
 
 // counting is a watcher that also counts the clients that get in.
-func (s *loginSteps) counting(watch front.LoginWatcher) front.LoginWatcher {
-	return func(login front.Login) func() {
+func (s *loginSteps) counting(watch port.LoginWatcher) port.LoginWatcher {
+	return func(login port.Login) func() {
 		if s.storm.Ended(login.Client.Session); login.Refusal == nil && !isPeer(login.Client) {
 			s.gotIn.Add(1)
 		}
@@ -79,12 +79,12 @@ func (s *loginSteps) heldUp() string {
 }
 
 // timedPort is the port, with its clients' waits counted.
-type timedPort struct{ port }
+type timedPort struct{ portReplica }
 
-func (p timedPort) Admit(ctx context.Context, client front.Client) (gate front.Gate, err error) {
+func (p timedPort) Admit(ctx context.Context, client port.Client) (gate port.Gate, err error) {
 	if isPeer(client) {
 		client.Arrived.Leave()
-		return p.port.Admit(ctx, client) // a rebuild waits for a check of the files, which no client does
+		return p.portReplica.Admit(ctx, client) // a rebuild waits for a check of the files, which no client does
 	}
 	p.e.logins.clients.Add(1)
 	context.AfterFunc(ctx, func() { p.e.logins.clients.Add(-1) }) // ctx ends with the session
@@ -100,13 +100,13 @@ func (p timedPort) Admit(ctx context.Context, client front.Client) (gate front.G
 		return nil, ctx.Err()
 	}
 	feedPacer{p.e}.Hurry()
-	err = p.e.logins.rules.Pass(func() error { watched.Gate, err = p.port.Admit(ctx, client); return err })
+	err = p.e.logins.rules.Pass(func() error { watched.Gate, err = p.portReplica.Admit(ctx, client); return err })
 	return watched, err
 }
 
 // searchGate is a session's gate, which also notes whether the server has refused a statement that needs a primary.
 type searchGate struct {
-	front.Gate
+	port.Gate
 	turnedAway atomic.Bool
 }
 
@@ -120,7 +120,7 @@ func (g *searchGate) Explain(said *pgproto3.ErrorResponse) bool {
 }
 
 // use says what a session that has ended was used for.
-func (g *searchGate) use(session *front.Session, leading bool) logins.Use {
+func (g *searchGate) use(session *port.Session, leading bool) logins.Use {
 	const oneStatement = 3 // a driver prepares it, runs it, and says that it leaves
 	switch {
 	case session.Backend() == 0:
@@ -131,25 +131,25 @@ func (g *searchGate) use(session *front.Session, leading bool) logins.Use {
 	return logins.Work
 }
 
-func (p timedPort) Defaults(ctx context.Context, client front.Client) (defaults front.Defaults, err error) {
-	err = p.e.logins.defaults.Pass(func() error { defaults, err = p.port.Defaults(ctx, client); return err })
+func (p timedPort) Defaults(ctx context.Context, client port.Client) (defaults port.Defaults, err error) {
+	err = p.e.logins.defaults.Pass(func() error { defaults, err = p.portReplica.Defaults(ctx, client); return err })
 	return defaults, err
 }
 
 func (p timedPort) Dial(ctx context.Context) (conn net.Conn, err error) {
 	began := time.Now()
-	err = p.e.logins.process.Pass(func() error { conn, err = p.port.Dial(ctx); return err })
+	err = p.e.logins.process.Pass(func() error { conn, err = p.portReplica.Dial(ctx); return err })
 	p.e.logins.searches.NoteStart(time.Since(began))
 	return conn, err
 }
 
-func callerOf(client front.Client, leading bool) logins.Caller {
+func callerOf(client port.Client, leading bool) logins.Caller {
 	host, _, _ := net.SplitHostPort(client.Addr.String()) // all that have no host count as one
 	return logins.Caller{Host: host, User: client.Parameters["user"], Application: client.Parameters["application_name"], OfStandby: !leading}
 }
 
 // slowSearch holds a login that is likely to be part of a search for the primary. Its two waits overlap.
-func (p timedPort) slowSearch(ctx context.Context, caller logins.Caller, client front.Client, gate *searchGate) {
+func (p timedPort) slowSearch(ctx context.Context, caller logins.Caller, client port.Client, gate *searchGate) {
 	leading := !caller.OfStandby
 	rest, end := p.e.logins.searches.Begin(caller)
 	context.AfterFunc(ctx, func() { end(gate.use(client.Session, leading)) })

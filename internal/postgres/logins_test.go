@@ -11,8 +11,8 @@ import (
 	"cellmend/api"
 	"cellmend/internal/arrival"
 	"cellmend/internal/engine"
-	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/logins"
+	"cellmend/internal/postgres/port"
 )
 
 func (n *node) awaitShutOut(words string) {
@@ -70,7 +70,7 @@ func TestAPrimarysHoldOnASearchingCallerCountsAgainstItsPort(t *testing.T) {
 		e, meter := &Engine{logins: newLoginSteps(nil)}, new(arrival.Meter)
 		e.leading, e.moved.L = true, &e.mu
 		conn, _ := net.Pipe()
-		client := front.Client{Addr: conn.RemoteAddr()}
+		client := port.Client{Addr: conn.RemoteAddr()}
 		caller := callerOf(client, true)
 		for range 2 {
 			e.logins.searches.Begin(caller) // its pool
@@ -83,7 +83,7 @@ func TestAPrimarysHoldOnASearchingCallerCountsAgainstItsPort(t *testing.T) {
 		}
 		client.Arrived = meter.Arrive(conn)
 		time.AfterFunc(time.Second, client.Arrived.GiveUp)
-		timedPort{port{e: e}}.slowSearch(context.Background(), caller, client, new(searchGate))
+		timedPort{portReplica{e: e}}.slowSearch(context.Background(), caller, client, new(searchGate))
 		if meter.Verdict() != arrival.Late {
 			t.Errorf("the verdict is %d", meter.Verdict())
 		}
@@ -95,7 +95,7 @@ func TestANewPrimaryAwaitsItsFirstClientButNoStranger(t *testing.T) {
 		afterASecond func(*loginSteps)
 		takes        time.Duration
 	}{
-		"it gets in": {func(s *loginSteps) { s.counting(func(front.Login) func() { return nil })(front.Login{}) }, time.Second},
+		"it gets in": {func(s *loginSteps) { s.counting(func(port.Login) func() { return nil })(port.Login{}) }, time.Second},
 		"it leaves":  {func(s *loginSteps) { s.clients.Add(-1) }, time.Second},
 		"it lingers": {func(*loginSteps) {}, firstLoginPatience},
 	} {

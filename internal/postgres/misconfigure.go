@@ -11,7 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/pgwire"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/sched"
 )
@@ -68,7 +68,7 @@ func MisconfigureAfter(ctx context.Context, addr, password, setting, value strin
 // starting reports whether a refusal is one that passes by itself.
 func starting(err error) bool {
 	refusal, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && refusal.Code == front.CannotConnectNow
+	return ok && refusal.Code == pgwire.CannotConnectNow
 }
 
 func misconfiguration(setting, value string) ([]string, error) {

@@ -9,13 +9,14 @@ import (
 	"cellmend/api"
 	"cellmend/internal/postgres/access"
 	"cellmend/internal/postgres/envelope"
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/pgwire"
+	"cellmend/internal/postgres/port"
 	"cellmend/internal/postgres/relogin"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/shard"
 )
 
-// moves is the engine's part in moving its clients to another primary. It is an engine.Quiescer and a front.Usher.
+// moves is the engine's part in moving its clients to another primary. It is an engine.Quiescer and a port.Usher.
 type moves struct{ e *Engine }
 
 func (m moves) Quiesce(request *api.QuiesceRequest) (open *api.Transactions, err error) {
@@ -58,7 +59,7 @@ type ticket struct {
 	Certificate []byte
 }
 
-func holderOf(client front.Client) string {
+func holderOf(client port.Client) string {
 	user, database := access.LoginNames(client)
 	return fmt.Sprintf("%+q %+q %+q", client.Gateway.Name, user, database)
 }
@@ -72,7 +73,7 @@ const roleQuery = server.Briefly + `select coalesce(r.rolpassword, ''),
 	left join pg_authid r on rolname = convert_from('\x%x', current_setting('server_encoding'))::name
 	left join pg_database d on datname = convert_from('\x%x', current_setting('server_encoding'))::name`
 
-func (m moves) readRole(ctx context.Context, client front.Client) (verifier, defaults string, _ error) {
+func (m moves) readRole(ctx context.Context, client port.Client) (verifier, defaults string, _ error) {
 	user, database := access.LoginNames(client)
 	row, err := m.e.access.AskForLogin(ctx, fmt.Sprintf(roleQuery, user, database))
 	if err != nil {
@@ -81,7 +82,7 @@ func (m moves) readRole(ctx context.Context, client front.Client) (verifier, def
 	return row[0], row[1], nil
 }
 
-func (m moves) BeginTicket(ctx context.Context, client front.Client) func(relogin.Proof) (string, error) {
+func (m moves) BeginTicket(ctx context.Context, client port.Client) func(relogin.Proof) (string, error) {
 	record, stopped := m.record()
 	_, defaults, unread := m.readRole(ctx, client)
 	return func(proof relogin.Proof) (string, error) {
@@ -93,15 +94,15 @@ func (m moves) BeginTicket(ctx context.Context, client front.Client) func(relogi
 	}
 }
 
-func (m moves) RedeemTicket(ctx context.Context, client front.Client, sealed string) (key relogin.Key, _ error) {
+func (m moves) RedeemTicket(ctx context.Context, client port.Client, sealed string) (key relogin.Key, _ error) {
 	var t ticket
 	secret := m.secret()
 	plain, err := sealedTicket.Open(sealed, secret)
 	if err != nil || secret == "" || json.Unmarshal(plain, &t) != nil || t.Holder != holderOf(client) {
-		return key, fmt.Errorf("%w: this shard gave no such ticket for this gateway, role and database", front.ErrForbidden)
+		return key, fmt.Errorf("%w: this shard gave no such ticket for this gateway, role and database", pgwire.ErrForbidden)
 	}
 	if err := m.e.opts.Creds.CheckUnrevoked(t.Certificate); err != nil {
-		return key, fmt.Errorf("%w: since it logged in, %w", front.ErrForbidden, err)
+		return key, fmt.Errorf("%w: since it logged in, %w", pgwire.ErrForbidden, err)
 	}
 	if err := m.checkUnbrokenSince(t.Term); err != nil {
 		return key, err
@@ -111,13 +112,13 @@ func (m moves) RedeemTicket(ctx context.Context, client front.Client, sealed str
 		return key, err
 	}
 	if defaults != t.Defaults {
-		return key, fmt.Errorf("%w: the default settings of its role or database have changed since it logged in", front.ErrForbidden)
+		return key, fmt.Errorf("%w: the default settings of its role or database have changed since it logged in", pgwire.ErrForbidden)
 	}
 	if client.Shown.Suffices {
 		return key, nil
 	}
 	if key, err = t.Proof.Key(verifier); err != nil {
-		return key, fmt.Errorf("%w: %w", front.ErrForbidden, err)
+		return key, fmt.Errorf("%w: %w", pgwire.ErrForbidden, err)
 	}
 	return key, nil
 }
@@ -128,7 +129,7 @@ func (m moves) checkUnbrokenSince(term uint64) error {
 	var restored uint64
 	m.e.get(func() { restored = m.e.ledger.lastRestore().Term })
 	if err == nil && max(restored, shard.LastBreak(record)) > term {
-		return fmt.Errorf("%w: the shard has been restored, or has given up writes, since it logged in", front.ErrForbidden)
+		return fmt.Errorf("%w: the shard has been restored, or has given up writes, since it logged in", pgwire.ErrForbidden)
 	}
 	return err
 }

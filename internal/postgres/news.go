@@ -2,7 +2,7 @@ package postgres
 
 import (
 	"cellmend/internal/child"
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/port"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
@@ -73,8 +73,8 @@ func (n newsroom) followCatalog() {
 	}
 }
 
-// watchLogin is the port's front.LoginWatcher.
-func (n newsroom) watchLogin(login front.Login) (ended func()) {
+// watchLogin is the port's port.LoginWatcher.
+func (n newsroom) watchLogin(login port.Login) (ended func()) {
 	if n.e.home.NoteLogin(login.Refusal == nil); n.e.opts.Logins == nil {
 		return func() {}
 	}

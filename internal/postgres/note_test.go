@@ -11,7 +11,7 @@ import (
 
 	"cellmend/internal/backupplan"
 	"cellmend/internal/engine"
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/port"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/shard"
 )
@@ -288,7 +288,7 @@ func TestALocalSuperuserCanEndAPreparedTransactionThatHidesTheAccessRules(t *tes
 	if _, err := b.dial("clerk", ""); err == nil {
 		t.Error("it has let a clerk in")
 	}
-	remote := front.Client{Addr: &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}, TLS: new(tls.ConnectionState), Parameters: map[string]string{"user": server.Superuser}}
+	remote := port.Client{Addr: &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}, TLS: new(tls.ConnectionState), Parameters: map[string]string{"user": server.Superuser}}
 	if err := b.engine.access.Permit(t.Context(), remote, false); !server.Blocked(err) {
 		t.Errorf("a superuser on another machine is told %v", err)
 	}

@@ -17,8 +17,9 @@ import (
 	"cellmend/internal/cpu"
 	"cellmend/internal/postgres/commitgate"
 	"cellmend/internal/postgres/door"
-	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/integrity"
+	"cellmend/internal/postgres/pgwire"
+	"cellmend/internal/postgres/port"
 	"cellmend/internal/postgres/rebuild"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/readgate"
@@ -29,16 +30,16 @@ const (
 	admitPatience = time.Second
 )
 
-// port is the engine as a front.Replica.
-type port struct {
+// portReplica is the engine as a port.Replica.
+type portReplica struct {
 	e *Engine
 	// session is nil except in the Gate of a client's session.
-	session *front.Session
+	session *port.Session
 }
 
-func (p port) Dial(ctx context.Context) (net.Conn, error) { return p.e.home.Dial(ctx) }
+func (p portReplica) Dial(ctx context.Context) (net.Conn, error) { return p.e.home.Dial(ctx) }
 
-func (p port) newDoor() *door.Door {
+func (p portReplica) newDoor() *door.Door {
 	return door.New(runtime.NumCPU(), func(holding bool) bool {
 		process := gatedReplica{p.e}.Process()
 		// A crowd is remembered for some seconds, in which its backends may have come to wait for a lock.
@@ -46,7 +47,7 @@ func (p port) newDoor() *door.Door {
 	})
 }
 
-func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error) {
+func (p portReplica) Admit(ctx context.Context, client port.Client) (port.Gate, error) {
 	if client.Certified != nil {
 		// The session lasts as long as ctx.
 		context.AfterFunc(ctx, p.e.opts.Creds.OnRevoked(*client.Certified, client.Drop))
@@ -56,20 +57,20 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error
 	if isPeer(client) {
 		// A host passes the access rules, so it must show the shard's own secret, and no user's password.
 		if client.Parameters["user"] != server.GuardRole {
-			return nil, fmt.Errorf("%w: a host's certificate admits only the role %s", front.ErrForbidden, server.GuardRole)
+			return nil, fmt.Errorf("%w: a host's certificate admits only the role %s", pgwire.ErrForbidden, server.GuardRole)
 		}
 		if err := p.e.admitHost(*client.TLS); err != nil {
-			return nil, fmt.Errorf("%w: %w", front.ErrForbidden, err)
+			return nil, fmt.Errorf("%w: %w", pgwire.ErrForbidden, err)
 		}
 		return p.admitRebuilder(ctx, application, client.Parameters[rebuild.WholeLook] != "")
 	}
 	if client.Parameters["user"] == server.GuardRole {
-		return nil, fmt.Errorf("%w: the role %s is the guard's own", front.ErrForbidden, server.GuardRole)
+		return nil, fmt.Errorf("%w: the role %s is the guard's own", pgwire.ErrForbidden, server.GuardRole)
 	}
 	// A client that has the wrong address must not write to this shard in another's name.
-	if named, given := front.NamedShard(client.Parameters); given {
-		if own := path.Base(p.e.opts.Shard); strings.TrimSuffix(strings.ToLower(named), front.StandbySuffix) != own {
-			return nil, fmt.Errorf("%w: %s names %.64q, and this is a replica of %s", front.ErrForbidden, front.ShardOption, named, own)
+	if named, given := pgwire.NamedShard(client.Parameters); given {
+		if own := path.Base(p.e.opts.Shard); strings.TrimSuffix(strings.ToLower(named), pgwire.StandbySuffix) != own {
+			return nil, fmt.Errorf("%w: %s names %.64q, and this is a replica of %s", pgwire.ErrForbidden, pgwire.ShardOption, named, own)
 		}
 	}
 	// A standby that streamed from here would go round its own guard.
@@ -110,7 +111,7 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error
 }
 
 // checkDebt admits only superusers while something that only they can end keeps the last primary's settings from being taken over.
-func (p port) checkDebt(ctx context.Context, client front.Client) error {
+func (p portReplica) checkDebt(ctx context.Context, client port.Client) error {
 	var obstructed bool
 	if p.e.get(func() { obstructed = p.e.leading && p.e.settings.Debt.Obstructed() }); !obstructed || !p.isKnownRole(ctx, client, "not rolsuper") {
 		return nil
@@ -119,12 +120,12 @@ func (p port) checkDebt(ctx context.Context, client front.Client) error {
 }
 
 // awaitSettled is the release for logical decoding and base backups, which read what is flushed whether or not it has a quorum.
-func (p port) awaitSettled(ctx context.Context, answer front.Answer) error {
+func (p portReplica) awaitSettled(ctx context.Context, answer port.Answer) error {
 	return errors.Join(p.e.commits.Settle(ctx), p.awaitRelease(ctx, answer))
 }
 
 // awaitBackup is the release for a base backup, in which only the messages that end the copy count as values.
-func (p port) awaitBackup(ctx context.Context, answer front.Answer) error {
+func (p portReplica) awaitBackup(ctx context.Context, answer port.Answer) error {
 	if !answer.Values {
 		return p.awaitRelease(ctx, answer)
 	}
@@ -137,7 +138,7 @@ func (p port) awaitBackup(ctx context.Context, answer front.Answer) error {
 
 // admitRebuilder does not wait for a write quorum, which may need the rebuilt replica. A rewind
 // or a base backup from damaged files could remove the last copy of what they lack.
-func (p port) admitRebuilder(ctx context.Context, application string, whole bool) (front.Gate, error) {
+func (p portReplica) admitRebuilder(ctx context.Context, application string, whole bool) (port.Gate, error) {
 	e := p.e
 	// The port gives a login little time, and a million files take more.
 	limited, cancel := context.WithTimeout(ctx, 2*integrity.Patience)
@@ -153,7 +154,7 @@ func (p port) admitRebuilder(ctx context.Context, application string, whole bool
 		return nil, errors.New("this replica is not that term's primary")
 	}
 	// A gate that never leads asks for no confirmation.
-	return p.newGate(readgate.New(readgate.Options{}), func(ctx context.Context, _ front.Answer) (damage error) {
+	return p.newGate(readgate.New(readgate.Options{}), func(ctx context.Context, _ port.Answer) (damage error) {
 		if owed.Load() {
 			if err := ctx.Err(); err != nil {
 				return err
@@ -169,7 +170,7 @@ func (p port) admitRebuilder(ctx context.Context, application string, whole bool
 }
 
 // awaitOpen says why the replica takes no clients.
-func (p port) awaitOpen(ctx context.Context) error {
+func (p portReplica) awaitOpen(ctx context.Context) error {
 	e := p.e
 	var proven bool
 	if err := e.opts.Sched.Enter(func() { proven = e.gate.Status().GetProven() }); err != nil {
@@ -216,7 +217,7 @@ func (p port) awaitOpen(ctx context.Context) error {
 }
 
 // awaitRelease waits until a client may hear all that its server had said before the call.
-func (p port) awaitRelease(ctx context.Context, answer front.Answer) error {
+func (p portReplica) awaitRelease(ctx context.Context, answer port.Answer) error {
 	primary, err := p.e.release(ctx, commitgate.Answer{Values: answer.Values, Ticket: answer.Ticket, Need: answer.Need})
 	if err != nil || !primary {
 		return err

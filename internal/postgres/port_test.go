@@ -220,7 +220,7 @@ func TestStalledServerLogDoesNotHoldUpADrop(t *testing.T) {
 func TestReplicaWithNoDataRefusesARebuilder(t *testing.T) {
 	t.Parallel()
 	empty := startNode(t, t.TempDir(), hostCreds(t))
-	if _, err := (port{e: empty.engine}).admitRebuilder(t.Context(), rebuild.Application(1), false); err == nil {
+	if _, err := (portReplica{e: empty.engine}).admitRebuilder(t.Context(), rebuild.Application(1), false); err == nil {
 		t.Error("it was let in")
 	}
 }

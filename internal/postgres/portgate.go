@@ -5,7 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/port"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/slots"
 	"cellmend/internal/postgres/unlogged"
@@ -13,30 +13,30 @@ import (
 )
 
 // release waits until a client may hear an answer. Each of its steps does what needs no wait, and then fails if ctx has ended.
-type release func(ctx context.Context, answer front.Answer) error
+type release func(ctx context.Context, answer port.Answer) error
 
-// sessionGate is the front.Gate of one session.
+// sessionGate is the port.Gate of one session.
 type sessionGate struct {
-	port
+	portReplica
 	term    *readgate.Gate
 	release release
 	// ended is a context that has ended, so that release can't wait.
 	ended context.Context
 }
 
-func (p port) newGate(term *readgate.Gate, r release) front.Gate {
+func (p portReplica) newGate(term *readgate.Gate, r release) port.Gate {
 	ended, end := context.WithCancel(context.Background())
 	end()
-	return sessionGate{port: p, term: term, release: r, ended: ended}
+	return sessionGate{portReplica: p, term: term, release: r, ended: ended}
 }
 
 func (g sessionGate) Term() *readgate.Gate { return g.term }
 
-func (g sessionGate) TryRelease(answer front.Answer) bool {
+func (g sessionGate) TryRelease(answer port.Answer) bool {
 	return g.AwaitRelease(g.ended, answer) == nil
 }
 
-func (g sessionGate) AwaitRelease(ctx context.Context, answer front.Answer) error {
+func (g sessionGate) AwaitRelease(ctx context.Context, answer port.Answer) error {
 	if answer.AltersSystem {
 		if err := g.e.settings.Replicate(ctx); err != nil {
 			return err

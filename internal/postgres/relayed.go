@@ -7,15 +7,16 @@ import (
 	"fmt"
 
 	"cellmend/api"
-	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/handshake"
+	"cellmend/internal/postgres/pgwire"
+	"cellmend/internal/postgres/port"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/shard"
 )
 
 // admitRelayed refuses a gateway's client unless this replica is what the gateway takes it for, since
 // its route may be out of date.
-func (p port) admitRelayed(ctx context.Context, client front.Client) error {
+func (p portReplica) admitRelayed(ctx context.Context, client port.Client) error {
 	gateway := client.Gateway
 	if gateway == nil {
 		return nil
@@ -40,7 +41,7 @@ func (p port) admitRelayed(ctx context.Context, client front.Client) error {
 		return errors.New("this replica is not the primary")
 	}
 	if gateway.Standby && client.Parameters["user"] != server.Superuser && p.lacksRoom(ctx) {
-		return fmt.Errorf("%w: this standby has only reserved connections left", front.ErrFull)
+		return fmt.Errorf("%w: this standby has only reserved connections left", pgwire.ErrFull)
 	}
 	return nil
 }
@@ -54,7 +55,7 @@ const passingSessions = 3
 
 // lacksRoom reports whether the server might refuse an ordinary role. It would do that only
 // after the password, when it is too late for a gateway to take its client elsewhere.
-func (p port) lacksRoom(ctx context.Context) bool {
+func (p portReplica) lacksRoom(ctx context.Context) bool {
 	var room, taken int
 	// A query that is cancelled would cost the shared session. The probe judges a server that does not answer.
 	err := p.e.session.Numbers(context.WithoutCancel(ctx), roomQuery, &room, &taken)

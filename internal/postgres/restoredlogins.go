@@ -10,7 +10,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/postgres/access"
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/port"
 	"cellmend/internal/postgres/restore"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
@@ -123,7 +123,7 @@ func (k *backupKeeper) revokeAgain(ctx context.Context) {
 var errStillRevoked = errors.New("this shard has been restored, and has yet to take back that role's revoked login")
 
 // awaitRevocation holds a client until this server has the change that revokeAgain makes to its role.
-func (p port) awaitRevocation(ctx context.Context, client front.Client) error {
+func (p portReplica) awaitRevocation(ctx context.Context, client port.Client) error {
 	name, _ := access.LoginNames(client)
 	role := server.KeyOfRole(name)
 	change, revoked := p.e.backups.revoked()[role]
@@ -143,7 +143,7 @@ func (p port) awaitRevocation(ctx context.Context, client front.Client) error {
 }
 
 // awaitDeclaredPassword holds a client of a restored standby until that has its role's declared password, as a primary has before it opens.
-func (p port) awaitDeclaredPassword(ctx context.Context, client front.Client) error {
+func (p portReplica) awaitDeclaredPassword(ctx context.Context, client port.Client) error {
 	var restoredIn uint64
 	var leading bool
 	if p.e.get(func() { restoredIn, leading = p.e.ledger.lastRestore().Term, p.e.leading }); leading || restoredIn == 0 {

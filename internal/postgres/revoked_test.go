@@ -14,7 +14,7 @@ import (
 
 	"cellmend/internal/pki"
 	"cellmend/internal/pki/pkitest"
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/pgwire"
 	"cellmend/internal/postgres/rebuild"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/transport"
@@ -28,7 +28,7 @@ func TestRevokingAHostEndsItsSessionsAtBothEnds(t *testing.T) {
 	must(t, a.do(func() error { return a.engine.Seed(1) }))
 	a.lead(1)
 	eventually(t, "it takes rebuilders", func() bool {
-		_, err := port{e: a.engine}.admitRebuilder(t.Context(), rebuild.Application(1), false)
+		_, err := portReplica{e: a.engine}.admitRebuilder(t.Context(), rebuild.Application(1), false)
 		return err == nil
 	})
 
@@ -57,7 +57,7 @@ func TestRevokingAHostEndsItsSessionsAtBothEnds(t *testing.T) {
 		}
 	}
 
-	incoming, err := front.DialPeer(t.Context(), new(net.Dialer), other, a.addr)
+	incoming, err := pgwire.DialPeer(t.Context(), new(net.Dialer), other, a.addr)
 	must(t, err)
 	begin(incoming)
 	revoke("other", own, incoming)
@@ -80,7 +80,7 @@ func TestAHostThatTheShardIsNotPlacedOnGetsNoRebuildSession(t *testing.T) {
 	must(t, a.do(func() error { return a.engine.Seed(1) }))
 	a.lead(1)
 
-	conn, err := front.DialPeer(t.Context(), new(net.Dialer), stranger, a.addr)
+	conn, err := pgwire.DialPeer(t.Context(), new(net.Dialer), stranger, a.addr)
 	must(t, err)
 	defer conn.Close()
 	session := pgproto3.NewFrontend(conn, conn)

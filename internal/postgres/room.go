@@ -9,7 +9,7 @@ import (
 
 	"cellmend/internal/engine"
 	"cellmend/internal/postgres/access"
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/port"
 	"cellmend/internal/postgres/room"
 	"cellmend/internal/postgres/server"
 )
@@ -72,7 +72,7 @@ func (r reporter) reportRoom(state *engine.State) {
 }
 
 // checkRoom refuses a client that could only write more while the disks are nearly full.
-func (p port) checkRoom(ctx context.Context, client front.Client) error {
+func (p portReplica) checkRoom(ctx context.Context, client port.Client) error {
 	if !p.e.room.Bars() || !p.isKnownRole(ctx, client, "not rolsuper and not rolreplication") {
 		return nil
 	}
@@ -81,7 +81,7 @@ func (p port) checkRoom(ctx context.Context, client front.Client) error {
 }
 
 // isKnownRole reports whether a client's role meets a condition on pg_authid. After a failure it does not, so that none keeps the operator out.
-func (p port) isKnownRole(ctx context.Context, client front.Client, condition string) bool {
+func (p portReplica) isKnownRole(ctx context.Context, client port.Client, condition string) bool {
 	user, _ := access.LoginNames(client)
 	const query = server.Briefly + `select 1 from pg_authid where textsend(rolname) = '\x%x' and %s`
 	row, _ := p.e.access.AskForLogin(ctx, fmt.Sprintf(query, user, condition))

@@ -7,8 +7,8 @@ import (
 	"cellmend/api"
 	"cellmend/internal/postgres/access"
 	"cellmend/internal/postgres/collation"
-	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/objects"
+	"cellmend/internal/postgres/port"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/settings"
 	"cellmend/internal/postgres/supervisor"
@@ -102,7 +102,7 @@ func (r settingsReplica) Declare(given *api.Declaration) error {
 	return r.e.outside(func() error { return r.e.settings.Declare(r.e.life, given) })
 }
 
-func (p port) Defaults(ctx context.Context, client front.Client) (defaults front.Defaults, err error) {
+func (p portReplica) Defaults(ctx context.Context, client port.Client) (defaults port.Defaults, err error) {
 	var leading bool
 	if p.e.get(func() { leading = p.e.leading }); leading && !isPeer(client) {
 		user, database := access.LoginNames(client)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"cellmend/internal/postgres/commitgate"
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/port"
 	"cellmend/internal/sched"
 )
 
@@ -30,4 +30,6 @@ func (s standby) ConfirmFresh(ctx context.Context, floor uint64, bound time.Dura
 	return nil
 }
 
-func (p port) BeginReading(bound time.Duration) front.Reading { return p.e.freshness.Begin(bound) }
+func (p portReplica) BeginReading(bound time.Duration) port.Reading {
+	return p.e.freshness.Begin(bound)
+}

@@ -5,13 +5,14 @@ import (
 	"crypto/tls"
 
 	"cellmend/internal/pki"
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/pgwire"
+	"cellmend/internal/postgres/port"
 	"cellmend/internal/transport"
 )
 
 // portTLS shows any client the host's certificate, and asks a peer for its own. It asks others too if the rules may want one.
 func portTLS(creds *pki.Credentials, asksClients func() bool) *tls.Config {
-	config, asking := creds.PublicTLS(), front.AskingForCertificates(creds.PublicTLS())
+	config, asking := creds.PublicTLS(), pgwire.AskingForCertificates(creds.PublicTLS())
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (mutual *tls.Config, _ error) {
 		if hello.ServerName == pki.PeerName {
 			mutual = creds.ServerTLS()
@@ -24,7 +25,7 @@ func portTLS(creds *pki.Credentials, asksClients func() bool) *tls.Config {
 }
 
 // isPeer reports whether a client has shown the certificate of one of the fleet's hosts.
-func isPeer(client front.Client) bool {
+func isPeer(client port.Client) bool {
 	if client.TLS == nil {
 		return false
 	}

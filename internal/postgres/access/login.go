@@ -8,8 +8,9 @@ import (
 	"net"
 	"sync"
 
-	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/hba"
+	"cellmend/internal/postgres/pgwire"
+	"cellmend/internal/postgres/port"
 	"cellmend/internal/postgres/server"
 )
 
@@ -24,7 +25,7 @@ const md5Query = server.Briefly + `select exists (select from pg_authid
 const superuserQuery = server.Briefly + `select 1 from pg_authid where textsend(rolname) = '\x%x' and rolsuper`
 
 // LoginNames returns a client's names as the server takes them.
-func LoginNames(client front.Client) (user, database string) {
+func LoginNames(client port.Client) (user, database string) {
 	cut := func(name string) string { return name[:min(len(name), maxName)] }
 	user = cut(client.Parameters["user"])
 	return user, cmp.Or(cut(client.Parameters["database"]), user)
@@ -37,8 +38,8 @@ func (k *Keeper) AskForLogin(ctx context.Context, query string) ([]string, error
 
 // Permit returns why a client may not go on to show its password. It notes if its certificate is enough.
 // Physical is set for a physical replication connection.
-func (k *Keeper) Permit(ctx context.Context, client front.Client, physical bool) error {
-	shown := cmp.Or(client.Shown, new(front.Shown))
+func (k *Keeper) Permit(ctx context.Context, client port.Client, physical bool) error {
+	shown := cmp.Or(client.Shown, new(port.Shown))
 	switch passwordless, err := k.applyRules(ctx, client, hba.Client{Physical: physical, Certificates: shown.Chain}); {
 	case err != nil:
 		return err
@@ -46,14 +47,14 @@ func (k *Keeper) Permit(ctx context.Context, client front.Client, physical bool)
 		return k.checkPassword(ctx, client.Parameters["user"])
 	case shown.Unproven != nil:
 		return fmt.Errorf("%w: through a gateway, the method cert needs TLS 1.3, and a gateway with no --tls-cert (%w)",
-			front.ErrForbidden, shown.Unproven)
+			pgwire.ErrForbidden, shown.Unproven)
 	}
 	shown.Suffices = true
 	return nil
 }
 
 // applyRules fills in the rest of c. A client needs no password only if every set of rules says so.
-func (k *Keeper) applyRules(ctx context.Context, client front.Client, c hba.Client) (passwordless bool, _ error) {
+func (k *Keeper) applyRules(ctx context.Context, client port.Client, c hba.Client) (passwordless bool, _ error) {
 	c.TLS = client.TLS != nil
 	c.User, c.Database = LoginNames(client)
 	if addr, ok := client.Addr.(*net.TCPAddr); ok {
@@ -95,7 +96,7 @@ func (k *Keeper) applyRules(ctx context.Context, client front.Client, c hba.Clie
 			// A rule that has been seen to work has a write quorum, so no failover undoes it.
 			failed = k.replica.AwaitQuorum(ctx)
 		}
-		return false, cmp.Or(failed, fmt.Errorf("%w: %w", front.ErrForbidden, refusal))
+		return false, cmp.Or(failed, fmt.Errorf("%w: %w", pgwire.ErrForbidden, refusal))
 	}
 	return passwordless, failed
 }
@@ -127,7 +128,7 @@ func (k *Keeper) checkPassword(ctx context.Context, user string) error {
 	// If this fails, the server still judges the password.
 	if row, err := k.AskForLogin(ctx, fmt.Sprintf(md5Query, user)); err == nil && row[0] == "t" {
 		return fmt.Errorf("%w: the password of role %q is stored as MD5, and only SCRAM logs in here: "+
-			"have a superuser set it again, with password_encryption = scram-sha-256", front.ErrForbidden, user)
+			"have a superuser set it again, with password_encryption = scram-sha-256", pgwire.ErrForbidden, user)
 	}
 	return nil
 }

@@ -5,8 +5,8 @@
 //
 // # The path of a commit
 //
-//  1. A client sends COMMIT to a gateway, which only passes bytes (package gateway, and front.Carrier), or straight to the port.
-//  2. The replica's port (front.Front) takes a readgate.Ticket and passes the request on over a Unix socket, which is the
+//  1. A client sends COMMIT to a gateway, which only passes bytes (package gateway), or straight to the port.
+//  2. The replica's port (port.Port) takes a readgate.Ticket and passes the request on over a Unix socket, which is the
 //     server's only way in.
 //  3. The backend writes its commit record, and waits for its only synchronous standby, which is the guard's relay.
 //  4. The engine reads the record from pg_wal while the server still syncs it, and again from the relay's stream once it
@@ -71,7 +71,7 @@
 //   - A WAL file is queued for the archive by creating its .ready file, and archive_command is started by system(3).
 //   - A process's title says what kind it is, which role it serves, and whether it waits for a lock (children.go).
 //
-// Its protocol, and the text of requests (package front):
+// Its protocol, and the text of requests (packages pgwire and port):
 //
 //   - A message's kind says whether it can carry a value, and a command's tag whether a transaction or an ALTER SYSTEM has ended.
 //     A tag also says whether a write changed any row, and a block lasts from a BEGIN's tag to that of its end (needs.go).

@@ -17,7 +17,7 @@ import (
 	"cellmend/api"
 	"cellmend/client"
 	"cellmend/internal/pki"
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/pgwire"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 	"cellmend/internal/timing"
@@ -31,8 +31,6 @@ const (
 	// The pause between attempts on one replica. A newer record ends it.
 	firstPause, longestPause = 10 * time.Millisecond, 200 * time.Millisecond
 
-	// A message begins with its type and its length, which counts all but the type.
-	headBytes  = 5
 	bufferSize = 16 << 10
 )
 
@@ -70,7 +68,7 @@ func (s *session) connect(ctx context.Context) (*client.Location, error) {
 	}
 	role := map[bool]string{false: "primary", true: "standby"}[s.to.standby]
 	reason := fmt.Sprintf("no %s of shard %s took the session within %v (%v)", role, s.to.shard, s.Wait, trouble)
-	return nil, refusal{front.CannotConnectNow, reason}
+	return nil, refusal{pgwire.CannotConnectNow, reason}
 }
 
 // try keeps trying a location's replicas until one answers, or ctx ends, or the location is superseded.
@@ -109,7 +107,7 @@ func (s *session) try(ctx context.Context, at *client.Location) (_ *link, troubl
 			silentSince = time.Time{}
 			if said, ok := errors.AsType[fullError](trouble); ok {
 				if full[said.replica] = true; len(full) == candidates {
-					return nil, refusal{front.TooManyConnections, said.message}
+					return nil, refusal{pgwire.TooManyConnections, said.message}
 				}
 			}
 		case <-doubt.C:
@@ -158,7 +156,7 @@ func (s *session) insist(ctx context.Context, member *api.Member, links chan<- *
 func (s *session) attempt(ctx context.Context, member *api.Member) (*link, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	introduction, err := front.Introduce(&api.Introduction{
+	introduction, err := pgwire.Introduce(&api.Introduction{
 		Target: shard.Identity(s.Fleet, s.to.shard, member), Asked: []byte(s.to.asked), StrayRestore: s.announces,
 		Client: s.socket.RemoteAddr().String(), Tls: s.greeting.TLS, MaxStalenessMs: uint32(s.MaxStaleness.Milliseconds()),
 		Standby: s.to.standby, Moves: s.greeting.Mover != nil, Ticket: s.ticket,
@@ -187,7 +185,7 @@ func (s *session) attempt(ctx context.Context, member *api.Member) (*link, error
 
 // dial connects to a replica's port, which must show the certificate of the replica's own host.
 func (g *gateway) dial(ctx context.Context, member *api.Member) (*tls.Conn, error) {
-	conn, err := front.DialPeer(ctx, g.Dialer, g.Creds, member.GetDbAddr())
+	conn, err := pgwire.DialPeer(ctx, g.Dialer, g.Creds, member.GetDbAddr())
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +197,7 @@ func (g *gateway) dial(ctx context.Context, member *api.Member) (*tls.Conn, erro
 
 // peek returns the next message's type and size, and leaves it unread.
 func (l *link) peek() (kind byte, size int, err error) {
-	head, err := l.in.Peek(headBytes)
+	head, err := l.in.Peek(pgwire.HeaderBytes)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -208,8 +206,8 @@ func (l *link) peek() (kind byte, size int, err error) {
 
 // body returns that of the next message, and leaves it unread.
 func (l *link) body(size int) ([]byte, error) {
-	message, err := l.in.Peek(max(size, headBytes))
-	return message[min(headBytes, len(message)):], err
+	message, err := l.in.Peek(max(size, pgwire.HeaderBytes))
+	return message[min(pgwire.HeaderBytes, len(message)):], err
 }
 
 // awaitVerdict fails if the replica's first message is a refusal that may not hold for long, or elsewhere.
@@ -223,10 +221,10 @@ func (l *link) awaitVerdict() error {
 	if err == nil {
 		err = refused.Decode(body)
 	}
-	if err == nil && slices.Contains([]string{front.CannotConnectNow, front.AdminShutdown, crashShutdown}, refused.Code) {
+	if err == nil && slices.Contains([]string{pgwire.CannotConnectNow, pgwire.AdminShutdown, crashShutdown}, refused.Code) {
 		err = errors.New(refused.Message)
 	}
-	if err == nil && refused.Code == front.TooManyConnections {
+	if err == nil && refused.Code == pgwire.TooManyConnections {
 		err = fullError{l.member.GetId(), refused.Message}
 	}
 	return err

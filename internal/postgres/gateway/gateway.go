@@ -5,7 +5,12 @@
 // replica and its server judge that as they would a client of their own. The replica
 // also refuses a session that was meant for another, so a stale route costs only time.
 //
-// When a shard's primary changes, a session that is between transactions goes on at the new one. That is in move.go.
+// session.go and opening.go take a client through its login, and carrier.go carries its session from then on. That holds nothing
+// back. It only makes sure that a session ends between two transactions if it can, and that the client first gets the answers
+// that have reached the gateway.
+//
+// When a shard's primary changes, a session that is between transactions goes on at the new one.
+// moving.go decides when it may, and move.go logs it in there.
 package gateway
 
 import (
@@ -21,7 +26,8 @@ import (
 
 	"cellmend/client"
 	"cellmend/internal/pki"
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/pgwire"
+	"cellmend/internal/postgres/stray"
 	"cellmend/internal/sched"
 	"cellmend/internal/transport"
 	"cellmend/internal/transport/lobby"
@@ -70,7 +76,7 @@ type Options struct {
 
 type gateway struct {
 	Options
-	carrier *front.Carrier
+	carrier *carrier
 	meters  meters
 	lobby   *lobby.Lobby
 
@@ -84,13 +90,13 @@ type gateway struct {
 	keys map[string]*session
 
 	surveys surveyBudget
-	strays  front.Strays
+	strays  stray.Expected
 }
 
 // Serve takes clients until stopping ends. It then drains, and closes the listeners and every session that is left.
 func Serve(stopping context.Context, listener net.Listener, options Options) {
 	g := &gateway{
-		Options: options, carrier: front.NewCarrier(options.TLS), lobby: lobby.New(maxGreeting),
+		Options: options, carrier: newCarrier(options.TLS), lobby: lobby.New(maxGreeting),
 		waiting: map[string]int{}, keys: map[string]*session{}, surveys: newSurveyBudget(),
 	}
 	g.meters = g.newMeters()
@@ -156,13 +162,13 @@ func (g *gateway) enter(shard string) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.draining {
-		return refusal{front.CannotConnectNow, "this gateway is stopping"}
+		return refusal{pgwire.CannotConnectNow, "this gateway is stopping"}
 	}
 	if g.sessions >= g.Sessions {
-		return refusal{front.TooManyConnections, fmt.Sprintf("this gateway has its limit of %d sessions", g.Sessions)}
+		return refusal{pgwire.TooManyConnections, fmt.Sprintf("this gateway has its limit of %d sessions", g.Sessions)}
 	}
 	if n := g.waiting[shard]; n >= max(g.Sessions/waitingShare, 1) {
-		return refusal{front.TooManyConnections, fmt.Sprintf("%d clients of this gateway already wait for shard %s", n, shard)}
+		return refusal{pgwire.TooManyConnections, fmt.Sprintf("%d clients of this gateway already wait for shard %s", n, shard)}
 	}
 	g.sessions++
 	g.waiting[shard]++

@@ -14,7 +14,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/pgwire"
 	"cellmend/internal/postgres/sessionstate"
 	"cellmend/internal/sched"
 )
@@ -25,14 +25,14 @@ const maxMoveMessage = 4 << 20
 // fencePatience is how long a session that was held for a move waits to be told of the next primary, before it searches.
 const fencePatience = 100 * time.Millisecond
 
-// Stays implements front.Mover.
+// Stays implements mover.
 func (s *session) Stays(why error) {
 	s.log.Info("a session can't follow its primary", "reason", why)
 	s.meters.moves.WithLabelValues("ended").Inc()
 }
 
-// Move implements front.Mover. It runs none of the client's statements, so it tries again if the next primary fails too.
-func (s *session) Move(ctx context.Context, ticket []byte, state *sessionstate.State, planned <-chan struct{}) (front.Moved, error) {
+// Move implements mover. It runs none of the client's statements, so it tries again if the next primary fails too.
+func (s *session) Move(ctx context.Context, ticket []byte, state *sessionstate.State, planned <-chan struct{}) (newPlace, error) {
 	// Each try at the old primary would cost both ends a handshake, only to be refused.
 	if planned != nil {
 		select {
@@ -48,7 +48,7 @@ func (s *session) Move(ctx context.Context, ticket []byte, state *sessionstate.S
 	for {
 		at, err := s.connect(limited)
 		if err != nil {
-			return front.Moved{}, err
+			return newPlace{}, err
 		}
 		superseded := s.watch(at)
 		moved, err := s.settleIn(limited, superseded, state)
@@ -59,14 +59,14 @@ func (s *session) Move(ctx context.Context, ticket []byte, state *sessionstate.S
 		s.unwatch()
 		_, refused := errors.AsType[refusal](err)
 		if _, unfit := errors.AsType[sessionstate.Refusal](err); refused || unfit || !sched.Rest(limited, firstPause) {
-			return front.Moved{}, err
+			return newPlace{}, err
 		}
 	}
 }
 
 // settleIn finishes the login on a new link, and restores the state. If that fails, it closes the link.
-func (s *session) settleIn(ctx, superseded context.Context, state *sessionstate.State) (moved front.Moved, err error) {
-	a := &arrival{link: s.link, reported: map[string]string{}}
+func (s *session) settleIn(ctx, superseded context.Context, state *sessionstate.State) (moved newPlace, err error) {
+	a := &nextLogin{link: s.link, reported: map[string]string{}}
 	defer a.sending.Wait()
 	inTime, inPlace := context.AfterFunc(ctx, a.close), context.AfterFunc(superseded, a.close)
 	var atLogin map[string]string
@@ -82,7 +82,7 @@ func (s *session) settleIn(ctx, superseded context.Context, state *sessionstate.
 	}
 	if err != nil {
 		a.close()
-		return front.Moved{}, err
+		return newPlace{}, err
 	}
 	s.log.Info("session moved", "replica", a.member.GetId(), "pid", binary.BigEndian.Uint32(a.key))
 	// The client knows what it has set itself, but not what differs between the servers, such as their versions.
@@ -108,32 +108,32 @@ func (s *session) noteBackend(key []byte) error {
 	return nil
 }
 
-// arrival is a link on which the gateway itself speaks to the server, before the client does. It is a sessionstate.Server.
-type arrival struct {
+// nextLogin is a link on which the gateway itself speaks to the server, before the client does. It is a sessionstate.Server.
+type nextLogin struct {
 	*link
 	sending  sync.WaitGroup
 	key      []byte
 	reported map[string]string
-	// asides are the port's own messages, which are for the Carrier.
+	// asides are the port's own messages, which are for the carrier.
 	asides []byte
 }
 
-func (a *arrival) logIn() error {
+func (a *nextLogin) logIn() error {
 	for {
 		var refused pgproto3.ErrorResponse
 		switch kind, body, err := a.Receive(); {
 		case err != nil || kind == 'Z':
 			return err
 		case kind == 'R' && !bytes.Equal(body, make([]byte, 4)):
-			return refusal{front.AdminShutdown, "its new primary runs a release that takes no moved sessions"}
+			return refusal{pgwire.AdminShutdown, "its new primary runs a release that takes no moved sessions"}
 		case kind == 'E' && refused.Decode(body) == nil:
-			return refusal{front.AdminShutdown, fmt.Sprintf("it would no longer be let in (%s)", refused.Message)}
+			return refusal{pgwire.AdminShutdown, fmt.Sprintf("it would no longer be let in (%s)", refused.Message)}
 		}
 	}
 }
 
 // Send does not wait, since the server may not read on until its answers have been. A failure shows in Receive.
-func (a *arrival) Send(requests []byte) {
+func (a *nextLogin) Send(requests []byte) {
 	a.sending.Go(func() {
 		if _, err := a.conn.Write(requests); err != nil {
 			_ = a.conn.SetReadDeadline(time.Now().Add(farewellTimeout))
@@ -142,22 +142,22 @@ func (a *arrival) Send(requests []byte) {
 }
 
 // Receive notes what a message says of the backend, and returns it.
-func (a *arrival) Receive() (kind byte, body []byte, err error) {
+func (a *nextLogin) Receive() (kind byte, body []byte, err error) {
 	kind, size, err := a.peek()
 	if err != nil {
 		return 0, nil, err
 	}
-	if size < headBytes || size > maxMoveMessage {
+	if size < pgwire.HeaderBytes || size > maxMoveMessage {
 		return 0, nil, fmt.Errorf("the server sent a message of %d bytes", size)
 	}
 	message := make([]byte, size)
 	_, err = io.ReadFull(a.in, message)
-	switch body = message[headBytes:]; kind {
+	switch body = message[pgwire.HeaderBytes:]; kind {
 	case 'K':
 		a.key = body
 	case 'S':
 		noteReported(a.reported, body)
-	case front.AsideKind:
+	case pgwire.AsideKind:
 		a.asides = append(a.asides, message...)
 	}
 	return kind, body, err

@@ -9,10 +9,10 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cellmend/internal/config"
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/pgwire"
 )
 
-// The SQLSTATEs of a gateway's own refusals, besides those of package front.
+// The SQLSTATEs of a gateway's own refusals, besides those of package pgwire.
 const (
 	noSuchDatabase = "3D000"
 	notSupported   = "0A000"
@@ -31,7 +31,7 @@ func (r refusal) encode() []byte {
 
 const (
 	// No shard's name has an underscore or a dot. A host's name should have no underscore either.
-	standbySuffix, standbyHostSuffix = front.StandbySuffix, "-standby"
+	standbySuffix, standbyHostSuffix = pgwire.StandbySuffix, "-standby"
 	defaultDatabase                  = "postgres"
 	// maxQuoted is more than any database's name can have.
 	maxQuoted = 128
@@ -49,7 +49,7 @@ type destination struct {
 // The domains are those under which a host's name is a shard's.
 func findDestination(parameters map[string]string, serverName string, domains []string) (destination, error) {
 	database := cmp.Or(parameters["database"], parameters["user"])
-	option, optioned := front.NamedShard(parameters)
+	option, optioned := pgwire.NamedShard(parameters)
 	label, domain, _ := strings.Cut(strings.ToLower(serverName), ".")
 	hosted := slices.Contains(domains, domain)
 	if name, standby := strings.CutSuffix(label, standbyHostSuffix); standby {
@@ -57,7 +57,7 @@ func findDestination(parameters map[string]string, serverName string, domains []
 	}
 	switch {
 	case optioned && hosted && !strings.EqualFold(option, label):
-		reason := fmt.Sprintf("%s names %.64q, and the host's name %.64q: give only one", front.ShardOption, option, label)
+		reason := fmt.Sprintf("%s names %.64q, and the host's name %.64q: give only one", pgwire.ShardOption, option, label)
 		return destination{}, refusal{noSuchDatabase, reason}
 	case optioned:
 		return parsePlace(option, database)
@@ -86,5 +86,5 @@ func parsePlace(place, database string) (destination, error) {
 
 func noShard(name string) error {
 	return refusal{noSuchDatabase, fmt.Sprintf("there is no shard %.64q: name the database as SHARD.DATABASE, or the shard with the option "+
-		"-c %s=SHARD, and write SHARD%s for a standby", name, front.ShardOption, standbySuffix)}
+		"-c %s=SHARD, and write SHARD%s for a standby", name, pgwire.ShardOption, standbySuffix)}
 }

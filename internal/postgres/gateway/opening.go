@@ -10,11 +10,11 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cellmend/client"
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/pgwire"
 	"cellmend/internal/sched"
 )
 
-var errLoginCut = refusal{front.CannotConnectNow, "the replica was lost or took another role during the login: connect again"}
+var errLoginCut = refusal{pgwire.CannotConnectNow, "the replica was lost or took another role during the login: connect again"}
 
 // opening is the part of a login that can begin again at another server: the demand for a password, and the client's first answer,
 // which proves nothing. The server's challenge ends it. If a server took the answer to another's challenge, a gateway could replay a login.
@@ -90,11 +90,11 @@ func (o *opening) run(superseded context.Context, s *session) error {
 // takeDemand returns the type of the next message. It reads and returns the message only if that asks for a SCRAM password.
 func (l *link) takeDemand() (kind byte, demand []byte, _ error) {
 	kind, size, err := l.peek()
-	if err != nil || kind != 'R' || size < headBytes+4 {
+	if err != nil || kind != 'R' || size < pgwire.HeaderBytes+4 {
 		return kind, nil, err
 	}
 	message, err := l.in.Peek(size)
-	if err != nil || binary.BigEndian.Uint32(message[headBytes:]) != pgproto3.AuthTypeSASL {
+	if err != nil || binary.BigEndian.Uint32(message[pgwire.HeaderBytes:]) != pgproto3.AuthTypeSASL {
 		return kind, nil, err
 	}
 	demand = bytes.Clone(message)

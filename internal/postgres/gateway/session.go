@@ -18,7 +18,8 @@ import (
 
 	"cellmend/api"
 	"cellmend/client"
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/pgwire"
+	"cellmend/internal/postgres/stray"
 	"cellmend/internal/shard"
 )
 
@@ -30,7 +31,7 @@ type session struct {
 	*gateway
 	// socket is beneath the greeting's connection.
 	socket   net.Conn
-	greeting front.Greeting
+	greeting greeting
 	log      *slog.Logger
 	to       destination
 	link     *link
@@ -118,9 +119,9 @@ func (s *session) run(ctx context.Context) {
 	}
 	// Nothing reads the answers until the requests have stopped, so a replica that takes no more must not be waited for.
 	_ = s.link.conn.SetWriteDeadline(time.Now().Add(farewellTimeout))
-	// The client hears that it may begin only now, so that its first request is the Carrier's.
+	// The client hears that it may begin only now, so that its first request is the carrier's.
 	if stopRequests(); err == nil {
-		_, _ = s.greeting.Conn.Write(ready) // if the client has left, the Carrier finds that
+		_, _ = s.greeting.Conn.Write(ready) // if the client has left, the carrier finds that
 	}
 	if !keep() {
 		return
@@ -136,7 +137,7 @@ func (s *session) run(ctx context.Context) {
 func (s *session) begin() error {
 	parameters, err := s.greeting.Parameters()
 	if err != nil {
-		return refusal{front.ProtocolViolation, err.Error()}
+		return refusal{pgwire.ProtocolViolation, err.Error()}
 	}
 	user, database := parameters["user"], cmp.Or(parameters["database"], parameters["user"])
 	user, database = user[:min(len(user), maxQuoted)], database[:min(len(database), maxQuoted)]
@@ -145,7 +146,7 @@ func (s *session) begin() error {
 		return err
 	}
 	if s.to.asked != "" {
-		s.greeting.Screen = (&restoreScreen{session: s, login: front.RestoreLogin{User: parameters["user"], Database: s.to.asked}}).screen
+		s.greeting.Screen = (&restoreScreen{session: s, login: stray.Login{User: parameters["user"], Database: s.to.asked}}).screen
 	}
 	if _, replicates := parameters["replication"]; !replicates && !s.to.standby {
 		s.greeting.Mover = s
@@ -228,7 +229,7 @@ func (s *session) carryLogin() (ready []byte, _ error) {
 		}
 		refused = kind == 'E'
 		if err == nil && kind == 'Z' {
-			ready = make([]byte, headBytes+1)
+			ready = make([]byte, pgwire.HeaderBytes+1)
 			_, err = io.ReadFull(s.link.in, ready)
 			return ready, errors.Join(err, out.Flush())
 		}

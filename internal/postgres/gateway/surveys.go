@@ -32,5 +32,5 @@ func (b surveyBudget) allow(now time.Time, idleFor time.Duration) bool {
 	return b.left.AllowN(now, 1)
 }
 
-// MaySurvey implements front.Mover.
+// MaySurvey implements mover.
 func (s *session) MaySurvey(idleFor time.Duration) bool { return s.surveys.allow(time.Now(), idleFor) }

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"cellmend/internal/pki"
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/pgwire"
 )
 
 const dialTimeout = 2 * time.Second
@@ -52,7 +52,7 @@ func (p *paced) Read(into []byte) (int, error) {
 func (t Tunnel) dial(ctx context.Context, addr string) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := front.DialPeer(ctx, new(net.Dialer), t.Creds, addr)
+	conn, err := pgwire.DialPeer(ctx, new(net.Dialer), t.Creds, addr)
 	if err != nil {
 		return nil, err
 	}

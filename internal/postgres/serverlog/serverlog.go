@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/port"
 )
 
 const (
@@ -30,7 +30,7 @@ const (
 type Log struct {
 	to *slog.Logger
 	// logins is nil unless they are recorded too.
-	logins chan front.Login
+	logins chan port.Login
 
 	mu      sync.Mutex
 	clients map[uint32]*string
@@ -42,15 +42,15 @@ type Log struct {
 func New(lines io.Reader, to *slog.Logger, logins bool) *Log {
 	l := &Log{to: to, clients: map[uint32]*string{}}
 	if logins {
-		l.logins = make(chan front.Login, maxWaiting)
+		l.logins = make(chan port.Login, maxWaiting)
 		go l.writeLogins()
 	}
 	go l.writeLines(lines)
 	return l
 }
 
-// Watch implements front.LoginWatcher.
-func (l *Log) Watch(login front.Login) (ended func()) {
+// Watch implements port.LoginWatcher.
+func (l *Log) Watch(login port.Login) (ended func()) {
 	addr := login.Client.Addr.String()
 	l.mu.Lock()
 	defer l.mu.Unlock()
