@@ -133,6 +133,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 
 ## Measurements
 
+- [Where the main job's time goes](where-the-time-goes.md)
 - [Version 0.2's figures](figures-0.2.md)
 - [The figures of 0.4](figures-0.4.md)
 - [Measuring version 0.2](measuring-0.2.md)
@@ -153,7 +154,8 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Judging recovery while faults stand](oracle.md)
 - [The simulation](simulation.md)
 - [The runs of `chaos` for 0.3](chaos-runs.md)
-- [A quicker CI](ci.md)
+- [A gate and a soak](ci.md)
+- [Each soak's result](soaks.md)
 - [Tests that changed for 0.3](changed-tests-0.3.md)
 - [Review of the tests that 0.4 changed](changed-tests-0.4.md)
 - [The tests that had been loosened](loosened-tests.md)

@@ -12,7 +12,7 @@ import (
 )
 
 // linkSources are the files and directories that may point at the manual.
-const linkSources = `README.md CHANGELOG.md api cases client cmd deploy docs drills experiments internal journal monitoring record`
+const linkSources = `README.md CHANGELOG.md CONTRIBUTING.md api cases client cmd deploy docs drills experiments internal journal monitoring record`
 
 var (
 	fencedCode   = regexp.MustCompile("(?ms)^ *```.*?^ *```")

@@ -2,6 +2,7 @@ package usage
 
 import (
 	"context"
+	"errors"
 	"net"
 	"os"
 	"testing"
@@ -49,7 +50,7 @@ func TestWatchAccountsForTheMachineAndItsProbes(t *testing.T) {
 			cancel()
 		}
 	})
-	if err != nil || context.Cause(ctx) != context.Canceled || sum.Processors.All() <= 0 || sum.Counts.Switches <= 0 {
+	if err != nil || !errors.Is(ctx.Err(), context.Canceled) || sum.Processors.All() <= 0 || sum.Counts.Switches <= 0 {
 		t.Errorf("Watch gave %v after %d round trips and %d syncs, and counted %+v", err, roundTrips, syncs, sum)
 	}
 	if left, _ := os.ReadDir(o.Dir); len(left) > 0 {
