@@ -30,6 +30,9 @@ const AllNews = ^News(0)
 //
 // The zero value is ready, and lets nothing sleep until SetHearing is called.
 type Lull struct {
+	// Stepper is nil, unless a test sets it before the first check begins.
+	Stepper *sched.Stepper
+
 	mu      sync.Mutex
 	hearing bool
 	// stirred is when each kind of news last came.
@@ -72,6 +75,7 @@ func (l *Lull) Stir(news News) {
 // Rounds are those of one check. They are not for concurrent use, but for Hurry.
 type Rounds struct {
 	lull  *Lull
+	name  sched.Loop
 	about News
 	// began is when the present round did, and news is its reason. early says that it was hurried.
 	began           time.Time
@@ -84,10 +88,10 @@ type Rounds struct {
 }
 
 // Rounds returns those of a check that some kinds of news concern. Its first round has begun.
-func (l *Lull) Rounds(about News) *Rounds {
+func (l *Lull) Rounds(name sched.Loop, about News) *Rounds {
 	now := time.Now()
 	return &Rounds{
-		lull: l, about: about, began: now, news: about, sweep: sched.BeatAfter(now, SweepEvery),
+		lull: l, name: name, about: about, began: now, news: about, sweep: sched.BeatAfter(now, SweepEvery),
 		stirred: make(chan struct{}, 1), hurried: make(chan struct{}, 1), timer: time.NewTimer(0),
 	}
 }
@@ -101,7 +105,7 @@ func (r *Rounds) Told(news News) bool { return r.news&news != 0 }
 // Hurry ends the present rest at once, or else the next.
 func (r *Rounds) Hurry() { sched.Nudge(r.hurried) }
 
-// Hurried reports whether the present round was.
+// Hurried reports whether the present round was hurried, or was asked for by a test.
 func (r *Rounds) Hurried() bool { return r.early }
 
 // Beat waits for the next beat of a period, for work that no event can stand in for. It reports false if ctx ends first.
@@ -122,9 +126,12 @@ func (r *Rounds) Doze(ctx context.Context, pace, longest time.Duration, settled 
 	if asleep {
 		stirred = r.stirred
 	}
-	if r.wait(ctx, time.Until(due), stirred) {
-		r.wait(ctx, min(pace/2, time.Until(due)), nil)
-	}
+	stepped := r.lull.Stepper.Rest(ctx, r.name, func(ctx context.Context) {
+		if r.wait(ctx, time.Until(due), stirred) {
+			r.wait(ctx, min(pace/2, time.Until(due)), nil)
+		}
+	})
+	r.early = r.early || stepped
 	r.getUp()
 	return ctx.Err() == nil
 }

@@ -36,7 +36,7 @@ func withSleepingCheck(t *testing.T, test func(*testing.T, *counted)) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		c := new(counted)
-		c.rounds = c.Rounds(ours)
+		c.rounds = c.Rounds("check", ours)
 		c.SetHearing(true)
 		go func() {
 			for c.rounds.Rest(ctx, pace, !c.unsettled.Load()) {

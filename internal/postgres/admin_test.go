@@ -142,17 +142,65 @@ func (n *node) disarm() {
 	eventually(n.t, "the session has the guard's role", func() bool { return n.inside("reset role; select current_user") == server.GuardRole })
 }
 
+// lockOut runs something that harms the guard's role, so that these nodes can't undo it.
+//
+// A lasting session logs in again after any timeout. If it does so before the harm, it borrows the first superuser's role again, and
+// the next probe on a primary puts the guard's right. So the probes are held until the harm is done and such a role has been given back.
+func lockOut(mode testMode, harm func(), nodes ...*node) {
+	for _, n := range nodes {
+		if mode == steadied {
+			defer n.holdLoop(server.ProbeLoop)()
+			defer n.inside("reset role")
+		}
+		n.disarm()
+	}
+	harm()
+}
+
+// lockOutPair alters the guard's role and inserts a row, and waits until the standby has both.
+func lockOutPair(mode testMode, alteration string, a, b *node) {
+	lockOut(mode, func() {
+		query(a.t, a.connect(), "alter role cellmend_guard "+alteration+"; insert into t values ('kept')")
+		b.shows("kept")
+	}, a, b)
+}
+
+// guardIsSuperuser reports whether a new session of the guard's gets in, with all of its powers.
+func (n *node) guardIsSuperuser() bool {
+	session := n.engine.home.NewSession()
+	defer session.Close()
+	row, err := session.Row(n.t.Context(), "select rolsuper from pg_roles where rolname = session_user")
+	return err == nil && row[0] == "t"
+}
+
+// leadLockedOut has a promotion fail for the harm to the guard's role. With free-running probes it may instead succeed, if one of
+// them has put the role right. The replica is a standby afterwards either way.
+func (n *node) leadLockedOut(mode testMode, term uint64) {
+	n.t.Helper()
+	err := n.do(func() error { return n.engine.Lead(term) })
+	if mode == freeRunning && err == nil && n.guardIsSuperuser() {
+		must(n.t, n.do(n.engine.Yield))
+	} else if server.LockedOut(err) == nil {
+		n.t.Fatalf("the promotion ended with %v", err)
+	}
+}
+
 func TestPromotionRestoresTheGuardsRoleForTheNextTerm(t *testing.T) {
+	testPromotionRestoresTheRole(t, steadied)
+}
+
+func TestPromotionRestoresTheGuardsRoleForTheNextTermFreeRunning(t *testing.T) {
+	testPromotionRestoresTheRole(t, freeRunning)
+}
+
+func testPromotionRestoresTheRole(t *testing.T, mode testMode) {
 	t.Parallel()
 	for harm, restarted := range map[string]bool{"nosuperuser": false, renamedAndDemoted: true} {
 		t.Run(harm, func(t *testing.T) {
 			t.Parallel()
 			a, b, stop := newPair(t)
 			b.shows("") // a standby that is locked out before its first probe never opens
-			a.disarm()
-			b.disarm()
-			query(t, a.connect(), "alter role cellmend_guard "+harm+"; insert into t values ('kept')")
-			b.shows("kept")
+			lockOutPair(mode, harm, a, b)
 			if stop(); restarted { // so that it has no session from before
 				// The restarted server would otherwise let the guard in before it has replayed the harm.
 				query(t, b.connect(), "checkpoint")
@@ -160,9 +208,7 @@ func TestPromotionRestoresTheGuardsRoleForTheNextTerm(t *testing.T) {
 				b.start()
 			}
 			must(t, a.do(a.engine.Yield))
-			if err := b.do(func() error { return b.engine.Lead(2) }); server.LockedOut(err) == nil {
-				t.Fatalf("the promotion ended with %v", err)
-			}
+			b.leadLockedOut(mode, 2)
 			b.lead(3)
 			c := b.newNode()
 			c.copyFrom(b)

@@ -73,7 +73,7 @@ func (a *auditor) run(ctx context.Context) {
 	e := a.e
 	var last []string
 	const resized = server.FilesChanged | server.FilesWritten
-	for rounds := e.home.Lull.Rounds(auditNews | resized | server.StraySeen); ctx.Err() == nil; rounds.Beat(ctx, auditEvery) {
+	for rounds := e.home.Lull.Rounds(server.AuditLoop, auditNews|resized|server.StraySeen); ctx.Err() == nil; rounds.Beat(ctx, auditEvery) {
 		if a.settled = a.settled && !rounds.Heard(auditNews); rounds.Told(server.StraySeen) {
 			a.rest = straysEvery
 		} else if rounds.Told(resized) {

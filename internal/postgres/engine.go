@@ -70,6 +70,8 @@ const maxBacklog = 64 << 20
 // Options configure an Engine.
 type Options struct {
 	Sched *sched.Real
+	// Stepper is nil, unless a test is to hold and step the routine checks.
+	Stepper *sched.Stepper
 	// Dir is the replica's data directory.
 	Dir string
 	// HostDir is shared by the replicas of the host. It is Dir if it is empty.
@@ -203,6 +205,7 @@ func Open(opts Options, gate engine.Gate) (*Engine, error) {
 		if e.home, err = server.OpenHome(filepath.Join(opts.Dir, homeDir), opts.Programs); err != nil {
 			return
 		}
+		e.home.Lull.Stepper = opts.Stepper
 		e.confine()
 		e.home.DiskStalled, e.home.PasswordFile = e.pulse.Overdue, opts.PasswordFile
 		e.session, e.home.AllowsPolls = e.home.NewSession(), e.allowsPolls

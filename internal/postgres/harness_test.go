@@ -45,8 +45,10 @@ type node struct {
 	// settings are the operator's, beside those of every node.
 	settings []string
 	turns    *sched.Real
-	engine   *Engine
-	stop     func()
+	// loops holds and steps the routine checks of its present engine.
+	loops  *sched.Stepper
+	engine *Engine
+	stop   func()
 	// unconfirmed makes it a primary that has lost its followers, or a follower that has lost its primary.
 	unconfirmed atomic.Bool
 	// horizon is the commit that its primary has last confirmed. A delay begins only once there is one.
@@ -190,9 +192,9 @@ func (n *node) start() {
 	if testing.Verbose() {
 		output = os.Stderr
 	}
-	n.turns = sched.NewReal()
+	n.turns, n.loops = sched.NewReal(), sched.NewStepper()
 	opts := Options{
-		Sched: n.turns, Dir: n.dir, Shard: n.shard, Programs: programs(n.t), Password: password, Creds: n.creds,
+		Sched: n.turns, Stepper: n.loops, Dir: n.dir, Shard: n.shard, Programs: programs(n.t), Password: password, Creds: n.creds,
 		Disk: disk.NewOS(n.turns), FreeSpace: func(string) (uint64, error) { return roomy - n.used.Load(), nil },
 		Settings:  append([]string{"shared_buffers=16MB", "wal_level=logical", "max_prepared_transactions=2"}, n.settings...),
 		Log:       slog.New(slog.NewTextHandler(stallingWriter{n.t.Output(), &n.warning}, nil)),

@@ -31,7 +31,7 @@ func TestIdleReplicasFallSilentUntilASharedCatalogChanges(t *testing.T) {
 	b.shows("")
 	skipWithoutInotify(t, a, b)
 	conn := a.connect()
-	rounds := map[*node]*child.Rounds{a: a.engine.home.Lull.Rounds(child.AllNews), b: b.engine.home.Lull.Rounds(child.AllNews)}
+	rounds := map[*node]*child.Rounds{a: a.engine.home.Lull.Rounds("test", child.AllNews), b: b.engine.home.Lull.Rounds("test", child.AllNews)}
 	for _, change := range []string{
 		"alter role postgres set work_mem = '5MB'", "alter database template1 connection limit 5", "alter role " + server.GuardRole + " password 'other'",
 	} {
@@ -49,7 +49,7 @@ func TestIdlePrimaryWhoseSocketIsRemovedIsUnusable(t *testing.T) {
 	t.Parallel()
 	a, _, _ := newPair(t)
 	skipWithoutInotify(t, a)
-	rounds := a.engine.home.Lull.Rounds(server.LoginsInDoubt)
+	rounds := a.engine.home.Lull.Rounds("test", server.LoginsInDoubt)
 	a.awaitNews(rounds, server.LoginsInDoubt, false)
 	must(t, a.engine.home.Remove("run/.s.PGSQL.5432"))
 	a.awaitNews(rounds, server.LoginsInDoubt, true)

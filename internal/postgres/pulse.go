@@ -9,6 +9,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/disk"
 	"cellmend/internal/postgres/room"
+	"cellmend/internal/postgres/server"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 // only writes no WAL, and on a full one it stays up and fails its clients' writes.
 func (h housekeeper) keepPulse(ctx context.Context) {
 	e := h.e
-	for rounds, pace := e.home.Lull.Rounds(0), pulseEvery; rounds.Beat(ctx, pace); {
+	for rounds, pace := e.home.Lull.Rounds(server.PulseLoop, 0), pulseEvery; rounds.Beat(ctx, pace); {
 		var err error
 		stopped := e.pulse.Take(func() error {
 			return e.opts.Sched.Enter(func() { err = disk.SyncByte(e.opts.Disk, e.home.Path(pulseFile)) })

@@ -24,7 +24,7 @@ type roomPrimary struct {
 func (e *Engine) keepRoom(ctx context.Context) {
 	primary := roomPrimary{e: e, checkpoints: e.home.NewSession()}
 	defer primary.checkpoints.Close()
-	e.room.Run(ctx, primary, e.home.Lull.Rounds(0), e.opts.Log)
+	e.room.Run(ctx, primary, e.home.Lull.Rounds(server.RoomLoop, 0), e.opts.Log)
 }
 
 func (p roomPrimary) FreeSpace() (uint64, error) { return p.e.opts.FreeSpace(p.e.home.Name()) }

@@ -202,7 +202,9 @@ func (r runner) run(ctx context.Context, fallback *settings.Fallback) (fault sup
 	})
 	helpers.start(ctx, func(ctx context.Context) { r.feed(ctx, listener, clones) }, watcher.TryLogins,
 		func(ctx context.Context) { files.Run(ctx, process) }, process.Crowd.Run,
-		func(ctx context.Context) { e.spills.Run(ctx, spiller{e, process}, e.home.Lull.Rounds(0)) })
+		func(ctx context.Context) {
+			e.spills.Run(ctx, spiller{e, process}, e.home.Lull.Rounds(server.SpillLoop, 0))
+		})
 
 	fault, err = watcher.Watch(ctx)
 	var parting bool

@@ -27,12 +27,12 @@ func (h housekeeper) keepHouse(ctx context.Context) error {
 	defer watchers.stop()
 	var tended time.Time
 	var tendedEnd wal.LSN
-	rounds := e.home.Lull.Rounds(server.FilesChanged)
+	rounds := e.home.Lull.Rounds(server.UpkeepLoop, server.FilesChanged)
 	for longest := upkeepEvery; rounds.Doze(ctx, changedUpkeepEvery, longest, true); {
 		if e.home.Moved() {
 			return fmt.Errorf("%s was removed or replaced", e.home.Name())
 		}
-		if time.Since(tended) < upkeepEvery-changedUpkeepEvery/2 {
+		if time.Since(tended) < upkeepEvery-changedUpkeepEvery/2 && !rounds.Hurried() {
 			continue
 		}
 		end := e.look().end

@@ -119,7 +119,7 @@ func NewKeeper(opts Options) *Keeper {
 
 // Run shares the edits that a primary's operator makes, until ctx ends.
 func (k *Keeper) Run(ctx context.Context, lull *child.Lull) {
-	rounds := lull.Rounds(server.SettingsChanged)
+	rounds := lull.Rounds(server.AccessLoop, server.SettingsChanged)
 	for settled := false; rounds.Rest(ctx, shareEvery, settled); {
 		if settled = !k.replica.Snapshot().Serving; !settled {
 			sets, _ := k.refresh(ctx, false) // Check reports what is wrong

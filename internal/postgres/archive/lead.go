@@ -44,7 +44,7 @@ func (a *Archive) Lead(ctx context.Context, timeline uint32, begin wal.LSN) {
 	}
 	var reviewed time.Time
 	var idle, reconfigured bool
-	rounds := a.home.Lull.Rounds(server.SettingsChanged)
+	rounds := a.home.Lull.Rounds(server.ArchiveLoop, server.SettingsChanged)
 	for switched, reported := false, ""; ctx.Err() == nil; rounds.Doze(ctx, pollEvery, idlePollEvery, idle) {
 		err := errors.Join(r.settle(ctx), a.publish(ctx))
 		if reconfigured = reconfigured || rounds.Heard(server.SettingsChanged); reconfigured && time.Since(reviewed) >= reviewEvery {

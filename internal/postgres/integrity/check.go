@@ -92,7 +92,7 @@ func (k *Check) Run(ctx context.Context, process *server.Process) {
 	if k.scrubber != nil {
 		scrubbing.Go(func() { k.scrubber.run(ctx, process) })
 	}
-	rounds := k.checker.opts.Home.Lull.Rounds(wholeLook | server.FilesWritten)
+	rounds := k.checker.opts.Home.Lull.Rounds(server.FileCheckLoop, wholeLook|server.FilesWritten)
 	k.checker.locked(func() { k.checker.rounds = rounds })
 	for ctx.Err() == nil {
 		k.step(ctx, rounds)

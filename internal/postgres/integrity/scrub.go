@@ -49,7 +49,7 @@ func (s *scrubber) run(ctx context.Context, process *server.Process) {
 	if c.opts.Replica.Await(ctx, Snapshot.judgeable) != nil {
 		return
 	}
-	rounds := c.opts.Home.Lull.Rounds(server.PageAccused | server.FilesWritten)
+	rounds := c.opts.Home.Lull.Rounds(server.ScrubLoop, server.PageAccused|server.FilesWritten)
 	for due, next := true, time.Now(); ctx.Err() == nil; due = due || rounds.Heard(server.FilesWritten) {
 		err := s.follow(ctx, LookEvery, func() {})
 		if accused := process.TakeAccused(); len(accused) > 0 {

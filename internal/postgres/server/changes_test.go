@@ -126,7 +126,7 @@ func TestEachChangeWakesTheChecksThatItConcerns(t *testing.T) {
 			defer changes.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			rounds := home.Lull.Rounds(test.news)
+			rounds := home.Lull.Rounds("test", test.news)
 			await := func(told bool) {
 				for rounds.Told(test.news) != told {
 					if !rounds.Beat(ctx, 10*time.Millisecond) {

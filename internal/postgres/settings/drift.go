@@ -46,7 +46,7 @@ func (f serverFacts) settled() bool { return f.looks >= settlingLooks }
 // watchDrift reports what differs from the declaration. It changes nothing: that takes a repair, under the replica's lock.
 func (k *Keeper) watchDrift(ctx context.Context) {
 	var facts serverFacts
-	rounds := k.home.Lull.Rounds(server.SettingsChanged)
+	rounds := k.home.Lull.Rounds(server.DriftLoop, server.SettingsChanged)
 	for rest, settled := compareSoon, false; rounds.Rest(ctx, rest, settled); {
 		d := k.declaration.Load()
 		if rest, settled = compareEvery, true; d.Revision == 0 {

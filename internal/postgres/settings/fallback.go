@@ -162,7 +162,7 @@ type fileWatch struct {
 // watchFiles keeps the copies up to date, and ends the report of a fallback once the operator has corrected the files.
 func (k *Keeper) watchFiles(ctx context.Context) {
 	var watch fileWatch
-	rounds := k.home.Lull.Rounds(server.SettingsChanged)
+	rounds := k.home.Lull.Rounds(server.FallbackLoop, server.SettingsChanged)
 	for rest, settled := compareSoon, false; rounds.Rest(ctx, rest, settled); {
 		now, latest := k.opts.Replica.Snapshot(), k.latest.Load()
 		if watch.process != latest.process {

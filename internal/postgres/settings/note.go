@@ -187,7 +187,7 @@ func (k *Keeper) Unarchived() bool { return k.unarchived.Load() }
 func (k *Keeper) watchNote(ctx context.Context) {
 	var due time.Time
 	var noted []byte
-	rounds := k.home.Lull.Rounds(server.SettingsChanged | server.CatalogChanged)
+	rounds := k.home.Lull.Rounds(server.NoteLoop, server.SettingsChanged|server.CatalogChanged)
 	for settled := false; rounds.Rest(ctx, overridesEvery, settled); {
 		now, overrides, began := k.opts.Replica.Snapshot(), noted, time.Now()
 		if now.Serving {

@@ -54,7 +54,7 @@ func (k *Keeper) Take(was Stored, set *Set) error {
 
 // Run does the upkeep that every replica needs, until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
-	rounds := k.home.Lull.Rounds(server.SlotsChanged)
+	rounds := k.home.Lull.Rounds(server.SlotFollowLoop, server.SlotsChanged)
 	for settled := false; rounds.Rest(ctx, tendEvery, settled); {
 		v := k.replica.View()
 		if v.Log == nil {

@@ -37,7 +37,7 @@ func (o Offer) After(from wal.LSN) *Set {
 // KeepPublishing runs for as long as the server is a primary's.
 func (k *Keeper) KeepPublishing(ctx context.Context) {
 	defer k.locked(func() { k.offer.at = 0 })
-	rounds := k.home.Lull.Rounds(server.SlotsChanged)
+	rounds := k.home.Lull.Rounds(server.SlotPublishLoop, server.SlotsChanged)
 	for reported := ""; ctx.Err() == nil; {
 		err := k.Publish(ctx)
 		if err != nil && ctx.Err() == nil && err.Error() != reported {

@@ -111,7 +111,7 @@ type Watcher struct {
 
 // New returns the Watcher of a server that has just been started.
 func New(opts Options) *Watcher {
-	return &Watcher{opts: opts, probes: opts.Lull.Rounds(server.CatalogChanged), answered: make(chan struct{})}
+	return &Watcher{opts: opts, probes: opts.Lull.Rounds(server.ProbeLoop, server.CatalogChanged), answered: make(chan struct{})}
 }
 
 // ProbeNow has the next probe begin without its pause.

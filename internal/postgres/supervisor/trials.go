@@ -64,7 +64,7 @@ func (w *Watcher) TryLogins(ctx context.Context) {
 	}
 	t := &trial{Options: w.opts}
 	const doubts = server.SettingsChanged | server.CatalogChanged | server.LoginsInDoubt
-	rounds := w.opts.Lull.Rounds(doubts)
+	rounds := w.opts.Lull.Rounds(server.LoginTrialLoop, doubts)
 	for pause := tryEvery; rounds.Beat(ctx, pause); {
 		was := t.found
 		t.lookForFrozen()

@@ -102,7 +102,7 @@ const remedy = ": make such tables logged, drop them, or " + HowToConsent
 func (k *Keeper) Watch(ctx context.Context) {
 	defer k.report(findings{})
 	var last findings
-	rounds, used := k.home.Lull.Rounds(server.FilesChanged), false
+	rounds, used := k.home.Lull.Rounds(server.UnloggedLoop, server.FilesChanged), false
 	for ctx.Err() == nil {
 		began := time.Now()
 		// Once the data has no init fork, it gets one only by a permit.
