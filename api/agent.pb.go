@@ -277,7 +277,9 @@ type Sighting struct {
 	// Another agent of its cell watches it too, and comes first.
 	Second bool `protobuf:"varint,41,opt,name=second,proto3" json:"second,omitempty"`
 	// It does not answer, and its shard still has a place for it, though that may be outside the cohort.
-	Wanted        bool `protobuf:"varint,42,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	Wanted bool `protobuf:"varint,42,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	// From a primary that has answered twice in its term.
+	WriteRate     *WriteRate `protobuf:"bytes,43,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +370,67 @@ func (x *Sighting) GetWanted() bool {
 	return false
 }
 
+func (x *Sighting) GetWriteRate() *WriteRate {
+	if x != nil {
+		return x.WriteRate
+	}
+	return nil
+}
+
+// WriteRate is how fast a primary's log grew between two of its recent answers.
+type WriteRate struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PerSecond float32                `protobuf:"fixed32,1,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"`
+	// Its engine's log is measured in bytes. Otherwise it counts entries, which are writes or transactions.
+	Bytes         bool `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteRate) Reset() {
+	*x = WriteRate{}
+	mi := &file_agent_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteRate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteRate) ProtoMessage() {}
+
+func (x *WriteRate) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteRate.ProtoReflect.Descriptor instead.
+func (*WriteRate) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WriteRate) GetPerSecond() float32 {
+	if x != nil {
+		return x.PerSecond
+	}
+	return 0
+}
+
+func (x *WriteRate) GetBytes() bool {
+	if x != nil {
+		return x.Bytes
+	}
+	return false
+}
+
 // StoreHealth is a store as one of its clients finds it.
 type StoreHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -384,7 +447,7 @@ type StoreHealth struct {
 
 func (x *StoreHealth) Reset() {
 	*x = StoreHealth{}
-	mi := &file_agent_proto_msgTypes[2]
+	mi := &file_agent_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +459,7 @@ func (x *StoreHealth) String() string {
 func (*StoreHealth) ProtoMessage() {}
 
 func (x *StoreHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[2]
+	mi := &file_agent_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +472,7 @@ func (x *StoreHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHealth.ProtoReflect.Descriptor instead.
 func (*StoreHealth) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{2}
+	return file_agent_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoreHealth) GetUp() bool {
@@ -456,7 +519,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_agent_proto_msgTypes[3]
+	mi := &file_agent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +531,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[3]
+	mi := &file_agent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +544,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{3}
+	return file_agent_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Survey) GetAgent() *Agent {
@@ -542,7 +605,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_agent_proto_msgTypes[4]
+	mi := &file_agent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +617,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[4]
+	mi := &file_agent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +630,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{4}
+	return file_agent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Inspection) GetRecord() *Record {
@@ -621,7 +684,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_agent_proto_msgTypes[5]
+	mi := &file_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +696,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[5]
+	mi := &file_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +709,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{5}
+	return file_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RoutesRequest) GetFleet() string {
@@ -693,7 +756,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_agent_proto_msgTypes[6]
+	mi := &file_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +768,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[6]
+	mi := &file_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +781,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{6}
+	return file_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Route) GetShard() string {
@@ -770,7 +833,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_agent_proto_msgTypes[7]
+	mi := &file_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +845,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[7]
+	mi := &file_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +858,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{7}
+	return file_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Routes) GetRoutes() []*Route {
@@ -835,7 +898,7 @@ type PresenceRequest struct {
 
 func (x *PresenceRequest) Reset() {
 	*x = PresenceRequest{}
-	mi := &file_agent_proto_msgTypes[8]
+	mi := &file_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +910,7 @@ func (x *PresenceRequest) String() string {
 func (*PresenceRequest) ProtoMessage() {}
 
 func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[8]
+	mi := &file_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +923,7 @@ func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceRequest.ProtoReflect.Descriptor instead.
 func (*PresenceRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{8}
+	return file_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PresenceRequest) GetFleet() string {
@@ -907,7 +970,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_agent_proto_msgTypes[9]
+	mi := &file_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +982,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[9]
+	mi := &file_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +995,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{9}
+	return file_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Presence) GetCellStoreUp() bool {
@@ -991,7 +1054,7 @@ const file_agent_proto_rawDesc = "" +
 	"\x05agent\x18\v \x01(\tR\x05agent\x12\x12\n" +
 	"\x04cell\x18\f \x01(\tR\x04cell\x12-\n" +
 	"\x04copy\x18\x1f \x01(\v2\x19.cellmend.v1.CopyProgressR\x04copy\x12&\n" +
-	"\x0fevidence_age_ms\x18  \x01(\rR\revidenceAgeMs\"\xfa\x01\n" +
+	"\x0fevidence_age_ms\x18  \x01(\rR\revidenceAgeMs\"\xb1\x02\n" +
 	"\bSighting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12+\n" +
@@ -1000,7 +1063,13 @@ const file_agent_proto_rawDesc = "" +
 	"\x06age_ms\x18\x05 \x01(\rR\x05ageMs\x12\x15\n" +
 	"\x06lag_ms\x18( \x01(\rR\x05lagMs\x12\x16\n" +
 	"\x06second\x18) \x01(\bR\x06second\x12\x16\n" +
-	"\x06wanted\x18* \x01(\bR\x06wanted\"u\n" +
+	"\x06wanted\x18* \x01(\bR\x06wanted\x125\n" +
+	"\n" +
+	"write_rate\x18+ \x01(\v2\x16.cellmend.v1.WriteRateR\twriteRate\"@\n" +
+	"\tWriteRate\x12\x1d\n" +
+	"\n" +
+	"per_second\x18\x01 \x01(\x02R\tperSecond\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\bR\x05bytes\"u\n" +
 	"\vStoreHealth\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\"\n" +
@@ -1078,55 +1147,57 @@ func file_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_agent_proto_goTypes = []any{
 	(Wait)(0),               // 0: cellmend.v1.Wait
 	(*Fault)(nil),           // 1: cellmend.v1.Fault
 	(*Sighting)(nil),        // 2: cellmend.v1.Sighting
-	(*StoreHealth)(nil),     // 3: cellmend.v1.StoreHealth
-	(*Survey)(nil),          // 4: cellmend.v1.Survey
-	(*Inspection)(nil),      // 5: cellmend.v1.Inspection
-	(*RoutesRequest)(nil),   // 6: cellmend.v1.RoutesRequest
-	(*Route)(nil),           // 7: cellmend.v1.Route
-	(*Routes)(nil),          // 8: cellmend.v1.Routes
-	(*PresenceRequest)(nil), // 9: cellmend.v1.PresenceRequest
-	(*Presence)(nil),        // 10: cellmend.v1.Presence
-	(Scope)(0),              // 11: cellmend.v1.Scope
-	(*CopyProgress)(nil),    // 12: cellmend.v1.CopyProgress
-	(*Member)(nil),          // 13: cellmend.v1.Member
-	(*Status)(nil),          // 14: cellmend.v1.Status
-	(*Agent)(nil),           // 15: cellmend.v1.Agent
-	(*Machine)(nil),         // 16: cellmend.v1.Machine
-	(*Record)(nil),          // 17: cellmend.v1.Record
-	(*Spec)(nil),            // 18: cellmend.v1.Spec
-	(*Identity)(nil),        // 19: cellmend.v1.Identity
-	(*Mark)(nil),            // 20: cellmend.v1.Mark
+	(*WriteRate)(nil),       // 3: cellmend.v1.WriteRate
+	(*StoreHealth)(nil),     // 4: cellmend.v1.StoreHealth
+	(*Survey)(nil),          // 5: cellmend.v1.Survey
+	(*Inspection)(nil),      // 6: cellmend.v1.Inspection
+	(*RoutesRequest)(nil),   // 7: cellmend.v1.RoutesRequest
+	(*Route)(nil),           // 8: cellmend.v1.Route
+	(*Routes)(nil),          // 9: cellmend.v1.Routes
+	(*PresenceRequest)(nil), // 10: cellmend.v1.PresenceRequest
+	(*Presence)(nil),        // 11: cellmend.v1.Presence
+	(Scope)(0),              // 12: cellmend.v1.Scope
+	(*CopyProgress)(nil),    // 13: cellmend.v1.CopyProgress
+	(*Member)(nil),          // 14: cellmend.v1.Member
+	(*Status)(nil),          // 15: cellmend.v1.Status
+	(*Agent)(nil),           // 16: cellmend.v1.Agent
+	(*Machine)(nil),         // 17: cellmend.v1.Machine
+	(*Record)(nil),          // 18: cellmend.v1.Record
+	(*Spec)(nil),            // 19: cellmend.v1.Spec
+	(*Identity)(nil),        // 20: cellmend.v1.Identity
+	(*Mark)(nil),            // 21: cellmend.v1.Mark
 }
 var file_agent_proto_depIdxs = []int32{
-	11, // 0: cellmend.v1.Fault.scope:type_name -> cellmend.v1.Scope
+	12, // 0: cellmend.v1.Fault.scope:type_name -> cellmend.v1.Scope
 	0,  // 1: cellmend.v1.Fault.wait:type_name -> cellmend.v1.Wait
-	12, // 2: cellmend.v1.Fault.copy:type_name -> cellmend.v1.CopyProgress
-	13, // 3: cellmend.v1.Sighting.member:type_name -> cellmend.v1.Member
-	14, // 4: cellmend.v1.Sighting.status:type_name -> cellmend.v1.Status
-	15, // 5: cellmend.v1.Survey.agent:type_name -> cellmend.v1.Agent
-	3,  // 6: cellmend.v1.Survey.global_store:type_name -> cellmend.v1.StoreHealth
-	3,  // 7: cellmend.v1.Survey.cell_store:type_name -> cellmend.v1.StoreHealth
-	2,  // 8: cellmend.v1.Survey.replicas:type_name -> cellmend.v1.Sighting
-	1,  // 9: cellmend.v1.Survey.faults:type_name -> cellmend.v1.Fault
-	16, // 10: cellmend.v1.Survey.machines:type_name -> cellmend.v1.Machine
-	17, // 11: cellmend.v1.Inspection.record:type_name -> cellmend.v1.Record
-	18, // 12: cellmend.v1.Inspection.spec:type_name -> cellmend.v1.Spec
-	2,  // 13: cellmend.v1.Inspection.replicas:type_name -> cellmend.v1.Sighting
-	1,  // 14: cellmend.v1.Inspection.fault:type_name -> cellmend.v1.Fault
-	17, // 15: cellmend.v1.Route.record:type_name -> cellmend.v1.Record
-	7,  // 16: cellmend.v1.Routes.routes:type_name -> cellmend.v1.Route
-	19, // 17: cellmend.v1.PresenceRequest.quiet:type_name -> cellmend.v1.Identity
-	20, // 18: cellmend.v1.Presence.marks:type_name -> cellmend.v1.Mark
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	13, // 2: cellmend.v1.Fault.copy:type_name -> cellmend.v1.CopyProgress
+	14, // 3: cellmend.v1.Sighting.member:type_name -> cellmend.v1.Member
+	15, // 4: cellmend.v1.Sighting.status:type_name -> cellmend.v1.Status
+	3,  // 5: cellmend.v1.Sighting.write_rate:type_name -> cellmend.v1.WriteRate
+	16, // 6: cellmend.v1.Survey.agent:type_name -> cellmend.v1.Agent
+	4,  // 7: cellmend.v1.Survey.global_store:type_name -> cellmend.v1.StoreHealth
+	4,  // 8: cellmend.v1.Survey.cell_store:type_name -> cellmend.v1.StoreHealth
+	2,  // 9: cellmend.v1.Survey.replicas:type_name -> cellmend.v1.Sighting
+	1,  // 10: cellmend.v1.Survey.faults:type_name -> cellmend.v1.Fault
+	17, // 11: cellmend.v1.Survey.machines:type_name -> cellmend.v1.Machine
+	18, // 12: cellmend.v1.Inspection.record:type_name -> cellmend.v1.Record
+	19, // 13: cellmend.v1.Inspection.spec:type_name -> cellmend.v1.Spec
+	2,  // 14: cellmend.v1.Inspection.replicas:type_name -> cellmend.v1.Sighting
+	1,  // 15: cellmend.v1.Inspection.fault:type_name -> cellmend.v1.Fault
+	18, // 16: cellmend.v1.Route.record:type_name -> cellmend.v1.Record
+	8,  // 17: cellmend.v1.Routes.routes:type_name -> cellmend.v1.Route
+	20, // 18: cellmend.v1.PresenceRequest.quiet:type_name -> cellmend.v1.Identity
+	21, // 19: cellmend.v1.Presence.marks:type_name -> cellmend.v1.Mark
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }
@@ -1145,7 +1216,7 @@ func file_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_proto_rawDesc), len(file_agent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

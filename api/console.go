@@ -62,6 +62,14 @@ func (r *Repair) Ended() int64 {
 	return r.GetStartedUnixNs() + r.GetMicros()*int64(time.Microsecond)
 }
 
+// NewTerm reports whether the entry is of a term change that succeeded. A removal, and the restart of a hung member, hold
+// the shard's lock too, but leave it with no new primary. Only a bootstrap has no old one.
+func (r *Repair) NewTerm() bool {
+	commits := func(step *Step) bool { return step.GetName() == "commit" }
+	changed := r.GetOldPrimary() != "" || slices.ContainsFunc(r.GetSteps(), commits)
+	return r.GetScope() == Scope_SCOPE_SHARD && r.GetError() == "" && r.GetReplica() != "" && changed
+}
+
 // HeldScope returns what a hold, drain, release or undrain applied to, which its
 // detail begins with. It is empty for any other entry.
 func (r *Repair) HeldScope() string {

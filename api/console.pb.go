@@ -395,7 +395,9 @@ type Glance struct {
 	// As in its Sighting.
 	Wanted bool `protobuf:"varint,51,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	// Its last contact with its primary, or with its write quorum, is too old to show that the shard takes writes.
-	ContactOld    bool `protobuf:"varint,52,opt,name=contact_old,json=contactOld,proto3" json:"contact_old,omitempty"`
+	ContactOld bool `protobuf:"varint,52,opt,name=contact_old,json=contactOld,proto3" json:"contact_old,omitempty"`
+	// As in its Sighting.
+	WriteRate     *WriteRate `protobuf:"bytes,53,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +542,13 @@ func (x *Glance) GetContactOld() bool {
 		return x.ContactOld
 	}
 	return false
+}
+
+func (x *Glance) GetWriteRate() *WriteRate {
+	if x != nil {
+		return x.WriteRate
+	}
+	return nil
 }
 
 // FarLag is how far replicas at a far site are behind their primaries, as their Vitals have it.
@@ -1141,7 +1150,9 @@ type ShardLine struct {
 	Stale bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
 	// Its record is older than the global store's reopening. Until its term is
 	// renewed, a failover needs every cell's store and all but one of its replicas.
-	Exposed       bool `protobuf:"varint,6,opt,name=exposed,proto3" json:"exposed,omitempty"`
+	Exposed bool `protobuf:"varint,6,opt,name=exposed,proto3" json:"exposed,omitempty"`
+	// Absent unless its primary was heard just now.
+	WriteRate     *WriteRate `protobuf:"bytes,7,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1216,6 +1227,13 @@ func (x *ShardLine) GetExposed() bool {
 		return x.Exposed
 	}
 	return false
+}
+
+func (x *ShardLine) GetWriteRate() *WriteRate {
+	if x != nil {
+		return x.WriteRate
+	}
+	return nil
 }
 
 // ShardCounts counts shards by health.
@@ -4071,7 +4089,7 @@ const file_console_proto_rawDesc = "" +
 	"\x0fglobal_store_up\x18\x02 \x01(\bR\rglobalStoreUp\x12\"\n" +
 	"\rcell_store_up\x18\x03 \x01(\bR\vcellStoreUp\x12\x14\n" +
 	"\x05build\x18\x04 \x01(\tR\x05build\x12\x14\n" +
-	"\x05level\x18\x05 \x01(\rR\x05level\"\xac\x04\n" +
+	"\x05level\x18\x05 \x01(\rR\x05level\"\xe3\x04\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\tR\areplica\x12\x12\n" +
@@ -4089,7 +4107,9 @@ const file_console_proto_rawDesc = "" +
 	"\afar_lag\x182 \x01(\v2\x13.cellmend.v1.FarLagR\x06farLag\x12\x16\n" +
 	"\x06wanted\x183 \x01(\bR\x06wanted\x12\x1f\n" +
 	"\vcontact_old\x184 \x01(\bR\n" +
-	"contactOld\"\x88\x01\n" +
+	"contactOld\x125\n" +
+	"\n" +
+	"write_rate\x185 \x01(\v2\x16.cellmend.v1.WriteRateR\twriteRate\"\x88\x01\n" +
 	"\x06FarLag\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
@@ -4139,14 +4159,16 @@ const file_console_proto_rawDesc = "" +
 	"\bgateways\x18\x01 \x03(\v2\x18.cellmend.v1.GatewayNewsR\bgateways\"2\n" +
 	"\x0fOverviewRequest\x12\x1f\n" +
 	"\vwith_shards\x18\x01 \x01(\bR\n" +
-	"withShards\"\xaa\x01\n" +
+	"withShards\"\xe1\x01\n" +
 	"\tShardLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x06health\x18\x02 \x01(\x0e2\x13.cellmend.v1.HealthR\x06health\x12\x18\n" +
 	"\aprimary\x18\x03 \x01(\tR\aprimary\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05stale\x18\x05 \x01(\bR\x05stale\x12\x18\n" +
-	"\aexposed\x18\x06 \x01(\bR\aexposed\"\x87\x01\n" +
+	"\aexposed\x18\x06 \x01(\bR\aexposed\x125\n" +
+	"\n" +
+	"write_rate\x18\a \x01(\v2\x16.cellmend.v1.WriteRateR\twriteRate\"\x87\x01\n" +
 	"\vShardCounts\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12\x1a\n" +
@@ -4474,20 +4496,21 @@ var file_console_proto_goTypes = []any{
 	(*Status)(nil),             // 52: cellmend.v1.Status
 	(*Declared)(nil),           // 53: cellmend.v1.Declared
 	(*Backups)(nil),            // 54: cellmend.v1.Backups
-	(*StoreHealth)(nil),        // 55: cellmend.v1.StoreHealth
-	(*Fault)(nil),              // 56: cellmend.v1.Fault
-	(*Sighting)(nil),           // 57: cellmend.v1.Sighting
-	(*Host)(nil),               // 58: cellmend.v1.Host
-	(*Machine)(nil),            // 59: cellmend.v1.Machine
-	(*Hold)(nil),               // 60: cellmend.v1.Hold
-	(*GatewayBeat)(nil),        // 61: cellmend.v1.GatewayBeat
-	(Mode)(0),                  // 62: cellmend.v1.Mode
-	(*Policy)(nil),             // 63: cellmend.v1.Policy
-	(*Inspection)(nil),         // 64: cellmend.v1.Inspection
-	(*Repair)(nil),             // 65: cellmend.v1.Repair
-	(*Position)(nil),           // 66: cellmend.v1.Position
-	(*Member)(nil),             // 67: cellmend.v1.Member
-	(HoldKind)(0),              // 68: cellmend.v1.HoldKind
+	(*WriteRate)(nil),          // 55: cellmend.v1.WriteRate
+	(*StoreHealth)(nil),        // 56: cellmend.v1.StoreHealth
+	(*Fault)(nil),              // 57: cellmend.v1.Fault
+	(*Sighting)(nil),           // 58: cellmend.v1.Sighting
+	(*Host)(nil),               // 59: cellmend.v1.Host
+	(*Machine)(nil),            // 60: cellmend.v1.Machine
+	(*Hold)(nil),               // 61: cellmend.v1.Hold
+	(*GatewayBeat)(nil),        // 62: cellmend.v1.GatewayBeat
+	(Mode)(0),                  // 63: cellmend.v1.Mode
+	(*Policy)(nil),             // 64: cellmend.v1.Policy
+	(*Inspection)(nil),         // 65: cellmend.v1.Inspection
+	(*Repair)(nil),             // 66: cellmend.v1.Repair
+	(*Position)(nil),           // 67: cellmend.v1.Position
+	(*Member)(nil),             // 68: cellmend.v1.Member
+	(HoldKind)(0),              // 69: cellmend.v1.HoldKind
 }
 var file_console_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Glance.condition:type_name -> cellmend.v1.Condition
@@ -4495,74 +4518,76 @@ var file_console_proto_depIdxs = []int32{
 	53, // 2: cellmend.v1.Glance.declared:type_name -> cellmend.v1.Declared
 	54, // 3: cellmend.v1.Glance.backups:type_name -> cellmend.v1.Backups
 	7,  // 4: cellmend.v1.Glance.far_lag:type_name -> cellmend.v1.FarLag
-	55, // 5: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
-	55, // 6: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
-	6,  // 7: cellmend.v1.Digest.replicas:type_name -> cellmend.v1.Glance
-	56, // 8: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
-	57, // 9: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
-	58, // 10: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
-	51, // 11: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
-	9,  // 12: cellmend.v1.Digest.store_cuts:type_name -> cellmend.v1.StoreCut
-	59, // 13: cellmend.v1.Digest.machines:type_name -> cellmend.v1.Machine
-	60, // 14: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
-	12, // 15: cellmend.v1.PackedDigest.gateways:type_name -> cellmend.v1.GatewayNews
-	61, // 16: cellmend.v1.GatewayNews.beat:type_name -> cellmend.v1.GatewayBeat
-	12, // 17: cellmend.v1.StoredGateways.gateways:type_name -> cellmend.v1.GatewayNews
-	1,  // 18: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
-	17, // 19: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
-	7,  // 20: cellmend.v1.CellLine.far_lag:type_name -> cellmend.v1.FarLag
-	59, // 21: cellmend.v1.CellLine.machines:type_name -> cellmend.v1.Machine
-	2,  // 22: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
-	3,  // 23: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
-	62, // 24: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
-	63, // 25: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
-	23, // 26: cellmend.v1.GroupLine.backups:type_name -> cellmend.v1.GroupBackups
-	56, // 27: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
-	25, // 28: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
-	16, // 29: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
-	18, // 30: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
-	19, // 31: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
-	22, // 32: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
-	24, // 33: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
-	60, // 34: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
-	15, // 35: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
-	20, // 36: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
-	21, // 37: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
-	27, // 38: cellmend.v1.Overview.gateways:type_name -> cellmend.v1.GatewayLine
-	2,  // 39: cellmend.v1.GatewayLine.reach:type_name -> cellmend.v1.Reach
-	1,  // 40: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
-	64, // 41: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
-	24, // 42: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
-	60, // 43: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
-	55, // 44: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
-	6,  // 45: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
-	30, // 46: cellmend.v1.ShardReport.replicas:type_name -> cellmend.v1.ReplicaLine
-	7,  // 47: cellmend.v1.ReplicaLine.far_lag:type_name -> cellmend.v1.FarLag
-	32, // 48: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
-	32, // 49: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
-	32, // 50: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
-	32, // 51: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
-	34, // 52: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
-	65, // 53: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
-	37, // 54: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
-	66, // 55: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
-	67, // 56: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
-	37, // 57: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
-	39, // 58: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
-	37, // 59: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
-	37, // 60: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
-	68, // 61: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
-	60, // 62: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
-	60, // 63: cellmend.v1.HoldOverRequest.hold:type_name -> cellmend.v1.Hold
-	60, // 64: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
-	24, // 65: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
-	65, // 66: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
-	37, // 67: cellmend.v1.NoteRequest.asker:type_name -> cellmend.v1.Asker
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	55, // 5: cellmend.v1.Glance.write_rate:type_name -> cellmend.v1.WriteRate
+	56, // 6: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
+	56, // 7: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
+	6,  // 8: cellmend.v1.Digest.replicas:type_name -> cellmend.v1.Glance
+	57, // 9: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
+	58, // 10: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
+	59, // 11: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
+	51, // 12: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
+	9,  // 13: cellmend.v1.Digest.store_cuts:type_name -> cellmend.v1.StoreCut
+	60, // 14: cellmend.v1.Digest.machines:type_name -> cellmend.v1.Machine
+	61, // 15: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
+	12, // 16: cellmend.v1.PackedDigest.gateways:type_name -> cellmend.v1.GatewayNews
+	62, // 17: cellmend.v1.GatewayNews.beat:type_name -> cellmend.v1.GatewayBeat
+	12, // 18: cellmend.v1.StoredGateways.gateways:type_name -> cellmend.v1.GatewayNews
+	1,  // 19: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
+	55, // 20: cellmend.v1.ShardLine.write_rate:type_name -> cellmend.v1.WriteRate
+	17, // 21: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
+	7,  // 22: cellmend.v1.CellLine.far_lag:type_name -> cellmend.v1.FarLag
+	60, // 23: cellmend.v1.CellLine.machines:type_name -> cellmend.v1.Machine
+	2,  // 24: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
+	3,  // 25: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
+	63, // 26: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
+	64, // 27: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
+	23, // 28: cellmend.v1.GroupLine.backups:type_name -> cellmend.v1.GroupBackups
+	57, // 29: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
+	25, // 30: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
+	16, // 31: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
+	18, // 32: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
+	19, // 33: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
+	22, // 34: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
+	24, // 35: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
+	61, // 36: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
+	15, // 37: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
+	20, // 38: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
+	21, // 39: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
+	27, // 40: cellmend.v1.Overview.gateways:type_name -> cellmend.v1.GatewayLine
+	2,  // 41: cellmend.v1.GatewayLine.reach:type_name -> cellmend.v1.Reach
+	1,  // 42: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
+	65, // 43: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
+	24, // 44: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
+	61, // 45: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
+	56, // 46: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
+	6,  // 47: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
+	30, // 48: cellmend.v1.ShardReport.replicas:type_name -> cellmend.v1.ReplicaLine
+	7,  // 49: cellmend.v1.ReplicaLine.far_lag:type_name -> cellmend.v1.FarLag
+	32, // 50: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
+	32, // 51: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
+	32, // 52: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
+	32, // 53: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
+	34, // 54: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
+	66, // 55: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
+	37, // 56: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
+	67, // 57: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
+	68, // 58: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
+	37, // 59: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
+	39, // 60: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
+	37, // 61: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
+	37, // 62: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
+	69, // 63: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
+	61, // 64: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
+	61, // 65: cellmend.v1.HoldOverRequest.hold:type_name -> cellmend.v1.Hold
+	61, // 66: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
+	24, // 67: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
+	66, // 68: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
+	37, // 69: cellmend.v1.NoteRequest.asker:type_name -> cellmend.v1.Asker
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_console_proto_init() }

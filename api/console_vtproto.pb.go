@@ -79,6 +79,7 @@ func (m *Glance) CloneVT() *Glance {
 	r.FarLag = m.FarLag.CloneVT()
 	r.Wanted = m.Wanted
 	r.ContactOld = m.ContactOld
+	r.WriteRate = m.WriteRate.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -331,6 +332,7 @@ func (m *ShardLine) CloneVT() *ShardLine {
 	r.Term = m.Term
 	r.Stale = m.Stale
 	r.Exposed = m.Exposed
+	r.WriteRate = m.WriteRate.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1421,6 +1423,9 @@ func (this *Glance) EqualVT(that *Glance) bool {
 	if this.ContactOld != that.ContactOld {
 		return false
 	}
+	if !this.WriteRate.EqualVT(that.WriteRate) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1824,6 +1829,9 @@ func (this *ShardLine) EqualVT(that *ShardLine) bool {
 		return false
 	}
 	if this.Exposed != that.Exposed {
+		return false
+	}
+	if !this.WriteRate.EqualVT(that.WriteRate) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3537,6 +3545,18 @@ func (m *Glance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WriteRate != nil {
+		size, err := m.WriteRate.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.ContactOld {
 		i--
 		if m.ContactOld {
@@ -4290,6 +4310,16 @@ func (m *ShardLine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WriteRate != nil {
+		size, err := m.WriteRate.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.Exposed {
 		i--
@@ -7072,6 +7102,10 @@ func (m *Glance) SizeVT() (n int) {
 	if m.ContactOld {
 		n += 3
 	}
+	if m.WriteRate != nil {
+		l = m.WriteRate.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7329,6 +7363,10 @@ func (m *ShardLine) SizeVT() (n int) {
 	}
 	if m.Exposed {
 		n += 2
+	}
+	if m.WriteRate != nil {
+		l = m.WriteRate.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9161,6 +9199,42 @@ func (m *Glance) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ContactOld = bool(v != 0)
+		case 53:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteRate", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WriteRate == nil {
+				m.WriteRate = &WriteRate{}
+			}
+			if err := m.WriteRate.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10813,6 +10887,42 @@ func (m *ShardLine) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Exposed = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteRate", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WriteRate == nil {
+				m.WriteRate = &WriteRate{}
+			}
+			if err := m.WriteRate.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

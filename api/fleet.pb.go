@@ -174,6 +174,63 @@ func (Scope) EnumDescriptor() ([]byte, []int) {
 	return file_fleet_proto_rawDescGZIP(), []int{2}
 }
 
+// Pause says what is known of the time for which a term change's shard took no writes.
+type Pause int32
+
+const (
+	// The entry began no term, or it is from a release that stopped the clock at the announcement.
+	Pause_PAUSE_UNSTATED Pause = 0
+	// The new primary has not been heard to take writes.
+	Pause_PAUSE_OPEN Pause = 1
+	// Both ends are known.
+	Pause_PAUSE_TIMED Pause = 2
+	// No replica knew when writes had stopped.
+	Pause_PAUSE_UNTIMED Pause = 3
+)
+
+// Enum value maps for Pause.
+var (
+	Pause_name = map[int32]string{
+		0: "PAUSE_UNSTATED",
+		1: "PAUSE_OPEN",
+		2: "PAUSE_TIMED",
+		3: "PAUSE_UNTIMED",
+	}
+	Pause_value = map[string]int32{
+		"PAUSE_UNSTATED": 0,
+		"PAUSE_OPEN":     1,
+		"PAUSE_TIMED":    2,
+		"PAUSE_UNTIMED":  3,
+	}
+)
+
+func (x Pause) Enum() *Pause {
+	p := new(Pause)
+	*p = x
+	return p
+}
+
+func (x Pause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Pause) Descriptor() protoreflect.EnumDescriptor {
+	return file_fleet_proto_enumTypes[3].Descriptor()
+}
+
+func (Pause) Type() protoreflect.EnumType {
+	return &file_fleet_proto_enumTypes[3]
+}
+
+func (x Pause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Pause.Descriptor instead.
+func (Pause) EnumDescriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{3}
+}
+
 // Spec is what the operator wants of a shard. The higher revision wins.
 type Spec struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -926,9 +983,13 @@ func (x *Hold) GetGraceMs() uint32 {
 
 // Step is one timed part of a repair.
 type Step struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Micros        int64                  `protobuf:"varint,2,opt,name=micros,proto3" json:"micros,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Micros int64                  `protobuf:"varint,2,opt,name=micros,proto3" json:"micros,omitempty"`
+	// It came before or after the attempt, whose own time leaves it out.
+	Outside bool `protobuf:"varint,3,opt,name=outside,proto3" json:"outside,omitempty"`
+	// The shard took writes meanwhile, so it is no part of a term change's pause.
+	Serving       bool `protobuf:"varint,4,opt,name=serving,proto3" json:"serving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -977,6 +1038,20 @@ func (x *Step) GetMicros() int64 {
 	return 0
 }
 
+func (x *Step) GetOutside() bool {
+	if x != nil {
+		return x.Outside
+	}
+	return false
+}
+
+func (x *Step) GetServing() bool {
+	if x != nil {
+		return x.Serving
+	}
+	return false
+}
+
 // Repair is one entry of the history: an attempt at a repair, or a command.
 type Repair struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1003,9 +1078,15 @@ type Repair struct {
 	OldPrimary string `protobuf:"bytes,16,opt,name=old_primary,json=oldPrimary,proto3" json:"old_primary,omitempty"`
 	// How long the shard had been known to take no writes when this attempt began. 0 if it was serving.
 	OutageMicros int64 `protobuf:"varint,17,opt,name=outage_micros,json=outageMicros,proto3" json:"outage_micros,omitempty"`
-	// For a term change: the time from the last sign that the shard took writes to its new primary's promotion,
-	// by the replicas' own accounts. 0 if none of them knew.
-	PausedMicros  int64 `protobuf:"varint,18,opt,name=paused_micros,json=pausedMicros,proto3" json:"paused_micros,omitempty"`
+	// With PAUSE_TIMED: the time from the last sign that the shard took writes until its new primary took them, by the replicas'
+	// own accounts. The steps that are not serving add up to it. With PAUSE_UNSTATED it is the least that the pause can have been.
+	PausedMicros int64 `protobuf:"varint,18,opt,name=paused_micros,json=pausedMicros,proto3" json:"paused_micros,omitempty"`
+	// An entry that is open is stored again under the same id once it is timed.
+	Pause Pause `protobuf:"varint,19,opt,name=pause,proto3,enum=cellmend.v1.Pause" json:"pause,omitempty"`
+	// While it is open: how far into the pause the new primary was given its record.
+	AnnouncedMicros int64 `protobuf:"varint,20,opt,name=announced_micros,json=announcedMicros,proto3" json:"announced_micros,omitempty"`
+	// What was done to the replica, or tried, in a few words. Empty for a term change.
+	Remedy        string `protobuf:"bytes,21,opt,name=remedy,proto3" json:"remedy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1166,6 +1247,27 @@ func (x *Repair) GetPausedMicros() int64 {
 	return 0
 }
 
+func (x *Repair) GetPause() Pause {
+	if x != nil {
+		return x.Pause
+	}
+	return Pause_PAUSE_UNSTATED
+}
+
+func (x *Repair) GetAnnouncedMicros() int64 {
+	if x != nil {
+		return x.AnnouncedMicros
+	}
+	return 0
+}
+
+func (x *Repair) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
 var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
@@ -1239,10 +1341,12 @@ const file_fleet_proto_rawDesc = "" +
 	"\rsince_unix_ms\x18\a \x01(\x03R\vsinceUnixMs\x12\"\n" +
 	"\runtil_unix_ms\x18\b \x01(\x03R\vuntilUnixMs\x12\x15\n" +
 	"\x06for_ms\x18\t \x01(\x03R\x05forMs\x12\x19\n" +
-	"\bgrace_ms\x18( \x01(\rR\agraceMs\"2\n" +
+	"\bgrace_ms\x18( \x01(\rR\agraceMs\"f\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06micros\x18\x02 \x01(\x03R\x06micros\"\x82\x04\n" +
+	"\x06micros\x18\x02 \x01(\x03R\x06micros\x12\x18\n" +
+	"\aoutside\x18\x03 \x01(\bR\aoutside\x12\x18\n" +
+	"\aserving\x18\x04 \x01(\bR\aserving\"\xef\x04\n" +
 	"\x06Repair\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05fault\x18\x02 \x01(\tR\x05fault\x12(\n" +
@@ -1263,7 +1367,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\vold_primary\x18\x10 \x01(\tR\n" +
 	"oldPrimary\x12#\n" +
 	"\routage_micros\x18\x11 \x01(\x03R\foutageMicros\x12#\n" +
-	"\rpaused_micros\x18\x12 \x01(\x03R\fpausedMicros*J\n" +
+	"\rpaused_micros\x18\x12 \x01(\x03R\fpausedMicros\x12(\n" +
+	"\x05pause\x18\x13 \x01(\x0e2\x12.cellmend.v1.PauseR\x05pause\x12)\n" +
+	"\x10announced_micros\x18\x14 \x01(\x03R\x0fannouncedMicros\x12\x16\n" +
+	"\x06remedy\x18\x15 \x01(\tR\x06remedy*J\n" +
 	"\x04Mode\x12\x13\n" +
 	"\x0fMODE_EVERYTHING\x10\x00\x12\x16\n" +
 	"\x12MODE_REPLICAS_ONLY\x10\x01\x12\x15\n" +
@@ -1275,7 +1382,13 @@ const file_fleet_proto_rawDesc = "" +
 	"\rSCOPE_REPLICA\x10\x00\x12\x0f\n" +
 	"\vSCOPE_SHARD\x10\x01\x12\x10\n" +
 	"\fSCOPE_REPORT\x10\x02\x12\x11\n" +
-	"\rSCOPE_COMMAND\x10\x03B\x0eZ\fcellmend/apib\x06proto3"
+	"\rSCOPE_COMMAND\x10\x03*O\n" +
+	"\x05Pause\x12\x12\n" +
+	"\x0ePAUSE_UNSTATED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"PAUSE_OPEN\x10\x01\x12\x0f\n" +
+	"\vPAUSE_TIMED\x10\x02\x12\x11\n" +
+	"\rPAUSE_UNTIMED\x10\x03B\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_fleet_proto_rawDescOnce sync.Once
@@ -1289,49 +1402,51 @@ func file_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_proto_rawDescData
 }
 
-var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fleet_proto_goTypes = []any{
 	(Mode)(0),                    // 0: cellmend.v1.Mode
 	(HoldKind)(0),                // 1: cellmend.v1.HoldKind
 	(Scope)(0),                   // 2: cellmend.v1.Scope
-	(*Spec)(nil),                 // 3: cellmend.v1.Spec
-	(*Registration)(nil),         // 4: cellmend.v1.Registration
-	(*ReplicaPlacement)(nil),     // 5: cellmend.v1.ReplicaPlacement
-	(*ShowPlacementRequest)(nil), // 6: cellmend.v1.ShowPlacementRequest
-	(*Host)(nil),                 // 7: cellmend.v1.Host
-	(*Agent)(nil),                // 8: cellmend.v1.Agent
-	(*Hold)(nil),                 // 9: cellmend.v1.Hold
-	(*Step)(nil),                 // 10: cellmend.v1.Step
-	(*Repair)(nil),               // 11: cellmend.v1.Repair
-	(*Member)(nil),               // 12: cellmend.v1.Member
-	(*Policy)(nil),               // 13: cellmend.v1.Policy
-	(*Declaration)(nil),          // 14: cellmend.v1.Declaration
-	(*RetiredObserver)(nil),      // 15: cellmend.v1.RetiredObserver
-	(*Signed)(nil),               // 16: cellmend.v1.Signed
-	(*Token)(nil),                // 17: cellmend.v1.Token
+	(Pause)(0),                   // 3: cellmend.v1.Pause
+	(*Spec)(nil),                 // 4: cellmend.v1.Spec
+	(*Registration)(nil),         // 5: cellmend.v1.Registration
+	(*ReplicaPlacement)(nil),     // 6: cellmend.v1.ReplicaPlacement
+	(*ShowPlacementRequest)(nil), // 7: cellmend.v1.ShowPlacementRequest
+	(*Host)(nil),                 // 8: cellmend.v1.Host
+	(*Agent)(nil),                // 9: cellmend.v1.Agent
+	(*Hold)(nil),                 // 10: cellmend.v1.Hold
+	(*Step)(nil),                 // 11: cellmend.v1.Step
+	(*Repair)(nil),               // 12: cellmend.v1.Repair
+	(*Member)(nil),               // 13: cellmend.v1.Member
+	(*Policy)(nil),               // 14: cellmend.v1.Policy
+	(*Declaration)(nil),          // 15: cellmend.v1.Declaration
+	(*RetiredObserver)(nil),      // 16: cellmend.v1.RetiredObserver
+	(*Signed)(nil),               // 17: cellmend.v1.Signed
+	(*Token)(nil),                // 18: cellmend.v1.Token
 }
 var file_fleet_proto_depIdxs = []int32{
-	12, // 0: cellmend.v1.Spec.cohort:type_name -> cellmend.v1.Member
-	13, // 1: cellmend.v1.Spec.policy:type_name -> cellmend.v1.Policy
+	13, // 0: cellmend.v1.Spec.cohort:type_name -> cellmend.v1.Member
+	14, // 1: cellmend.v1.Spec.policy:type_name -> cellmend.v1.Policy
 	0,  // 2: cellmend.v1.Spec.mode:type_name -> cellmend.v1.Mode
-	14, // 3: cellmend.v1.Spec.declaration:type_name -> cellmend.v1.Declaration
-	14, // 4: cellmend.v1.Spec.trial:type_name -> cellmend.v1.Declaration
-	12, // 5: cellmend.v1.Spec.outsiders:type_name -> cellmend.v1.Member
-	15, // 6: cellmend.v1.Spec.retired_observers:type_name -> cellmend.v1.RetiredObserver
-	12, // 7: cellmend.v1.Registration.member:type_name -> cellmend.v1.Member
-	16, // 8: cellmend.v1.Registration.placement:type_name -> cellmend.v1.Signed
-	4,  // 9: cellmend.v1.ReplicaPlacement.replica:type_name -> cellmend.v1.Registration
-	16, // 10: cellmend.v1.ShowPlacementRequest.placement:type_name -> cellmend.v1.Signed
+	15, // 3: cellmend.v1.Spec.declaration:type_name -> cellmend.v1.Declaration
+	15, // 4: cellmend.v1.Spec.trial:type_name -> cellmend.v1.Declaration
+	13, // 5: cellmend.v1.Spec.outsiders:type_name -> cellmend.v1.Member
+	16, // 6: cellmend.v1.Spec.retired_observers:type_name -> cellmend.v1.RetiredObserver
+	13, // 7: cellmend.v1.Registration.member:type_name -> cellmend.v1.Member
+	17, // 8: cellmend.v1.Registration.placement:type_name -> cellmend.v1.Signed
+	5,  // 9: cellmend.v1.ReplicaPlacement.replica:type_name -> cellmend.v1.Registration
+	17, // 10: cellmend.v1.ShowPlacementRequest.placement:type_name -> cellmend.v1.Signed
 	1,  // 11: cellmend.v1.Hold.kind:type_name -> cellmend.v1.HoldKind
 	2,  // 12: cellmend.v1.Repair.scope:type_name -> cellmend.v1.Scope
-	17, // 13: cellmend.v1.Repair.token:type_name -> cellmend.v1.Token
-	10, // 14: cellmend.v1.Repair.steps:type_name -> cellmend.v1.Step
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	18, // 13: cellmend.v1.Repair.token:type_name -> cellmend.v1.Token
+	11, // 14: cellmend.v1.Repair.steps:type_name -> cellmend.v1.Step
+	3,  // 15: cellmend.v1.Repair.pause:type_name -> cellmend.v1.Pause
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -1347,7 +1462,7 @@ func file_fleet_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,

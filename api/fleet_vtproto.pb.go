@@ -226,6 +226,8 @@ func (m *Step) CloneVT() *Step {
 	r := new(Step)
 	r.Name = m.Name
 	r.Micros = m.Micros
+	r.Outside = m.Outside
+	r.Serving = m.Serving
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -259,6 +261,9 @@ func (m *Repair) CloneVT() *Repair {
 	r.OldPrimary = m.OldPrimary
 	r.OutageMicros = m.OutageMicros
 	r.PausedMicros = m.PausedMicros
+	r.Pause = m.Pause
+	r.AnnouncedMicros = m.AnnouncedMicros
+	r.Remedy = m.Remedy
 	if rhs := m.Steps; rhs != nil {
 		tmpContainer := make([]*Step, len(rhs))
 		for k, v := range rhs {
@@ -632,6 +637,12 @@ func (this *Step) EqualVT(that *Step) bool {
 	if this.Micros != that.Micros {
 		return false
 	}
+	if this.Outside != that.Outside {
+		return false
+	}
+	if this.Serving != that.Serving {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -714,6 +725,15 @@ func (this *Repair) EqualVT(that *Repair) bool {
 		return false
 	}
 	if this.PausedMicros != that.PausedMicros {
+		return false
+	}
+	if this.Pause != that.Pause {
+		return false
+	}
+	if this.AnnouncedMicros != that.AnnouncedMicros {
+		return false
+	}
+	if this.Remedy != that.Remedy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1435,6 +1455,26 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Serving {
+		i--
+		if m.Serving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Outside {
+		i--
+		if m.Outside {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Micros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Micros))
 		i--
@@ -1479,6 +1519,29 @@ func (m *Repair) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Remedy) > 0 {
+		i -= len(m.Remedy)
+		copy(dAtA[i:], m.Remedy)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Remedy)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
+	if m.AnnouncedMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnnouncedMicros))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.Pause != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pause))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.PausedMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausedMicros))
@@ -1912,6 +1975,12 @@ func (m *Step) SizeVT() (n int) {
 	if m.Micros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Micros))
 	}
+	if m.Outside {
+		n += 2
+	}
+	if m.Serving {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1990,6 +2059,16 @@ func (m *Repair) SizeVT() (n int) {
 	}
 	if m.PausedMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PausedMicros))
+	}
+	if m.Pause != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Pause))
+	}
+	if m.AnnouncedMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AnnouncedMicros))
+	}
+	l = len(m.Remedy)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3975,6 +4054,46 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outside", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Outside = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Serving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Serving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4543,6 +4662,76 @@ func (m *Repair) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pause", wireType)
+			}
+			m.Pause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Pause |= Pause(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncedMicros", wireType)
+			}
+			m.AnnouncedMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnnouncedMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Remedy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Remedy = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

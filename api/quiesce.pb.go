@@ -163,7 +163,9 @@ type Transactions struct {
 	// The oldest few that were long when the move began, in words.
 	Long []string `protobuf:"bytes,2,rep,name=long,proto3" json:"long,omitempty"`
 	// The first few of those that outlasted their grace, and were ended.
-	Ended         []string `protobuf:"bytes,3,rep,name=ended,proto3" json:"ended,omitempty"`
+	Ended []string `protobuf:"bytes,3,rep,name=ended,proto3" json:"ended,omitempty"`
+	// How long new ones have been held.
+	HeldMicros    uint64 `protobuf:"varint,4,opt,name=held_micros,json=heldMicros,proto3" json:"held_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +221,13 @@ func (x *Transactions) GetEnded() []string {
 	return nil
 }
 
+func (x *Transactions) GetHeldMicros() uint64 {
+	if x != nil {
+		return x.HeldMicros
+	}
+	return 0
+}
+
 var File_quiesce_proto protoreflect.FileDescriptor
 
 const file_quiesce_proto_rawDesc = "" +
@@ -232,11 +241,13 @@ const file_quiesce_proto_rawDesc = "" +
 	"\arelease\x18\x05 \x01(\bR\arelease\"A\n" +
 	"\x13TransactionsRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\tR\x05shard\"N\n" +
+	"\x05shard\x18\x02 \x01(\tR\x05shard\"o\n" +
 	"\fTransactions\x12\x14\n" +
 	"\x05quiet\x18\x01 \x01(\bR\x05quiet\x12\x12\n" +
 	"\x04long\x18\x02 \x03(\tR\x04long\x12\x14\n" +
-	"\x05ended\x18\x03 \x03(\tR\x05endedB\x0eZ\fcellmend/apib\x06proto3"
+	"\x05ended\x18\x03 \x03(\tR\x05ended\x12\x1f\n" +
+	"\vheld_micros\x18\x04 \x01(\x04R\n" +
+	"heldMicrosB\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_quiesce_proto_rawDescOnce sync.Once

@@ -64,6 +64,7 @@ func (m *Transactions) CloneVT() *Transactions {
 	}
 	r := new(Transactions)
 	r.Quiet = m.Quiet
+	r.HeldMicros = m.HeldMicros
 	if rhs := m.Long; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -164,6 +165,9 @@ func (this *Transactions) EqualVT(that *Transactions) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HeldMicros != that.HeldMicros {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -320,6 +324,11 @@ func (m *Transactions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeldMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldMicros))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Ended) > 0 {
 		for iNdEx := len(m.Ended) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Ended[iNdEx])
@@ -415,6 +424,9 @@ func (m *Transactions) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HeldMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -812,6 +824,25 @@ func (m *Transactions) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Ended = append(m.Ended, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldMicros", wireType)
+			}
+			m.HeldMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -792,7 +792,14 @@ type Status struct {
 	// With an alert: what its server last logged about that. It may quote a secret, so only operators are shown it. It does not raise the version.
 	Complaint string `protobuf:"bytes,442,opt,name=complaint,proto3" json:"complaint,omitempty"`
 	// It has, or is to take, an adopted primary's data, and has yet to lead with it.
-	Founder       bool `protobuf:"varint,720,opt,name=founder,proto3" json:"founder,omitempty"`
+	Founder bool `protobuf:"varint,720,opt,name=founder,proto3" json:"founder,omitempty"`
+	// These three only feed the history, and do not raise the version.
+	// It has not heard that the primary of its record's term has taken writes.
+	Unopened bool `protobuf:"varint,730,opt,name=unopened,proto3" json:"unopened,omitempty"`
+	// With unopened: how long the shard has taken no writes, by the term's announcement. 0 if this run was not told.
+	UnopenedMicros uint64 `protobuf:"varint,731,opt,name=unopened_micros,json=unopenedMicros,proto3" json:"unopened_micros,omitempty"`
+	// From a primary that has taken writes in its term: how long after it was given the record it first did.
+	OpeningMicros uint64 `protobuf:"varint,732,opt,name=opening_micros,json=openingMicros,proto3" json:"opening_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1345,6 +1352,27 @@ func (x *Status) GetFounder() bool {
 	return false
 }
 
+func (x *Status) GetUnopened() bool {
+	if x != nil {
+		return x.Unopened
+	}
+	return false
+}
+
+func (x *Status) GetUnopenedMicros() uint64 {
+	if x != nil {
+		return x.UnopenedMicros
+	}
+	return 0
+}
+
+func (x *Status) GetOpeningMicros() uint64 {
+	if x != nil {
+		return x.OpeningMicros
+	}
+	return 0
+}
+
 // Unshared is what a database keeps that its log does not carry, and that a move of the primary would leave behind.
 type Unshared struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1819,6 +1847,8 @@ type MendRequest struct {
 	ReseedFrom *Member `protobuf:"bytes,2,opt,name=reseed_from,json=reseedFrom,proto3" json:"reseed_from,omitempty"`
 	// With reseed_from: ShareRequest.sound_replicas.
 	SoundReplicas uint32 `protobuf:"varint,31,opt,name=sound_replicas,json=soundReplicas,proto3" json:"sound_replicas,omitempty"`
+	// In an announcement: how long the shard has taken no writes, or 0 if that is not known.
+	PausedMicros  uint64 `protobuf:"varint,32,opt,name=paused_micros,json=pausedMicros,proto3" json:"paused_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1870,6 +1900,13 @@ func (x *MendRequest) GetReseedFrom() *Member {
 func (x *MendRequest) GetSoundReplicas() uint32 {
 	if x != nil {
 		return x.SoundReplicas
+	}
+	return 0
+}
+
+func (x *MendRequest) GetPausedMicros() uint64 {
+	if x != nil {
+		return x.PausedMicros
 	}
 	return 0
 }
@@ -2421,7 +2458,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x11record_age_micros\x18Z \x01(\x04R\x0frecordAgeMicros\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfe\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xed\x15\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12,\n" +
 	"\x06member\x18\xe6\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x17\n" +
@@ -2505,7 +2542,10 @@ const file_replica_proto_rawDesc = "" +
 	"\x10database_version\x18\xb9\x03 \x01(\tR\x0fdatabaseVersion\x12.\n" +
 	"\x04copy\x18\xb6\x02 \x01(\v2\x19.cellmend.v1.CopyProgressR\x04copy\x12\x1d\n" +
 	"\tcomplaint\x18\xba\x03 \x01(\tR\tcomplaint\x12\x19\n" +
-	"\afounder\x18\xd0\x05 \x01(\bR\afounderJ\x04\bn\x10o\"@\n" +
+	"\afounder\x18\xd0\x05 \x01(\bR\afounder\x12\x1b\n" +
+	"\bunopened\x18\xda\x05 \x01(\bR\bunopened\x12(\n" +
+	"\x0funopened_micros\x18\xdb\x05 \x01(\x04R\x0eunopenedMicros\x12&\n" +
+	"\x0eopening_micros\x18\xdc\x05 \x01(\x04R\ropeningMicrosJ\x04\bn\x10o\"@\n" +
 	"\bUnshared\x12\x12\n" +
 	"\x04loss\x18\x01 \x01(\tR\x04loss\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettingsJ\x04\b\x03\x10\x04\"\x86\x01\n" +
@@ -2544,12 +2584,13 @@ const file_replica_proto_rawDesc = "" +
 	"\x06recall\x18\x18 \x01(\v2\x13.cellmend.v1.RecallR\x06recall\x12\x1a\n" +
 	"\bunshared\x18\x1e \x01(\bR\bunshared\x12+\n" +
 	"\x06record\x182 \x01(\v2\x13.cellmend.v1.RecordR\x06record\x12\x1b\n" +
-	"\ttime_sync\x18) \x01(\bR\btimeSync\"\x97\x01\n" +
+	"\ttime_sync\x18) \x01(\bR\btimeSync\"\xbc\x01\n" +
 	"\vMendRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x124\n" +
 	"\vreseed_from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\n" +
 	"reseedFrom\x12%\n" +
-	"\x0esound_replicas\x18\x1f \x01(\rR\rsoundReplicas\"\x98\x01\n" +
+	"\x0esound_replicas\x18\x1f \x01(\rR\rsoundReplicas\x12#\n" +
+	"\rpaused_micros\x18  \x01(\x04R\fpausedMicros\"\x98\x01\n" +
 	"\fFenceRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\bR\x04keep\x12\x1c\n" +

@@ -194,6 +194,9 @@ func (m *Status) CloneVT() *Status {
 	r.Copy = m.Copy.CloneVT()
 	r.Complaint = m.Complaint
 	r.Founder = m.Founder
+	r.Unopened = m.Unopened
+	r.UnopenedMicros = m.UnopenedMicros
+	r.OpeningMicros = m.OpeningMicros
 	if rhs := m.Followers; rhs != nil {
 		tmpContainer := make([]*Follower, len(rhs))
 		for k, v := range rhs {
@@ -371,6 +374,7 @@ func (m *MendRequest) CloneVT() *MendRequest {
 	r.Change = m.Change.CloneVT()
 	r.ReseedFrom = m.ReseedFrom.CloneVT()
 	r.SoundReplicas = m.SoundReplicas
+	r.PausedMicros = m.PausedMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -957,6 +961,15 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.Founder != that.Founder {
 		return false
 	}
+	if this.Unopened != that.Unopened {
+		return false
+	}
+	if this.UnopenedMicros != that.UnopenedMicros {
+		return false
+	}
+	if this.OpeningMicros != that.OpeningMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1185,6 +1198,9 @@ func (this *MendRequest) EqualVT(that *MendRequest) bool {
 		return false
 	}
 	if this.SoundReplicas != that.SoundReplicas {
+		return false
+	}
+	if this.PausedMicros != that.PausedMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1781,6 +1797,32 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OpeningMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpeningMicros))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.UnopenedMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnopenedMicros))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.Unopened {
+		i--
+		if m.Unopened {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Founder {
 		i--
@@ -2960,6 +3002,13 @@ func (m *MendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PausedMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausedMicros))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.SoundReplicas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SoundReplicas))
 		i--
@@ -3859,6 +3908,15 @@ func (m *Status) SizeVT() (n int) {
 	if m.Founder {
 		n += 3
 	}
+	if m.Unopened {
+		n += 3
+	}
+	if m.UnopenedMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnopenedMicros))
+	}
+	if m.OpeningMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpeningMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4038,6 +4096,9 @@ func (m *MendRequest) SizeVT() (n int) {
 	}
 	if m.SoundReplicas != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SoundReplicas))
+	}
+	if m.PausedMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PausedMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6981,6 +7042,64 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Founder = bool(v != 0)
+		case 730:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unopened", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unopened = bool(v != 0)
+		case 731:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnopenedMicros", wireType)
+			}
+			m.UnopenedMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnopenedMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 732:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpeningMicros", wireType)
+			}
+			m.OpeningMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpeningMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8108,6 +8227,25 @@ func (m *MendRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SoundReplicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausedMicros", wireType)
+			}
+			m.PausedMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PausedMicros |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

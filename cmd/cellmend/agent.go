@@ -194,15 +194,13 @@ func (p *agentProcess) assemble(stores *etcd.Stores, network transport.Network, 
 		Sched: s, Net: network, Notary: notary, Fleet: p.config.Fleet, Self: p.self, Hosts: hosts, Log: p.log,
 		Directory: directory, Cell: cell, Global: global, KindOf: p.config.Kind,
 		Observe: func(entry *api.Repair) { p.console.Observe(entry) },
+		Timed:   func(entry *api.Repair) { p.console.Timed(entry) },
 	})
 	p.console = console.New(console.Options{
 		Sched: s, Net: network, Config: p.config, Self: p.self, Log: p.log,
 		Agent: repairer, Directory: directory, Cell: cell, Global: global, Stores: p.session.Admin(), ProbeMember: p.prober.Probe,
 		Sites: repairer.Sites(), Gateways: p.gateways,
-		Notify: func(entry *api.Repair) {
-			p.metrics.Repaired(entry)
-			p.webhooks.Notify(entry)
-		},
+		Count: p.metrics.Repaired, Notify: p.webhooks.Notify,
 	})
 	repairer.Register(mux)
 	p.console.Register(mux)

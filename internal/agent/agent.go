@@ -52,6 +52,8 @@ type Options struct {
 	Timing timing.Policy
 	// Observe, if set, sees each entry of the history. It must not yield.
 	Observe func(*api.Repair)
+	// Timed, if set, sees the entry of a term change again once its pause has been timed. It must not yield.
+	Timed func(*api.Repair)
 	// Acted, if set, sees the entry of an automatic repair as soon as the agent's own part has
 	// ended, which for a reseed is before the copy. It must not yield.
 	Acted func(*api.Repair)
@@ -143,7 +145,7 @@ func New(o Options) *Agent {
 		started:  o.Sched.Now(),
 	}
 	a.inspector, a.peers = newInspector(a), &peers{a, map[string]*peer{}}
-	a.ledger = &ledger{agent: a, observe: o.Observe, acted: o.Acted}
+	a.ledger = &ledger{agent: a, observe: o.Observe, acted: o.Acted, timed: o.Timed}
 	a.ledger.idPrefix = fmt.Sprintf("%s-%06x", o.Self.GetName(), o.Sched.Rand().Uint32N(1<<24))
 	a.FindHost, a.placer = a.findHost, newPlacer(a)
 	a.Adopts = func(engine string) bool { return a.kind(engine).Adopts }

@@ -13,8 +13,8 @@ import (
 // ledger keeps account of an agent's repairs: those under way, and the history of those that have ended.
 type ledger struct {
 	agent *Agent
-	// observe and acted are those of the agent's Options.
-	observe, acted func(*api.Repair)
+	// observe, acted and timed are those of the agent's Options.
+	observe, acted, timed func(*api.Repair)
 	// running holds the repairs under way, oldest first.
 	running  []*attempt
 	finished sched.Signal
@@ -72,6 +72,24 @@ func (t *attempt) end(err error) {
 	t.letGo()
 	if entry.GetLock() != "" || entry.GetBy() != "" {
 		l.publish(entry)
+	}
+	if entry.GetPause() == api.Pause_PAUSE_OPEN {
+		l.agent.Sched.Go(func() { l.endPause(entry) })
+	}
+}
+
+// longestOpening is how long the agent that began a term waits for its first write. After that, only a reader of the history asks.
+const longestOpening = 24 * time.Hour
+
+// endPause waits until the primary of a term change takes writes, and then records the entry again with its pause timed.
+func (l *ledger) endPause(open *api.Repair) {
+	entry := l.agent.TimePause(open, longestOpening)
+	if entry == nil {
+		return
+	}
+	l.agent.Cell.Log(entry)
+	if l.timed != nil {
+		l.timed(entry)
 	}
 }
 

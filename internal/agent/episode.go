@@ -138,6 +138,11 @@ type episode struct {
 	// blocked is set if the last attempt found too few answers, as it may after a reopening.
 	blocked bool
 
+	// waits accounts for a shard's episode up to noted. changing is set if the last inspection found a term change under way.
+	waits    repair.Waits
+	noted    time.Time
+	changing bool
+
 	// answered is the most replicas that have answered one of a shard's inspections.
 	answered int
 	// far holds the silent members of other cells, for a shard that is down.

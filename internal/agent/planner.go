@@ -26,7 +26,7 @@ func (a *Agent) kind(engine string) kind.Kind {
 }
 
 func (a *Agent) attempt(seen *inspection) repair.Attempt {
-	return repair.Attempt{Promised: seen.HungTerm, Allowance: seen.DiskAllowance(), Marks: a.gatherMarks(seen)}
+	return repair.Attempt{Promised: seen.HungTerm, Allowance: seen.DiskAllowance(), Marks: a.gatherMarks(seen), Waits: a.shards[seen.name].waits()}
 }
 
 // noteTerm takes in a new record. If that blames the primary before it, the next plans try the other members first.

@@ -159,6 +159,7 @@ func (s *shardWatch) work() {
 	for s.verdict.Outcome != fault.Whole {
 		wait := s.step(&place)
 		if wait == nil {
+			s.episode.noteWait(s.agent.Sched.Now(), repair.StepTurn)
 			continue
 		}
 		if place.Leave(); s.queued() == nil {
@@ -167,6 +168,7 @@ func (s *shardWatch) work() {
 		if s.episode.pause = *wait; wait.length > 0 && s.verdict.Outcome != fault.Whole {
 			s.agent.delay.Rest(&s.changed, wait.length)
 		}
+		s.episode.noteWait(s.agent.Sched.Now(), s.episode.cause())
 	}
 	s.ticket.Leave()
 	s.episode, s.retries, s.ticket, s.lines = nil, nil, nil, nil
@@ -305,7 +307,7 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 	if seen.Serving() || len(seen.findings) == 0 && !seen.Changing() || e.far == nil {
 		e.far = map[string]*farMember{}
 	}
-	e.answered = max(e.answered, len(seen.Answers))
+	e.answered, e.changing = max(e.answered, len(seen.Answers)), seen.Changing()
 	s.askFarHosts(seen)
 	if len(seen.Answers) == 0 || s.wasReferred() {
 		s.findFarStandIns(seen)

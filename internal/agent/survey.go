@@ -77,7 +77,7 @@ func (a *Agent) Survey(name string) *api.Survey {
 			add(f)
 		}
 		for _, r := range s.replicas {
-			sighting := &api.Sighting{Shard: name, Member: r.member(), Status: r.status, Second: len(s.before) > 0}
+			sighting := &api.Sighting{Shard: name, Member: r.member(), Status: r.status, Second: len(s.before) > 0, WriteRate: r.writeRate()}
 			if r.status != nil {
 				sighting.AgeMs, sighting.LagMs = uint32(now.Sub(r.heard).Milliseconds()), uint32(r.lag.at(r.heard).Milliseconds())
 			}

@@ -34,6 +34,7 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, plan *
 			return &pause{api.Wait_WAIT_TURN, "other term changes to finish", sched.Jitter(a.Sched, retry)}
 		}
 	}
+	s.episode.noteWait(a.Sched.Now(), s.episode.cause())
 	attempt := a.attempt(seen)
 	attempt.Seize, attempt.HeadStart = !plan.Elective && s.maySeize(seen), s.headStart
 	entry := &api.Repair{
@@ -74,6 +75,7 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, plan *
 		try.end(err)
 		s.givenUp = max(s.givenUp, entry.GetToken().GetTerm()) // if it was committed, it is not open
 		if done = true; s.episode != nil && s.record() == seen.Record {
+			s.episode.noteWait(a.Sched.Now(), causeOfFailure(entry, err))
 			wait = s.episode.tried(a, c, entry, err, backoff)
 			if err != nil && entry.GetLock() != "" && !errors.Is(err, repair.ErrCopyNeedless) {
 				s.noteFailure(seen, finding, plan, c)

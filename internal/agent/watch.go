@@ -42,6 +42,7 @@ type replicaWatch struct {
 	// probing and consulting are set while a question outside the watch is open, to it and to its cohort.
 	probing, consulting bool
 	lag                 lag
+	growth              growth
 	// revoking is set while it is being told of its exclusions, and revokedFor is the last run that has been.
 	revoking   bool
 	revokedFor uint64
@@ -193,6 +194,7 @@ func (r *replicaWatch) hear(status *api.Status) {
 	a.checkLevel(r.member().GetId(), status)
 	r.hearSlack()
 	r.lag.note(status, r.heard)
+	r.growth.note(status, r.heard)
 	r.ailing.hear(status, r.heard)
 	if status.GetReseeding() {
 		a.reseeding[r] = true

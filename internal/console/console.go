@@ -35,6 +35,7 @@ type Agent interface {
 	Remove(shard, by string, lost bool) (*api.Repair, error)
 	RestoreShard(request *api.RestoreRequest, by string) (*api.Repair, error)
 	Obey(hold *api.Hold)
+	TimePause(open *api.Repair, limit time.Duration) *api.Repair
 }
 
 // Stores is what the console needs of the stores beyond an agent's own use.
@@ -66,19 +67,21 @@ type Options struct {
 	ProbeMember func(store, addr string) (cutFrom []string, err error)
 	// Gateways may be nil, and there are then none.
 	Gateways Gateways
-	// Notify gets each of this agent's entries in the history. It must not block.
-	Notify func(*api.Repair)
-	Log    *slog.Logger
+	// Count, if set, gets each of this agent's entries in the history once. Notify gets one again if its pause is timed late. Neither may block.
+	Count, Notify func(*api.Repair)
+	Log           *slog.Logger
 }
 
 // Console is one agent's operator API. Its methods are called with the turn.
 type Console struct {
 	Options
-	peers    []*peer
-	members  storeMembers
-	history  history
-	commands commandLog
-	changes  shardChanges
+	peers   []*peer
+	members storeMembers
+	history history
+	// heldNotices has the ids of the entries whose notices wait for their pauses to be timed.
+	heldNotices map[string]bool
+	commands    commandLog
+	changes     shardChanges
 	// reports bounds the fleet-wide merges under way, and so their memory.
 	reports *sched.Limiter
 	// overviews has those without the shards' lines, and those with them.
@@ -98,6 +101,7 @@ const maxReports = 4
 // New returns a Console, which keeps a recent answer from every other agent.
 func New(options Options) *Console {
 	c := &Console{Options: options, reports: sched.NewLimiter(options.Sched, maxReports), draining: sched.NewLimiter(options.Sched, 1)}
+	c.heldNotices = map[string]bool{}
 	for _, cell := range c.Config.Cells {
 		for _, agent := range cell.Agents {
 			c.peers = append(c.peers, &peer{cell: cell.Name, at: transport.Endpoint{Name: agent.Name, Addr: agent.Addr}})

@@ -185,7 +185,7 @@ func glance(s *api.Sighting) *api.Glance {
 	}
 	g.Build, g.SlowDisk = status.GetBuild(), fault.SlowDisk(timing.Default(), status)
 	g.PrimaryShutOut, g.ContactOld = status.GetPrimaryShutOut(), contactOld(status, s.GetAgeMs())
-	g.FarLag = farLagOf(s)
+	g.FarLag, g.WriteRate = farLagOf(s), s.GetWriteRate()
 	if declared := status.GetDeclared(); declared.GetRevision() > 0 {
 		g.Declared = declared
 	}

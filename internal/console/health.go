@@ -159,6 +159,9 @@ func (v *view) line(s *shardView) *api.ShardLine {
 	leaderKnown := leader != nil && leader.fresh
 	// A primary that says that it serves, on evidence that is too old, shows nothing either way.
 	claimed := leaderKnown && leader.working(term)
+	if claimed {
+		line.WriteRate = leader.writeRate
+	}
 	switch down := s.outage() != "" || !witnessed && !claimed && (leaderKnown || !line.GetStale() || v.leaderless(s)); {
 	case !seen || down && !v.inTouch && s.mayHaveMovedOn():
 		line.Health = api.Health_HEALTH_UNKNOWN

@@ -21,37 +21,48 @@ const MaxHistory = 10_000
 type history struct {
 	// entries is only appended to or replaced, so a prefix can be read Outside.
 	entries []*api.Repair
-	ids     map[string]bool
+	ids     map[entryKey]bool
 	cursor  store.Cursor
 	// reading is set while the store is being read, and failed if the last read did.
 	reading, failed bool
 	read            sched.Signal
 }
 
-func (h *history) add(entry *api.Repair) {
+// entryKey tells an entry whose pause is open from the same entry with its pause timed.
+type entryKey struct {
+	id   string
+	open bool
+}
+
+func keyOf(entry *api.Repair) entryKey { return entryKey{entry.GetId(), open(entry)} }
+
+// add reports whether the entry is new.
+func (h *history) add(entry *api.Repair) bool {
 	if h.ids == nil {
-		h.ids = map[string]bool{}
+		h.ids = map[entryKey]bool{}
 	}
-	if h.ids[entry.GetId()] {
-		return
+	if h.ids[keyOf(entry)] {
+		return false
 	}
-	h.ids[entry.GetId()] = true
+	h.ids[keyOf(entry)] = true
 	h.entries = append(h.entries, entry)
 	if excess := len(h.entries) - MaxHistory; excess > MaxHistory/4 {
 		sorted := slices.Clone(h.entries)
 		slices.SortFunc(sorted, compareEntries)
 		for _, old := range sorted[:excess] {
-			delete(h.ids, old.GetId())
+			delete(h.ids, keyOf(old))
 		}
 		h.entries = slices.Delete(sorted, 0, excess)
 	}
+	return true
 }
 
+// compareEntries puts an entry whose pause is timed before the same one with its pause open, so that it is the one kept.
 func compareEntries(a, b *api.Repair) int {
 	if order := cmp.Compare(a.Ended(), b.Ended()); order != 0 {
 		return order
 	}
-	return strings.Compare(a.GetId(), b.GetId())
+	return cmp.Or(strings.Compare(a.GetId(), b.GetId()), shard.Prefer(!open(a), !open(b)))
 }
 
 // Observe takes each of this agent's repairs as it ends. It does not yield.
@@ -71,6 +82,9 @@ func (c *Console) Observe(entry *api.Repair) {
 	if entry.GetBy() != "" {
 		attributes = append(attributes, slog.String("by", entry.GetBy()))
 	}
+	if entry.GetRemedy() != "" {
+		attributes = append(attributes, slog.String("remedy", entry.GetRemedy()))
+	}
 	if entry.GetDetail() != "" {
 		attributes = append(attributes, slog.String("detail", entry.GetDetail()))
 	}
@@ -78,7 +92,10 @@ func (c *Console) Observe(entry *api.Repair) {
 		level, attributes = slog.LevelWarn, append(attributes, slog.String("error", entry.GetError()))
 	}
 	c.Log.LogAttrs(context.Background(), level, "repair", attributes...)
-	c.Notify(entry)
+	if c.Count != nil {
+		c.Count(entry)
+	}
+	c.notify(entry)
 }
 
 // History merges the matching entries of every cell.
@@ -104,6 +121,7 @@ func (c *Console) History(filter *api.HistoryRequest) (*api.History, error) {
 	}
 	var merged *api.History
 	c.Sched.Outside(func() { merged = newest(entries, filter) })
+	c.timePauses(merged.GetRepairs())
 	merged.Truncated, merged.SlowestClockUnixNs = merged.Truncated || truncated, slowest
 	for _, cell := range c.Config.Cells {
 		if !complete[cell.Name] {
@@ -171,7 +189,7 @@ func matches(e *api.Repair, filter *api.HistoryRequest) bool {
 		(filter.GetFault() == "" || filter.GetFault() == e.GetFault()) &&
 		strings.Contains(e.GetBy(), filter.GetBy()) &&
 		(!filter.GetFailedOnly() || e.GetError() != "") &&
-		(!filter.GetNewTermsOnly() || e.GetError() == "" && e.GetScope() == api.Scope_SCOPE_SHARD) &&
+		(!filter.GetNewTermsOnly() || e.NewTerm()) &&
 		e.Ended() > filter.GetAfterUnixNs() &&
 		(filter.GetBeforeUnixNs() == 0 || e.Ended() < filter.GetBeforeUnixNs())
 }

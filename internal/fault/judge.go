@@ -186,6 +186,11 @@ func Outage(primary *api.Status) string {
 	)
 }
 
+// TakesWrites reports whether a new client of a primary could log in and commit, on its own word.
+func TakesWrites(primary *api.Status) bool {
+	return primary.GetServing() && cmp.Or(Outage(primary), primary.GetShutOut(), primary.GetOutOfRoom()) == ""
+}
+
 // databaseDown is the evidence that a guard answers, and its database has stopped or hangs.
 func databaseDown(status *api.Status) string {
 	return when(len(status.GetSettings().GetDrifted()) > 0 && status.GetAppliedIndex() == 0, "its database does not run: "+drift(status))

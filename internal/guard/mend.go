@@ -18,7 +18,10 @@ func (g *Guard) serveMend(from transport.Peer, request *api.MendRequest) (*api.S
 	o := order{
 		act: api.Act_ACT_MEND, from: from, change: request.GetChange(),
 		meanwhile: func(gr promise.Grant, asked time.Time) { early = g.confirmer.BeginEarly(gr, asked) },
-		carryOut:  func(gr promise.Grant, asked time.Time) error { return g.mend(gr, asked, early) },
+		carryOut: func(gr promise.Grant, asked time.Time) error {
+			g.reporter.hearPause(request, asked)
+			return g.mend(gr, asked, early)
+		},
 	}
 	o.permit = func(next *api.Promise) error {
 		token, record := next.GetToken(), next.GetRecord()

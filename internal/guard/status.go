@@ -16,8 +16,9 @@ type reporter struct {
 	published *api.Status
 	version   uint64
 	// own is what a primary finds wrong with itself.
-	own  trouble
-	halt halt
+	own     trouble
+	halt    halt
+	opening opening
 }
 
 func (r *reporter) started() bool { return r.published != nil }
@@ -41,6 +42,7 @@ func (r *reporter) publish() {
 	if status := r.steadyStatus(); !status.EqualVT(r.published) {
 		r.published = status
 		r.noteHalt(status)
+		r.noteOpening(status)
 		r.version++
 		r.StatusChanged.Broadcast()
 	}
@@ -61,6 +63,7 @@ func (r *reporter) status() *api.Status {
 	status.SourceIndex, status.Bench = r.follower.SourceIndex(), r.notes.List()
 	status.PrimaryShutOut = r.follower.PrimaryShutOut()
 	status.Copy = r.catchup.CopyProgress()
+	r.describeOpening(status)
 	open := r.promise.InOpenTerm()
 	if open {
 		status.OpenIdleMs = env.Millis(r.catchup.Idle())

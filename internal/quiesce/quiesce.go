@@ -148,6 +148,9 @@ func (q *Quiescer) step(request *api.QuiesceRequest, now time.Time) (_ *api.Tran
 		return nil, 0, api.Refuse(api.Code_CODE_BUSY, "a commit does not end, and its client would not learn the outcome: %s", m.undecided)
 	}
 	report := &api.Transactions{Quiet: quiet, Long: m.long, Ended: slices.Clone(m.ended)}
+	if m.holding {
+		report.HeldMicros = uint64(time.Since(m.looked).Microseconds())
+	}
 	return report, min(firstLook+now.Sub(m.looked)/8, lastLook), nil
 }
 

@@ -15,7 +15,11 @@ import (
 func (c *termChange) announce(next *api.Record) error {
 	defer c.watch.lap("announce")
 	tell := func(m *api.Member) (*api.Status, error) {
-		return c.send(m, &api.MendRequest{Change: c.change(m, next)})
+		status, err := c.send(m, &api.MendRequest{Change: c.change(m, next), PausedMicros: uint64(c.pause.length(c.Sched.Now()).Microseconds())})
+		if err == nil && m.GetId() == next.GetPrimary() {
+			c.pause.hearPrimary(c.Sched.Now(), status)
+		}
+		return status, err
 	}
 	round := c.round(c.seen.of(c.plan.Involved()), tell)
 	// In a busy agent the primary can answer before the other requests have had their turn, and none is sent once the change has ended.
@@ -63,6 +67,7 @@ func (c *termChange) awaitPromotion(primary *api.Member, patience time.Duration)
 		case err != nil || status.GetToken().GetTerm() != c.token.GetTerm():
 			return false
 		case status.GetLeading() && !status.GetChanging(): // it says that it leads from the start of its promotion
+			c.pause.hearPrimary(now, status)
 			return true
 		case status.GetRecovered() != recovered:
 			recovered, deadline = status.GetRecovered(), now.Add(c.stepDeadline())

@@ -13,7 +13,7 @@ import (
 // fence is step 2. It returns the answers that count; later ones join them.
 func (c *termChange) fence(planned *api.Record, keep bool) (Answers, error) {
 	defer c.watch.lap("fence")
-	c.pause.fence(c.Sched.Now())
+	c.pause.stop(c.watch.last)
 	old, wanted := c.plan.Record.GetPrimary(), c.plan.pick(c.seen)
 	shun, stays := c.plan.shuns(c.seen, planned.GetPrimary()), c.plan.Elective && planned.GetPrimary() == old
 	round := c.round(c.seen.of(c.plan.Involved()), func(m *api.Member) (*api.Status, error) {

@@ -46,6 +46,7 @@ func (c *termChange) quiesce(entry *api.Repair, planned *api.Record) error {
 		if !open.GetQuiet() {
 			continue
 		}
+		c.pause.stop(c.Sched.Now().Add(-time.Duration(open.GetHeldMicros()) * time.Microsecond))
 		if ended := open.GetEnded(); len(ended) > 0 {
 			entry.Detail = strings.TrimPrefix(entry.Detail+"; ended the transaction of "+strings.Join(ended, ", and of "), "; ")
 		}

@@ -74,6 +74,9 @@ func (t *Tools) underCellLock(entry *api.Repair, target Target, step string, act
 // replica has promised a later term, so that a request which was lost holds up no later repair.
 func (t *Tools) Mend(entry *api.Repair, target Target, reseedFrom *api.Member) (*api.Status, error) {
 	status := new(api.Status)
+	if entry.Remedy = "mend"; reseedFrom != nil {
+		entry.Remedy = "rebuild from a copy"
+	}
 	return status, t.underCellLock(entry, target, "mend", func(lock store.Lock, change *api.Change) error {
 		request := &api.MendRequest{Change: change, ReseedFrom: reseedFrom, SoundReplicas: target.SoundReplicas}
 		err, ended := ErrOvertaken, false
@@ -89,6 +92,9 @@ func (t *Tools) Mend(entry *api.Repair, target Target, reseedFrom *api.Member) (
 // Start starts a replica through its host, killing it first if asked. It waits in the host's queue for as long as
 // the host answers and the start is still wanted. A kill does not queue, since the replica may recover meanwhile.
 func (t *Tools) Start(entry *api.Repair, target Target, kill bool) error {
+	if entry.Remedy = "start"; kill {
+		entry.Remedy = "restart"
+	}
 	return t.underCellLock(entry, target, "start", func(lock store.Lock, change *api.Change) error {
 		request := &api.StartRequest{Change: change, Kill: kill}
 		if !kill {
@@ -108,6 +114,7 @@ func (t *Tools) Start(entry *api.Repair, target Target, kill bool) error {
 
 // SetAside has a replica's host move its data to where retired replicas' is kept, and start it again with none.
 func (t *Tools) SetAside(entry *api.Repair, target Target) error {
+	entry.Remedy = "set its data aside, and start empty"
 	return t.underCellLock(entry, target, "set-aside", func(lock store.Lock, change *api.Change) error {
 		request := &api.StartRequest{Change: change, Kill: true, SetAside: true}
 		return t.callUnder(lock, HostEndpoint(target.Host), request, new(api.Process), t.Timing.Change())
@@ -116,6 +123,7 @@ func (t *Tools) SetAside(entry *api.Repair, target Target) error {
 
 // Retire stops a replica for good.
 func (t *Tools) Retire(entry *api.Repair, target Target) error {
+	entry.Remedy = "retire"
 	return t.underCellLock(entry, target, "retire", func(lock store.Lock, change *api.Change) error {
 		return t.callUnder(lock, HostEndpoint(target.Host), &api.RetireRequest{Change: change}, new(api.Empty), t.Timing.Change())
 	})
@@ -125,7 +133,7 @@ func (t *Tools) Retire(entry *api.Repair, target Target) error {
 func (t *Tools) Place(entry *api.Repair, target Target, on *api.Host, requested bool) error {
 	old := target.Registration
 	id := config.ReplacementName(old.GetShard(), on.GetCell(), t.Sched.Rand().Uint32N(1<<16))
-	entry.Detail = fmt.Sprintf("%s on %s takes its place", id, on.GetName())
+	entry.Remedy, entry.Detail = "rebuild on another host", fmt.Sprintf("%s on %s takes its place", id, on.GetName())
 	return t.underCellLock(entry, target, "place", func(lock store.Lock, _ *api.Change) error {
 		request := &api.PlaceRequest{Fleet: t.Fleet, DataBytes: target.DataBytes, Replica: &api.Registration{
 			Shard: old.GetShard(), Member: &api.Member{Id: id}, Engine: old.GetEngine(), Observer: shard.Observer(target.Record, old),

@@ -63,8 +63,7 @@ func (p Planner) preparedReplacements(waiver *Waiver) []*api.Member {
 
 // Restore puts the data that a shard's members have prepared in the place of the shard's. The stores of the unlisted cells did not list its replicas.
 func (t *Tools) Restore(entry *api.Repair, p Planner, try Attempt, order *api.RestoreRequest, unlisted ...string) error {
-	r := &restore{termChange: &termChange{Tools: t, Attempt: try, plan: *p.restore(order), watch: t.stopwatch(entry), seen: p.Answers}}
-	entry.OldPrimary, r.registered, r.unlisted = p.Record.GetPrimary(), Members(p.Registered), unlisted
+	r := &restore{termChange: t.newTermChange(entry, p.restore(order), try, p.Answers), registered: Members(p.Registered), unlisted: unlisted}
 	// A waived member keeps its place unless a replacement takes that. It is then retired if it returns, with its data.
 	for _, reg := range p.Registered {
 		if m := reg.GetMember(); r.plan.joins(m) && len(Without(r.plan.Involved(), m.GetId())) < len(r.plan.Involved()) {
@@ -239,11 +238,13 @@ func (r *restore) conclude(entry *api.Repair, next *api.Record, synced Answers) 
 		return err
 	}
 	entry.Replica = next.GetPrimary()
+	defer r.notePause(entry)
 	return r.announce(next)
 }
 
 func (r *restore) fenceAll() (Answers, error) {
 	defer r.watch.lap("fence")
+	r.pause.stop(r.watch.last)
 	members := r.seen.of(r.plan.Involved())
 	round := r.round(members, func(m *api.Member) (*api.Status, error) {
 		status, err := r.send(m, &api.FenceRequest{Change: r.change(m, r.plan.Record), Peers: members})

@@ -14,6 +14,7 @@ import (
 // gives the term up: a term change needs boot ids from before it took its lock.
 func (t *Tools) Revive(entry *api.Repair, plan *Plan, try Attempt, seen Answers, hung []Target) error {
 	watch := t.stopwatch(entry)
+	entry.Remedy = "restart the hung member"
 	subjects := []*api.Member{shard.Primary(plan.Record)}
 	for _, target := range hung {
 		subjects = append(subjects, target.Registration.GetMember())

@@ -32,6 +32,8 @@ type Attempt struct {
 	HeadStart *HeadStart
 	// Forbidden, if set, reports whether a hold or a mode has come to light since the attempt began. It must not yield.
 	Forbidden func() bool
+	// Waits is what the shard has waited for until now.
+	Waits Waits
 
 	// began is when the change was first tried. After a reopening, seconds may pass before it asks for its lock.
 	began time.Time
@@ -77,10 +79,7 @@ func (c *termChange) grace() time.Duration { return c.Timing.Stagger() }
 // ChangeTerm is the one shard-wide operation, and carries out a plan. seen is step 0: the replicas'
 // answers, asked just now. It returns the record that it committed.
 func (t *Tools) ChangeTerm(entry *api.Repair, plan *Plan, try Attempt, seen Answers) (*api.Record, error) {
-	try.began = cmp.Or(try.began, t.Sched.Now())
-	c := &termChange{Tools: t, Attempt: try, plan: *plan, watch: t.stopwatch(entry), seen: maps.Clone(seen)}
-	entry.OldPrimary = plan.Record.GetPrimary()
-	c.pause.begin(t.Sched.Now(), plan.Record, seen)
+	c := t.newTermChange(entry, plan, try, maps.Clone(seen))
 	if c.awaitReseeds() && try.StillWanted != nil && !try.StillWanted() {
 		return nil, ErrOvertaken
 	}
@@ -93,9 +92,17 @@ func (t *Tools) ChangeTerm(entry *api.Repair, plan *Plan, try Attempt, seen Answ
 	record, err := c.run(entry)
 	if errors.Is(err, errEveryone) {
 		// Boot ids must be seen before the lock is taken, so it is taken again.
-		return t.ChangeTerm(entry, plan, try, seen)
+		return t.ChangeTerm(entry, plan, c.Attempt, seen)
 	}
 	return record, err
+}
+
+func (t *Tools) newTermChange(entry *api.Repair, plan *Plan, try Attempt, seen Answers) *termChange {
+	try.began = cmp.Or(try.began, t.Sched.Now())
+	c := &termChange{Tools: t, Attempt: try, plan: *plan, watch: &stopwatch{t.Sched, entry, try.began}, seen: seen}
+	entry.OldPrimary = plan.Record.GetPrimary()
+	c.pause.begin(try.began, plan.Record, seen)
+	return c
 }
 
 // Blocker says what a term change would wait for, or returns nil. It changes
@@ -159,7 +166,7 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 
 	// 6. Announce it.
 	err = c.announce(next)
-	c.pause.end(c.Sched.Now(), entry)
+	c.notePause(entry)
 	return next, cmp.Or(err, kept)
 }
 

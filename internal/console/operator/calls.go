@@ -73,8 +73,9 @@ func (c *Client) Follow(ctx context.Context, filter *api.HistoryRequest, each fu
 	for {
 		fresh := &api.History{IncompleteCells: page.GetIncompleteCells()}
 		for _, entry := range page.GetRepairs() {
-			if _, known := seen[entry.GetId()]; !known {
-				seen[entry.GetId()] = entry.Ended()
+			key := entry.GetId() + entry.GetPause().String() // a pause that is timed late is news
+			if _, known := seen[key]; !known {
+				seen[key] = entry.Ended()
 				fresh.Repairs = append(fresh.Repairs, entry)
 			}
 		}

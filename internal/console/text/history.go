@@ -21,7 +21,7 @@ func History(entries []*api.Repair, header bool) string {
 	}
 	for _, e := range slices.SortedStableFunc(slices.Values(entries), func(a, b *api.Repair) int { return cmp.Compare(a.GetStartedUnixNs(), b.GetStartedUnixNs()) }) {
 		target := cmp.Or(e.GetReplica(), e.GetShard(), e.HeldScope(), "-")
-		if e.GetScope() == api.Scope_SCOPE_SHARD {
+		if e.GetScope() == api.Scope_SCOPE_SHARD && e.GetRemedy() == "" {
 			target = e.GetShard()
 		}
 		token := "-"
@@ -40,28 +40,42 @@ func outcome(e *api.Repair) string {
 	switch {
 	case e.GetError() != "":
 		parts[0] = "FAILED: " + e.GetError()
-	case e.GetScope() == api.Scope_SCOPE_SHARD:
-		parts = append(parts, fmt.Sprintf("primary %s -> %s", cmp.Or(e.GetOldPrimary(), "none"), cmp.Or(e.GetReplica(), "none")))
-		if e.GetPausedMicros() > 0 {
-			parts = append(parts, "writes paused "+micros(e.GetPausedMicros()))
-		}
+	case e.NewTerm():
+		parts = append(parts, fmt.Sprintf("primary %s -> %s", cmp.Or(e.GetOldPrimary(), "none"), e.GetReplica()), pause(e))
 	}
-	if e.GetDetail() != "" {
-		parts = append(parts, e.GetDetail())
-	}
-	if e.GetBy() != "" {
-		parts = append(parts, "asked by "+e.GetBy())
-	}
-	if len(e.GetSteps()) > 0 {
-		parts = append(parts, steps(e))
-	}
-	return strings.Join(parts, "; ")
+	parts = append(parts, e.GetDetail(), labelled("remedy: ", e.GetRemedy()), labelled("asked by ", e.GetBy()),
+		steps(e, func(s *api.Step) bool { return !s.GetServing() }), labelled("while writes went on: ", steps(e, (*api.Step).GetServing)))
+	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "; ")
 }
 
-func steps(e *api.Repair) string {
+func labelled(label, words string) string {
+	if words == "" {
+		return ""
+	}
+	return label + words
+}
+
+// pause gives a figure only if both of its ends are known.
+func pause(e *api.Repair) string {
+	switch state := e.GetPause(); {
+	case state == api.Pause_PAUSE_TIMED:
+		return "writes paused " + micros(e.GetPausedMicros())
+	case state == api.Pause_PAUSE_OPEN:
+		return "not known when writes resumed"
+	case state == api.Pause_PAUSE_UNTIMED:
+		return "not known when writes stopped"
+	case e.GetPausedMicros() > 0:
+		return "writes paused at least " + micros(e.GetPausedMicros())
+	}
+	return ""
+}
+
+func steps(e *api.Repair, wanted func(*api.Step) bool) string {
 	var all []string
 	for _, step := range e.GetSteps() {
-		all = append(all, step.GetName()+" "+micros(step.GetMicros()))
+		if wanted(step) {
+			all = append(all, step.GetName()+" "+micros(step.GetMicros()))
+		}
 	}
 	return list(all)
 }
@@ -70,7 +84,7 @@ func steps(e *api.Repair) string {
 func TermChange(e *api.Repair) string {
 	var p page
 	p.line("%s: the primary is now %s (was %s), in term %s. It took %s: %s.", e.GetShard(), e.GetReplica(), e.GetOldPrimary(),
-		shard.FormatTerm(e.GetToken().GetTerm()), micros(e.GetMicros()), steps(e))
+		shard.FormatTerm(e.GetToken().GetTerm()), micros(e.GetMicros()), steps(e, func(s *api.Step) bool { return !s.GetOutside() }))
 	if e.GetDetail() != "" {
 		p.line("Note: %s.", e.GetDetail())
 	}

@@ -35,6 +35,8 @@ type Kind struct {
 	StoresVerifier bool
 	// ManySessions says that each of its server's processes leads a session of its own, which the kernel may weigh by itself.
 	ManySessions bool
+	// LogsBytes says that the indexes of its log count bytes, and not entries.
+	LogsBytes bool
 	// GatewayProtocol is the ALPN name with which its gateway takes TLS at once, if it does.
 	GatewayProtocol string
 	// Slot is its word for what a replica's status lists as slots: things beside the log that a follower may lack for a time.

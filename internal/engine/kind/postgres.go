@@ -18,7 +18,7 @@ import (
 func postgres() Kind {
 	return Kind{
 		Name: "postgres", Title: "PostgreSQL", Program: "cellmend-postgres", GatewayProtocol: "postgresql", Adopts: true, ManySessions: true,
-		Slot: "logical slot", SlotRemedy: "let their consumers catch up, or drop them", StoresVerifier: true,
+		Slot: "logical slot", SlotRemedy: "let their consumers catch up, or drop them", StoresVerifier: true, LogsBytes: true,
 	}
 }
 

@@ -92,6 +92,8 @@ type inTerm struct {
 	backlogged bool
 	// primaryOpen is set while the primary's latest batch says that it takes new clients.
 	primaryOpen bool
+	// openTerm is the latest term whose primary has said that, with a write quorum.
+	openTerm uint64
 	// ofPrimary is what the primary last said was wrong with it, or nil.
 	ofPrimary          *api.Trouble
 	fetching, applying health.Stall

@@ -49,6 +49,9 @@ func (f *Follower) PrimaryTrouble() *api.Trouble { return f.ofPrimary }
 // PrimaryShutOut reports whether it follows a primary that has yet to say that it takes new clients, or has last said that it takes none.
 func (f *Follower) PrimaryShutOut() bool { return f.streaming && !f.primaryOpen }
 
+// OpenTerm is the latest term whose primary has told this run that it takes writes.
+func (f *Follower) OpenTerm() uint64 { return f.openTerm }
+
 // HearPrimary takes what the record's primary says of itself. The end of its log may be unknown, and zero.
 func (f *Follower) HearPrimary(said *api.Trouble, endIndex uint64) {
 	if endIndex > 0 {

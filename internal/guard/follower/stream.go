@@ -245,7 +245,9 @@ func (s *stream) noteBatch(made transfer.Request, position shard.Position, batch
 	} else {
 		s.lag.Doubt()
 	}
-	s.primaryOpen = !batch.GetShutOut()
+	if s.primaryOpen = !batch.GetShutOut(); s.primaryOpen && batch.GetCommit() > 0 {
+		s.openTerm = s.Promise.Record().GetTerm()
+	}
 	s.HearPrimary(batch.GetTrouble(), end)
 	outstanding, inParts := s.Receiver.LogIntake.Outstanding()
 	if part := batch.GetPart(); part != nil && !inParts {

@@ -181,7 +181,9 @@ func (r *run) recordRemedies(ctx context.Context) {
 			remedy.Replica = entry.GetReplica()
 		}
 		for _, step := range entry.GetSteps() {
-			remedy.Steps = append(remedy.Steps, history.Step{Name: step.GetName(), Micros: step.GetMicros()})
+			if !step.GetOutside() {
+				remedy.Steps = append(remedy.Steps, history.Step{Name: step.GetName(), Micros: step.GetMicros()})
+			}
 		}
 		r.history.Add(history.Event{Remedy: remedy})
 	}
