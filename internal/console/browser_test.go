@@ -178,7 +178,7 @@ func troubledFleet(t *testing.T) *fleet {
 	f.world.Do(a.process, func() {
 		a.record(&api.Repair{
 			Fault: "switchover", Scope: api.Scope_SCOPE_SHARD, Shard: "s0001", OldPrimary: "s0001-c1", Replica: "s0001-a1", Token: &api.Token{Term: 1},
-			PausedMicros: 12_000,
+			Pause: api.Pause_PAUSE_TIMED, PausedMicros: 12_000,
 		})
 		for range 80 {
 			a.process.Sleep(time.Millisecond)
@@ -310,6 +310,57 @@ func TestTheDashboardShowsTheAgentsVerdictsOnReplicasWithNamesWhole(t *testing.T
 	b.awaitText("side", "Replicas (7)")
 	b.do(chromedp.KeyEvent("/"), chromedp.KeyEvent("002"), chromedp.KeyEvent(kb.Enter))
 	b.awaitText("side", "Shard s0002 is")
+}
+
+func TestTheDashboardShowsTheBusiestFirst(t *testing.T) {
+	b, f := newBrowser(t), newFleet(t, 12)
+	for id, rate := range map[string]*api.WriteRate{
+		"s0001-a1": {PerSecond: 290}, "s0002-b1": {PerSecond: 2900}, "s0003-c1": {}, "s0004-d1": {PerSecond: 3 << 20, Bytes: true},
+	} {
+		f.sightings[id].WriteRate = rate
+	}
+	machine := func(host string, state api.MachineState, idle uint32) []*api.Machine {
+		return []*api.Machine{{Host: host, State: state, Load: &api.MachineLoad{IdlePercent: idle, DiskPressurePercent: 4}}}
+	}
+	f.machines = map[string][]*api.Machine{"a": machine("a-host1", api.MachineState_MACHINE_WELL, 80), "b": machine("b-host1", api.MachineState_MACHINE_FULL, 3)}
+	b.do(chromedp.Navigate(f.serve("c-agent1").URL + "/?token=" + token))
+	for _, words := range []string{
+		"s0002s0002-b12,900 writes/ss0001s0001-a1290 writes/s", "s0004s0004-d13 MiB/s of log", "The rate of 8 shards is unknown", "b-host197%4%fulla-host120%4%well",
+	} {
+		b.awaitText("side", words)
+	}
+	b.await(`[0, 1, 2].map(i => document.querySelectorAll('#map button')[i].style.getPropertyValue('--load')).join() === '10%,100%,0%'`)
+	b.screenshot("load.png")
+	b.run(`location.hash = '#s0002'`)
+	b.awaitText("side", "It takes 2,900 writes/s")
+	b.run(`location.hash = '#b-host1'`)
+	b.awaitText("side", "b-host197%")
+}
+
+func TestTheDashboardsHistorySaysWhatWasDoneAndFitsAPhone(t *testing.T) {
+	b, f := newBrowser(t), newFleet(t, 2)
+	f.noteOtherShardRepairs()
+	f.note("a-agent1", openFailover())
+	late := timedAt(openFailover(), 28*time.Second)
+	late.Steps = []*api.Step{{Name: "wait for the global store", Micros: 27e6}, {Name: "fence", Micros: 1e6}}
+	f.note("a-agent1", late)
+	f.note("a-agent1", &api.Repair{Fault: "host-gone", Shard: "s0001", Replica: "s0001-b1", Remedy: "rebuild on another host", Detail: "s0001-b-7f3c on b-host2 takes its place"})
+	_, err := f.hold("a-agent1", &api.HoldRequest{Scope: "s0002", Reason: "a disk swap"})
+	f.check(err)
+	f.stores[console.GlobalStore].SetCondition(store.Silent)
+	f.world.Run(10 * time.Second)
+	b.do(chromedp.EmulateViewport(390, 750), chromedp.Navigate(f.serve("a-agent1").URL+"/?token="+token+"#/history"))
+	for _, words := range []string{
+		"s0001end unknown", "28 s2.4 msprimary-dead: s0001-b1 → s0001-a1wait for the global store 27 s", "member-hung s0001-c1: restart the hung member",
+		"host-gone s0001-b1: rebuild on another hosts0001-b-7f3c on b-host2 takes its place", "s0002: a disk swap",
+	} {
+		b.awaitText("side", words)
+	}
+	b.awaitText("places", "replica repairs go on")
+	b.await(`document.getElementById('side').textContent.split('→').length === 4`)
+	b.await(`[...document.querySelectorAll('#side .table')].every(table => table.scrollWidth <= table.clientWidth)`)
+	b.await(`[...document.querySelectorAll('#side :is(time, .whole, a)')].every(words => words.getClientRects().length === 1)`)
+	b.screenshot("phone-history.png")
 }
 
 // loseHost registers a cell's host, and lets its lease run out.

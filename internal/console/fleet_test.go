@@ -42,6 +42,8 @@ type fleet struct {
 	// machines are the verdicts of each cell's agents.
 	machines    map[string][]*api.Machine
 	switchovers int
+	// opening is how long a primary says that it took to open, or 0 if it has yet to.
+	opening time.Duration
 	// epoch is the global store's, and roundTrip the network's between cells.
 	epoch     uint64
 	roundTrip time.Duration

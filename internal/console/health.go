@@ -136,9 +136,16 @@ func (s *shardView) writesStopped() string {
 }
 
 // mayHaveMovedOn reports whether the members that no agent vouches for are enough to serve in a term of their own.
+// A primary whose port a follower finds closed is not among them, since a cut shows as silence.
 func (s *shardView) mayHaveMovedOn() bool {
 	record := cmp.Or(s.current(), &api.Record{Cohort: s.spec.GetCohort(), Policy: s.spec.GetPolicy()})
-	return shard.Count(record.GetCohort(), func(id string) bool { r := s.replica(id); return r == nil || !r.fresh }) > shard.K(record)
+	dead := slices.ContainsFunc(s.replicas, func(r replicaView) bool {
+		return r.heard() && r.term == record.GetTerm() && r.status.GetContact() == api.Contact_CONTACT_DOWN
+	})
+	return shard.Count(record.GetCohort(), func(id string) bool {
+		r := s.replica(id)
+		return (r == nil || !r.fresh) && (!dead || id != record.GetPrimary())
+	}) > shard.K(record)
 }
 
 // line judges a shard. It is down only on evidence, and serves only on the word of

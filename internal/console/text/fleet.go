@@ -20,6 +20,9 @@ func Overview(o *api.Overview) string {
 	if summary := o.GetFailovers().GetSummary(); summary != "" {
 		p.line("%s", summary)
 	}
+	if stores := o.GetStores(); len(stores) > 0 && stores[0].GetReach() == api.Reach_REACH_DOWN {
+		p.line("Writes and replica repairs do not need the global store, and go on.")
+	}
 	p.gatewaysDown(o)
 	p.promotedGroups(o)
 	if exposed := o.GetExposed(); len(exposed) > 0 {

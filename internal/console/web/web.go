@@ -96,7 +96,7 @@ func NewServer(options Options) *http.Server {
 	public.HandleFunc("/healthz", s.health)
 	public.HandleFunc("/readyz", s.readiness)
 	public.HandleFunc("/primary/{shard}/{replica}", s.primary)
-	for _, name := range []string{"dashboard.js", "detail.js", "fleet.js", "parts.js", "dashboard.css"} {
+	for _, name := range []string{"dashboard.js", "detail.js", "fleet.js", "load.js", "parts.js", "dashboard.css"} {
 		public.HandleFunc("GET /"+name, func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, assets, "assets/"+name) })
 	}
 	public.Handle("/", s.authorise(private))

@@ -112,6 +112,24 @@ func TestAPauseGoesOnThroughATermThatTookNoWrites(t *testing.T) {
 	}
 }
 
+func TestAPromotionsPauseRunsFromTheLossOfTheRegion(t *testing.T) {
+	scenario := farSite(SiteLoss{PowerOff: true})
+	passes(t, play(1, scenario.Shape, true, func(sh *simShard) {
+		s := story{sh, t}
+		s.load.start(requestEvery)
+		s.run(bootstrapped + 3*time.Second)
+		d, began := newDisaster(sh, *scenario.Loss), s.world.Elapsed()
+		d.lose()
+		applied := s.backlog()
+		s.run(20 * time.Second)
+		s.expect(d.promote(), "the site was not promoted")
+		s.run(5 * time.Second)
+		paused := s.world.Elapsed() - began
+		applied()
+		s.expectPause(s.entryOf(s.term()), paused, repair.StepOperator, 20*time.Second-closeEnough)
+	}))
+}
+
 func TestAnotherAgentCanTimeAPauseWhoseAgentDied(t *testing.T) {
 	tell(t, spread("abc"), func(s story) {
 		s.run(time.Second)
@@ -129,6 +147,23 @@ func TestAnotherAgentCanTimeAPauseWhoseAgentDied(t *testing.T) {
 		var timed *api.Repair
 		s.world.Do(other.process, func() { timed = other.agent.TimePause(open, time.Second) })
 		s.expectPause(timed, paused, repair.StepOpening, 5*time.Second-closeEnough)
+	})
+}
+
+func TestAnAgentMeasuresItsPrimarysWriteRate(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		rate := func() (rate *api.WriteRate) {
+			a := s.primary().machine.cell.agents[0]
+			s.world.Do(a.process, func() { rate = a.agent.Survey(firstShard).GetReplicas()[0].GetWriteRate() })
+			return rate
+		}
+		s.run(6 * time.Second)
+		s.expect(rate() != nil && rate().GetPerSecond() == 0, "an idle shard has the rate %v", rate())
+		s.load.start(10 * time.Millisecond)
+		before := s.primary().status().GetPosition().GetIndex()
+		s.run(10 * time.Second)
+		want, got := float32(s.primary().status().GetPosition().GetIndex()-before)/10, rate().GetPerSecond()
+		s.expect(want > 10 && got > want*0.7 && got < want*1.3, "it took %v writes a second, and its agent says %v", want, got)
 	})
 }
 

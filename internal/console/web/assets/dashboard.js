@@ -2,6 +2,7 @@
 
 import {historyPanel, placePanel, shardPanel} from './detail.js';
 import {cards, faultsPanel, headline, matches, matchesPanel, outlook} from './fleet.js';
+import {rate, shares} from './load.js';
 import {clock, count, el, line, number, redraw, term, unfolded, word} from './parts.js';
 
 const POLL_MS = 1000;
@@ -65,9 +66,11 @@ function drawMap() {
     layOut();
     $('map').replaceChildren(all);
   }
+  const share = shares(shards);
   shards.forEach((shard, i) => {
     const tile = tiles[i], health = word(shard.health);
-    const label = `${shard.name}: ${health}${shard.stale ? ', stale' : ''}${shard.exposed ? ', exposed' : ''}, primary ${shard.primary || 'unknown'}, term ${term(shard.term)}`;
+    const label = `${shard.name}: ${health}${shard.stale ? ', stale' : ''}${shard.exposed ? ', exposed' : ''}, primary ${shard.primary || 'unknown'}, term ${term(shard.term)}${shard.write_rate ? `, ${rate(shard.write_rate)}` : ''}`;
+    tile.style.setProperty('--load', `${share.get(shard.name) ?? 0}%`);
     if (tile.title === label) return;
     tile.title = tile.ariaLabel = label;
     tile.className = `tile ${health}`;

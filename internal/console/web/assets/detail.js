@@ -1,7 +1,8 @@
 // The panels that need a report of their own: a shard, a cell or a host, and the fleet's history.
 
 import {age, byReason, cellLines, faultsPart, holdsPart, waiting} from './fleet.js';
-import {clock, count, el, facts, few, line, link, links, number, shape, span, table, term, word} from './parts.js';
+import {machinesTable, rate} from './load.js';
+import {clock, count, el, facts, few, line, link, links, number, shape, span, table, term, unbroken, word} from './parts.js';
 
 const MAX_REASONS = 5;
 const MAX_ON_HOST = 10;
@@ -54,16 +55,16 @@ function faultPart(overview, open) {
     facts({Evidence: fault.evidence, Rule: explanation.rule, Lock: explanation.lock, 'Waits for': waiting(open), 'You can': explanation.next, Advice: explanation.advice})];
 }
 
-const newTerm = entry => word(entry.scope) === 'shard' && !entry.error;
-
-// pause says how long a shard took no writes, by its replicas' own accounts. If none of
-// them knew when the writes stopped, the agent's own account is only the least that it can be.
+// pause says how long a shard took no writes, and gives a figure only if both ends are known. An older release left out the database's opening.
 function pause(entry) {
-  const seen = Number(entry.outage_micros) > 0 ? Number(entry.outage_micros) + Number(entry.micros) : 0;
-  if (Number(entry.paused_micros) > 0) return span(Math.max(Number(entry.paused_micros), seen) / 1e3);
-  const fence = entry.steps.findIndex(step => step.name === 'fence');
-  if (fence < 0) return 'unknown';
-  return `≥ ${span((seen || entry.steps.slice(fence).reduce((sum, step) => sum + Number(step.micros), 0)) / 1e3)}`;
+  const length = span(entry.paused_micros / 1e3);
+  return {timed: length, open: 'end unknown', untimed: 'start unknown'}[word(entry.pause)] ?? (entry.paused_micros > 0 ? `≥ ${length}` : 'unknown');
+}
+
+// mainSteps names the steps that each took a tenth of a pause or more, and so say why it was as long as it was.
+function mainSteps(entry) {
+  const steps = entry.steps.filter(step => !step.serving), sum = steps.reduce((sum, step) => sum + Number(step.micros), 0);
+  return steps.length > 0 && line('faint', steps.filter(step => step.micros >= sum / 10).map(step => `${step.name} ${span(step.micros / 1e3)}`).join(', '));
 }
 
 // historyPart lists new terms apart from the rest, so that no run of failures can hide one.
@@ -74,27 +75,31 @@ function historyPart({terms, history}, withShard) {
     return el('time', {datetime: started.toISOString()}, Date.now() - started > 86400e3 && `${started.toISOString().slice(5, 10)} `, clock(started));
   };
   const newestFirst = entries => entries.toSorted((a, b) => a.started_unix_ns - b.started_unix_ns).toReversed();
-  const others = newestFirst(history.repairs.filter(entry => !newTerm(entry)));
+  const newTerms = new Set(terms.repairs.map(entry => entry.id));
+  const others = newestFirst(history.repairs.filter(entry => !newTerms.has(entry.id)));
   const runs = Map.groupBy(others, entry => entry.error ? [entry.shard, entry.replica, entry.fault, entry.error].join() : entry.id);
   const target = entry => entry.replica || entry.shard;
-  return el('section', {},
+  return el('section', {class: 'timeline'},
     el('h3', {}, 'New terms, newest first'),
     el('div', {}, history.incomplete_cells.length > 0 && line('warn', `Entries from ${history.incomplete_cells.join(', ')} may be missing.`)),
-    table(['UTC', withShard ? 'Shard' : 'Term', 'Writes paused', 'Took', 'Why and what'], newestFirst(terms.repairs.filter(newTerm)).map(entry =>
-      [when(entry), withShard ? link(entry.shard) : term(entry.token?.term), pause(entry), span(entry.micros / 1e3), `${entry.fault}: ${entry.old_primary || 'none'} → ${entry.replica || 'none'}${asker(entry)}`]), Infinity),
+    table(['UTC', withShard ? 'Shard' : 'Term', 'Writes paused', 'Took', 'Why and what'], newestFirst(terms.repairs).map(entry =>
+      [when(entry), withShard ? link(entry.shard) : term(entry.token?.term), pause(entry), span(entry.micros / 1e3),
+        [`${entry.fault}: ${entry.old_primary || 'none'} → ${entry.replica}${asker(entry)}`, mainSteps(entry)]]), Infinity),
     el('h3', {}, 'Repairs, failures and commands, newest first'),
     table(['UTC', 'Took', 'What'], [...runs.values()].map(([entry, ...repeats]) => [when(entry), span(entry.micros / 1e3), [
-      el('b', {}, entry.fault), ' ', target(entry) ? link(entry.shard || entry.replica, target(entry)) : entry.detail, asker(entry),
-      entry.error && el('span', {class: 'bad'}, ` FAILED${repeats.length > 0 ? ` ${history.truncated ? 'at least ' : ''}${repeats.length + 1} times` : ''}: `), entry.error]]), Infinity),
+      el('b', {class: 'whole'}, entry.fault), ' ', target(entry) ? link(entry.shard || entry.replica, target(entry)) : entry.detail, entry.remedy && `: ${entry.remedy}`, asker(entry),
+      entry.error && el('span', {class: 'bad'}, ` FAILED${repeats.length > 0 ? ` ${history.truncated ? 'at least ' : ''}${repeats.length + 1} times` : ''}: `), entry.error,
+      target(entry) && entry.detail && line('faint', unbroken(entry.detail))]]), Infinity),
     (history.truncated || terms.truncated) && line('faint', 'Older entries are left out. ', el('button', {class: 'more', 'data-older': ''}, 'Show more')));
 }
 
 export function shardPanel(overview, detail) {
   const {report} = detail, {record, spec} = report.inspection, replicas = replicasOf(report);
+  const writeRate = overview.shards.find(shard => shard.name === report.shard)?.write_rate;
   return [
     el('h2', {}, `Shard ${report.shard} is ${word(report.health)}`),
     line('faint', record ? `Term ${term(record.term)} began ${age(overview, record.committed_unix_ms)} ago (${record.cause}). ` : 'It has never had a primary. ',
-      spec && `Group ${spec.group}, mode ${word(spec.mode)}.`),
+      spec && `Group ${spec.group}, mode ${word(spec.mode)}.`, writeRate && ` It takes ${rate(writeRate)}.`),
     el('section', {},
       report.outage && record && line('bad', `It is down because ${report.outage}.`),
       report.unreached_cells.length > 0 && line('warn', `Stale: no agent answers in ${report.unreached_cells.join(', ')}.`),
@@ -157,6 +162,7 @@ export function placePanel(overview, {name, loss, placement}) {
     el('section', {}, isCell ? [cellLines(overview, cell), links(`hosts ${name}`, cell.hosts)]
       : unseen ? line('warn', '? No agent of its cell has a current view.') : down && line('bad', '× Its lease has run out.')),
     machinePart(overview, cell.machines.find(m => m.host === name)),
+    el('div', {}, machinesTable(cell.machines.filter(m => isCell || m.host === name))),
     !isCell && hostPart(overview, placement, name, unseen),
     el('h3', {}, `${down ? 'If it stays lost' : 'If it were lost now'}, with its ${count(loss.replicas, 'replica')}`),
     line(loss.stop.length > 0 ? 'bad' : '', `${count(loss.go_on, 'shard')} would go on, ${number(loss.fail_over.length)} would fail over, ${number(loss.stop.length)} would stop`,

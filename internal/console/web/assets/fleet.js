@@ -1,5 +1,6 @@
 // The cards and the panels that are drawn from the overview alone.
 
+import {loadPart} from './load.js';
 import {count, el, few, line, link, links, number, span, table, word} from './parts.js';
 
 const MAX_REASONS = 3;
@@ -66,7 +67,7 @@ export function cards(overview) {
   return [
     el('div', {class: `card global ${tone}`}, el('h2', {}, 'Global store'), storeLines(overview, global),
       exposed > 0 && line('warn', `! ${count(exposed, 'shard')} exposed`),
-      word(global.reach) === 'down' && line('faint', global.problem)),
+      word(global.reach) === 'down' && [line('', 'Writes and replica repairs go on. Failovers and switchovers wait.'), line('faint', global.problem)]),
     overview.cells.map(cell => cellCard(overview, cell)),
     gatewaysCard(overview),
   ];
@@ -140,6 +141,7 @@ export function faultsPanel(overview) {
         [el('h3', {}, `${title} (${number(faults.length)})`), faultsPart(overview, faults)]);
     }),
     el('div', {}, holdsPart(overview, overview.holds)),
+    loadPart(overview),
     el('h3', {}, 'Groups'),
     table(['Group', 'Shards', 'Mode', 'Policy', 'Prefers'], overview.groups.map(group =>
       [group.name, number(group.shards), word(group.mode), `${word(group.policy?.durability ?? '')}, k=${group.policy?.k}, reads ${word(group.policy?.reads ?? '')}`, group.preferred_cells.join(', ')])),

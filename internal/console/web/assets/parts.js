@@ -51,7 +51,7 @@ export function links(key, names, limit = MAX_LINKS) {
 }
 
 // unbroken keeps a line from ending at a hyphen inside a name.
-const unbroken = cell => nodes([cell]).map(part => typeof part === 'string' ? part.split(/(\s+)/).map(piece => piece.includes('-') ? el('span', {class: 'whole'}, piece) : piece) : part);
+export const unbroken = cell => nodes([cell]).map(part => typeof part === 'string' ? part.split(/(\s+)/).map(piece => piece.includes('-') ? el('span', {class: 'whole'}, piece) : piece) : part);
 
 export function table(titles, rows, limit = MAX_ROWS) {
   const [shown, more] = few(titles.join(), rows, limit);
