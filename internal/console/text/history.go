@@ -70,14 +70,20 @@ func pause(e *api.Repair) string {
 	return ""
 }
 
+// steps lists some of an entry's steps. One that was split where the pause began or ended is joined again, if both parts are wanted.
 func steps(e *api.Repair, wanted func(*api.Step) bool) string {
-	var all []string
+	var names []string
+	took := map[string]int64{}
 	for _, step := range e.GetSteps() {
 		if wanted(step) {
-			all = append(all, step.GetName()+" "+micros(step.GetMicros()))
+			names, took[step.GetName()] = append(names, step.GetName()), took[step.GetName()]+step.GetMicros()
 		}
 	}
-	return list(all)
+	names = slices.Compact(names)
+	for i, name := range names {
+		names[i] += " " + micros(took[name])
+	}
+	return list(names)
 }
 
 // TermChange writes the result of a switchover or a failover.
