@@ -135,17 +135,16 @@ func (s *shardView) writesStopped() string {
 	}
 }
 
+// mayMissTerms reports whether some agent could begin a term that this one would not hear of.
+// One whose port is closed is not running, since a cut shows as silence.
+func (v *view) mayMissTerms() bool {
+	return !v.inTouch && slices.ContainsFunc(v.agents, func(a *agentReport) bool { return !a.fresh() && !a.stopped })
+}
+
 // mayHaveMovedOn reports whether the members that no agent vouches for are enough to serve in a term of their own.
-// A primary whose port a follower finds closed is not among them, since a cut shows as silence.
 func (s *shardView) mayHaveMovedOn() bool {
 	record := cmp.Or(s.current(), &api.Record{Cohort: s.spec.GetCohort(), Policy: s.spec.GetPolicy()})
-	dead := slices.ContainsFunc(s.replicas, func(r replicaView) bool {
-		return r.heard() && r.term == record.GetTerm() && r.status.GetContact() == api.Contact_CONTACT_DOWN
-	})
-	return shard.Count(record.GetCohort(), func(id string) bool {
-		r := s.replica(id)
-		return (r == nil || !r.fresh) && (!dead || id != record.GetPrimary())
-	}) > shard.K(record)
+	return shard.Count(record.GetCohort(), func(id string) bool { r := s.replica(id); return r == nil || !r.fresh }) > shard.K(record)
 }
 
 // line judges a shard. It is down only on evidence, and serves only on the word of
@@ -169,8 +168,8 @@ func (v *view) line(s *shardView) *api.ShardLine {
 	if claimed {
 		line.WriteRate = leader.writeRate
 	}
-	switch down := s.outage() != "" || !witnessed && !claimed && (leaderKnown || !line.GetStale() || v.leaderless(s)); {
-	case !seen || down && !v.inTouch && s.mayHaveMovedOn():
+	switch down := s.outage() != "" || !witnessed && !claimed && (leaderKnown || !line.GetStale() || v.leaderless(s) || s.primaryRefuses()); {
+	case !seen || down && v.mayMissTerms() && s.mayHaveMovedOn():
 		line.Health = api.Health_HEALTH_UNKNOWN
 	case down:
 		line.Health = api.Health_HEALTH_DOWN
@@ -180,6 +179,14 @@ func (v *view) line(s *shardView) *api.ShardLine {
 		line.Health = api.Health_HEALTH_DEGRADED
 	}
 	return line
+}
+
+// primaryRefuses reports whether a replica finds the newest primary's port closed. Too few may say so for a failover, and so for a fault.
+func (s *shardView) primaryRefuses() bool {
+	term, _ := s.newest()
+	return slices.ContainsFunc(s.replicas, func(r replicaView) bool {
+		return r.missesPrimary(term) && r.status.GetContact() == api.Contact_CONTACT_DOWN
+	})
 }
 
 // leaderless reports whether an agent that answered finds the shard with no working primary.

@@ -107,17 +107,12 @@ func TestOnlyAChangeOfTermIsShownAsOne(t *testing.T) {
 	}
 }
 
-func TestAShardIsDownIfItsPrimaryRefusesConnectionsAndTheRestAreTooFew(t *testing.T) {
-	for contact, want := range map[api.Contact]api.Health{api.Contact_CONTACT_DOWN: api.Health_HEALTH_DOWN, api.Contact_CONTACT_SILENT: api.Health_HEALTH_UNKNOWN} {
-		f := newFleet(t, 1)
-		f.stopAgents("a", "b")
-		f.stores[console.GlobalStore].SetCondition(store.Silent)
-		f.breakReplica("s0001-c1", &api.Fault{Name: "primary-dead", Scope: api.Scope_SCOPE_SHARD}, func(s *api.Sighting) { s.Status.Contact = contact })
-		f.world.Run(10 * time.Second)
-		overview := f.overview("c-agent1")
-		if got := overview.GetShards()[0].GetHealth(); got != want {
-			t.Errorf("with %v it is %v, not %v", contact, got, want)
-		}
-		wantText(t, text.Overview(overview), "replica repairs do not need the global store")
-	}
+func TestShardsThatTwoDeadCellsStopAreDownAndNotUnknown(t *testing.T) {
+	f := newFleet(t, 4)
+	f.stopAgents("a", "b")
+	f.stores[console.GlobalStore].SetCondition(store.Silent)
+	f.breakReplica("s0001-c1", nil, orphaned)
+	f.breakReplica("s0004-d1", nil, func(s *api.Sighting) { s.Status.CutOff = true })
+	f.world.Run(10 * time.Second)
+	wantText(t, text.Overview(f.overview("c-agent1")), "s0001 DOWN", "s0004 DOWN", "replica repairs do not need the global store")
 }

@@ -41,6 +41,8 @@ type agentReport struct {
 	given       time.Time
 	// silent means that it is not merely late: a whole call has gone unanswered.
 	silent bool
+	// stopped means that its port was closed just now.
+	stopped bool
 	// said is digest decoded, or nil if the agent has never answered.
 	said *api.Digest
 }
@@ -164,6 +166,7 @@ func (c *Console) gather(shard string, withStoreMembers bool) []*agentReport {
 		heard[i] = &agentReport{agent: r.peer.at.Name, cell: r.peer.cell, digest: r.answer, given: c.Sched.Wall(), silent: r.peer.silent}
 		if r.err != nil {
 			heard[i].unreachable, heard[i].digest, heard[i].given = r.err.Error(), r.peer.digest, r.peer.given
+			heard[i].stopped = errors.Is(r.err, transport.ErrDown)
 		}
 	}
 	return heard
