@@ -50,7 +50,7 @@ A name in capitals is a Go test. Any other name is a [case](../cases/README.md),
 | MySQL gives an uncommitted `AUTO_INCREMENT` value twice. | [Fixed for planned moves only](bugs/mysql-number-comes-twice.md) | `TestAPlannedMoveGivesNoNumberTwice`. Open: `mysql-failover-gives-a-number-twice`. |
 | A deposed primary gives a wrong count of changed rows. | Fixed on [PostgreSQL](bugs/deposed-primary-counts-rows.md) and [MySQL](bugs/mysql-deposed-primary-counts-rows.md) | `TestADeposedPrimaryGivesOnlyTheAnswersThatItsModeAllows`, `TestADeposedPrimaryAnswersNothingThatCounts`. |
 | Under `reads: lease`, a paused primary gives stale rows. | Stays, with the operator's consent | That is what the setting trades. |
-| Followers' reads are stale with no bound. | As on a plain server | There, a paused standby answered without a commit that was 10 s old. Open: `mysql-follower-reads-have-no-bound`. |
+| Followers' reads are stale with no bound. | [Fixed on MySQL](bugs/mysql-follower-reads-have-no-bound.md). At a PostgreSQL standby's own port, as on a plain server | There, a paused standby answered without a commit that was 10 s old. |
 | `SHOW BINARY LOGS` and `@@gtid_purged` misdescribe the log that is served. | [Fixed for a short query of the variable](bugs/mysql-purged-gtids-mislead-readers.md) | `TestThePurgedGTIDsAreThoseThatNoConsumerCanGet`. Open: `mysql-purged-gtids-by-another-way`. |
 | A moved session takes defaults that were changed in the moment of a login. | [Fixed](bugs/moved-session-is-another.md) | That is from the code. No test hits the moment. |
 | A program, a file or an extension's own socket shows a commit that is then lost. | As on a plain server | There, `COPY` wrote to a file a row whose wait had been ended. |

@@ -11,9 +11,9 @@ Two servers can be compared only at the same entry of the log, and the choice wa
 | **One transaction that locks a range, sums it and logs the sum** | Chosen, and the only one built. The locks make the sum true at its place in the log. Nothing is stored, and any claim can be tried again. |
 
 - A claim is a comment on a write that changes nothing, so older guards apply it unread. The follower tests it before its server gets it, so a crash can't skip the test.
-- Ranges are locked with `NOWAIT`, and shrink when a row is in use. Only a range of one row waits.
+- Ranges are locked with `NOWAIT`, and shrink when a row is in use. Only a range of one row waits. Clients' own `NOWAIT` and `SKIP LOCKED` [take turns with them](bugs/mysql-claims-make-free-rows-seem-locked.md).
 - Which tables a statement may have changed is decided from its bare words, with no grammar and none of the screen's code.
-- Each claim says how far all statements have been compared. A new primary reads that from the log's last 100,000 entries, and makes the rest.
+- Each claim says how far all statements have been compared. A new primary reads that from the log, and makes the rest.
 
 ## Cost
 

@@ -11,7 +11,6 @@ These are arguments from the code. None of the other ways was built.
 | A replica can't start on a copy from a later version. | MySQL can't go back. The replica needs that version on its host. |
 | Root can write round the log as the guard. | The guard needs `sql_log_bin = 0` itself, and root can read whatever it logs in with. |
 | `admin` gets error 1044 for `SET PASSWORD FOR`. | MySQL asks for `UPDATE` on the schema `mysql`, with which an account could give itself any privilege. `ALTER USER` does the same job. |
-| A follower's reads have no bound by default. | A default bound would refuse reads that work today whenever a follower is cut off. `--max-staleness` gives one. |
 
 ## `mysql-chaos`
 

@@ -36,7 +36,7 @@ func replicaCommand() *cobra.Command {
 	})
 	flags.addTo(cmd)
 	cmd.Flags().Uint32Var(&keepMiB, "keep-log-mib", mysql.DefaultKeepLog>>20, "how much log to keep for followers that fall behind")
-	cmd.Flags().DurationVar(&staleness, "max-staleness", 0, "how old the rows that a follower shows may be (default: no bound)")
+	cmd.Flags().DurationVar(&staleness, "max-staleness", 5*time.Second, "how old the rows that a follower shows may be, or 0 for no bound")
 	return cmd
 }
 

@@ -69,7 +69,7 @@ func (w *watcher) beginIntake(ctx context.Context) error {
 	if _, known := w.log.State().Reach(seen.Executed); err != nil || !known {
 		return cmp.Or(err, stray(seen))
 	}
-	in.taken, in.witness = in.acknowledged, compare.NewWitness(w.process.Session, w.log, w.e.opts.Log)
+	in.taken, in.witness = in.acknowledged, compare.NewWitness(w.process.Session, w.screen, w.log, w.e.opts.Log)
 	in.resume(w.log.State().End.Term)
 	w.e.set(func() {
 		if err = w.ctx.Err(); err == nil {

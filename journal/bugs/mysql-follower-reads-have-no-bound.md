@@ -1,9 +1,13 @@
-# A MySQL follower's reads have no bound by default
+# A MySQL follower's reads had no bound by default
 
-The docs admit it, and `cases/open/mysql-follower-reads-have-no-bound` shows it. It stays open.
+An outside check, by a model, showed it: one reader's lock stopped a follower, which went on showing old rows. `cases/fixed/mysql-follower-reads-have-no-bound` has that.
 
-The attempt was to run a shard as it would be with a bound by default, at `--max-staleness 2s`. The case then passes. But a follower whose two peers had just been frozen refused even `SELECT 1` at once,
-since it must ask another member before each answer. Released versions serve that read, and ask nobody.
+The bound is now 5 s, as at a PostgreSQL gateway. It had been left off because a follower that can't reach another member then refuses reads, as all do during a long `ALTER TABLE`.
+That stays so, since old rows are a wrong answer and a refusal is not. `--max-staleness 0` brings the old way back.
 
-A bound by the follower's own clock alone would avoid those two costs. It would still end every follower's sessions at once during an `ALTER TABLE` that outlasts it, since they all run that together.
-That is reasoning: a trial with 131,072 rows had no read refused. No default suits both a migration and a reader, so the operator still chooses.
+Two more changes made it fit to be the default:
+
+- Every answer was judged, so a report or a dump was ended as soon as it had held the applier up for 5 s. Now only a command that may begin a transaction is.
+- A stale follower took logins, so a gateway sent a machine's sessions to it again and again. Now it refuses them in its greeting.
+
+`TestAFollowerShowsNothingStaleByDefault` and `TestAStaleFollowerLetsATransactionFinishAndBeginsNone` show it.

@@ -44,6 +44,8 @@ func (d *debt) postpone(failure error) {
 	d.due = time.Now().Add(d.pause)
 }
 
+var errInUse = errors.New("a client would notice the locks, or has the row")
+
 var errUnlogged = errors.New("a table may have been rebuilt by a statement that is not in the binlog yet")
 
 // hold keeps the table's definition as it is until the transaction ends, and as the binlog has it.
@@ -63,7 +65,10 @@ func (t table) hold(ctx context.Context) error {
 }
 
 // pay logs the next claim, and reports whether that was the last. Done is what the last may say.
-func (d *debt) pay(ctx context.Context, db *sql.DB, done uint64) (paid bool, err error) {
+func (d *debt) pay(ctx context.Context, db *sql.DB, clients Clients, done uint64) (paid bool, err error) {
+	// This is called only once the transaction has ended, and its locks with it.
+	freed := func() {}
+	defer func() { freed() }()
 	tx, err := db.BeginTx(ctx, nil)
 	if err != nil {
 		return false, err
@@ -78,7 +83,19 @@ func (d *debt) pay(ctx context.Context, db *sql.DB, done uint64) (paid bool, err
 	}
 	var rest string
 	if d.rest != "" {
-		if rest, err = d.addRows(ctx, t, &claim); err != nil {
+		var lock locking
+		if claim.Range, rest, lock, err = d.nextRange(ctx, t); err != nil {
+			return false, err
+		}
+		end, wanted := clients.AllowRowLocks(ctx)
+		if end == nil {
+			return false, errInUse
+		}
+		// The client that has the row may itself be waiting at the port.
+		if freed = end; wanted && lock == lockedInTurn {
+			lock = lockedSoon
+		}
+		if err := d.addRows(ctx, t, &claim, lock); err != nil {
 			d.rows = max(1, d.rows/4)
 			return false, err
 		}
@@ -100,24 +117,26 @@ func (d *debt) pay(ctx context.Context, db *sql.DB, done uint64) (paid bool, err
 	return rest == "", nil
 }
 
-// addRows locks the next range and sums it up. It returns the condition for the rows after that, or "" if there are none.
-func (d *debt) addRows(ctx context.Context, t table, claim *Claim) (rest string, err error) {
+// nextRange returns conditions for the next rows and for those after them, of which the second is "" if there are none.
+func (d *debt) nextRange(ctx context.Context, t table) (next, rest string, lock locking, err error) {
 	upTo, rest, err := t.split(ctx, d.rest, d.rows)
-	if err != nil {
-		return "", err
-	}
 	if rest == d.rest {
 		upTo, rest = everyRow, "" // The key's text does not give its value back, so no range would get past it.
 	}
 	// A wait for one row while others are locked could make a client the victim of a deadlock.
-	lock := lockedIfFree
-	if d.rows == 1 && (rest != "" || d.rest != everyRow) {
+	if lock = lockedIfFree; d.rows == 1 && (rest != "" || d.rest != everyRow) {
 		lock = lockedInTurn
 	}
+	return d.rest + " and " + upTo, rest, lock, err
+}
+
+// addRows locks the claim's range and sums it up.
+func (d *debt) addRows(ctx context.Context, t table, claim *Claim, lock locking) (err error) {
 	began := time.Now()
-	claim.Range = d.rest + " and " + upTo
-	if claim.Rows, err = t.sum(ctx, claim.Range, lock); err != nil {
-		return "", err
+	if claim.Rows, err = t.sum(ctx, claim.Range, lock); lock == lockedSoon && server.Refusal(err) == timedOut {
+		return errInUse
+	} else if err != nil {
+		return err
 	}
 	// A few rows are slow only on a crowded machine, where fewer would be no quicker.
 	if time.Since(began) < briefly || d.rows < firstRows {
@@ -125,5 +144,5 @@ func (d *debt) addRows(ctx context.Context, t table, claim *Claim) (rest string,
 	} else {
 		d.rows /= 2
 	}
-	return rest, nil
+	return nil
 }

@@ -49,20 +49,21 @@ func (t table) definition(ctx context.Context) (digest, version string, err erro
 }
 
 // locking is how a query treats the rows that it reads.
-type locking string
+type locking struct {
+	clause string
+	// millis is the longest that it may take, or 0. Only one that keeps clients waiting needs a limit.
+	millis int
+}
 
-const (
-	unlocked     locking = ""
-	lockedIfFree locking = "for share nowait"
-	lockedInTurn locking = "for share"
+var (
+	unlocked     = locking{}
+	lockedIfFree = locking{"for share nowait", 1000}
+	lockedInTurn = locking{"for share", 1000}
+	lockedSoon   = locking{"for share", 50}
 )
 
-const (
-	// maxSumMillis is the longest that rows are kept locked to be summed up.
-	maxSumMillis = 1000
-	// everyRow is the condition of a range with no bounds.
-	everyRow = "true"
-)
+// everyRow is the condition of a range with no bounds.
+const everyRow = "true"
 
 // sum returns the count of the rows in a range, and a checksum that depends on no order. A virtual column is no part of a row.
 func (t table) sum(ctx context.Context, condition string, lock locking) (sum string, err error) {
@@ -82,14 +83,9 @@ func (t table) sum(ctx context.Context, condition string, lock locking) (sum str
 		}
 		values = append(values, "ifnull(crc32("+value+"), '')")
 	}
-	// Only a query that keeps writers waiting needs a limit.
-	var limit int
-	if lock != unlocked {
-		limit = maxSumMillis
-	}
 	err = t.tx.QueryRowContext(ctx, fmt.Sprintf(`select /*+ max_execution_time(%d) index(t primary) */
 		concat(count(*), ' rows with the checksum ', ifnull(sum(crc32(concat_ws(',', %s))), 0)) from %s t where %s %s`,
-		limit, strings.Join(values, ", "), t.Quoted(), condition, lock)).Scan(&sum)
+		lock.millis, strings.Join(values, ", "), t.Quoted(), condition, lock.clause)).Scan(&sum)
 	return sum, err
 }
 

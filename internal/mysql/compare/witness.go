@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// inheritedEntries is how far a new primary looks back for its predecessor's last claim. One that owes any logs them far more often.
-	inheritedEntries = 100_000
+	// searchStep is how many entries a new primary reads at a time, as it looks back for its predecessors' last claim.
+	searchStep = 100_000
 	// restShare is how many times as long as a step took the Witness rests after it, up to maxRest.
 	restShare, maxRest = 2, time.Second
 	// maxFailures is how often in a row the server may refuse a claim for another reason than a lock.
@@ -26,11 +26,18 @@ const (
 )
 
 // The numbers of some of the server's errors.
-const noSchema, noTable, lockTimeout, deadlock, lockRefused = 1049, 1146, 1205, 1213, 3572
+const noSchema, noTable, lockTimeout, deadlock, timedOut, lockRefused = 1049, 1146, 1205, 1213, 3024, 3572
+
+// Clients are a primary's, of which some would get other answers if they met its locks.
+type Clients interface {
+	// AllowRowLocks lets rows be locked until done is called, which is nil if they can't be now. Wanted says that clients may wait meanwhile.
+	AllowRowLocks(ctx context.Context) (done func(), wanted bool)
+}
 
 // Witness logs a primary's claims.
 type Witness struct {
 	session *server.Session
+	clients Clients
 	entries *txlog.Log
 	log     *slog.Logger
 	wake    chan struct{}
@@ -54,8 +61,8 @@ type Witness struct {
 type stretch struct{ after, upTo uint64 }
 
 // NewWitness is for a server that has applied the whole log, and has taken no write yet.
-func NewWitness(session *server.Session, entries *txlog.Log, log *slog.Logger) *Witness {
-	return &Witness{session: session, entries: entries, log: log, wake: make(chan struct{}, 1), read: entries.State().End.Index}
+func NewWitness(session *server.Session, clients Clients, entries *txlog.Log, log *slog.Logger) *Witness {
+	return &Witness{session: session, clients: clients, entries: entries, log: log, wake: make(chan struct{}, 1), read: entries.State().End.Index}
 }
 
 // Note says that the entry at an index is a statement. It does not wait.
@@ -139,20 +146,40 @@ func (w *Witness) each(ctx context.Context, s stretch, visit func(index uint64, 
 
 // inherit takes on what earlier primaries still owed.
 func (w *Witness) inherit(ctx context.Context, db *sql.DB) error {
-	owed := stretch{w.read - min(w.read, inheritedEntries), w.read}
-	listing := Claim{Done: owed.after}
-	err := w.each(ctx, owed, func(_ uint64, contents binlog.Contents) {
-		if claim, found := ClaimIn(contents); found {
-			if owed.after = claim.Done; claim.Histograms != nil {
-				listing = claim
-			}
-		}
-	})
-	w.owe(owed)
+	last, listing, err := w.lastClaims(ctx)
+	w.owe(stretch{last.Done, w.read})
 	if err == nil && listing.Histograms != nil {
 		err = buildHistograms(ctx, db, listing.Histograms)
 	}
 	return errors.Join(err, w.repeatAnalyses(ctx, db, listing.Done))
+}
+
+// lastClaims returns the inherited log's last claim, and its last that lists the histograms. One that it lacks owes every statement.
+func (w *Witness) lastClaims(ctx context.Context) (last, listing Claim, err error) {
+	start, none := w.entries.State().Start, Claim{Done: w.read}
+	for upTo := w.read; upTo > start && listing.Histograms == nil && err == nil; upTo -= min(upTo, searchStep) {
+		began, latest := time.Now(), last.Definition == ""
+		err = w.each(ctx, stretch{upTo - min(upTo, searchStep), upTo}, func(index uint64, contents binlog.Contents) {
+			if statement, found := contents.Statement(); found && statement.XID() == "" {
+				none.Done = min(none.Done, index-1)
+			}
+			claim, found := ClaimIn(contents)
+			if found && latest {
+				last = claim
+			}
+			if found && claim.Histograms != nil {
+				listing = claim
+			}
+		})
+		sched.Rest(ctx, min(restShare*time.Since(began), maxRest))
+	}
+	if last.Definition == "" {
+		last = none
+	}
+	if listing.Histograms == nil {
+		listing = none
+	}
+	return last, listing, err
 }
 
 // takeUp adds a debt for each table that the statements of a stretch may have changed.
@@ -212,7 +239,7 @@ func (w *Witness) payNext(ctx context.Context, db *sql.DB) bool {
 	}
 	d.lists = d.lists || len(w.debts) == 0
 	ofRows := d.rest != ""
-	ended, err := d.pay(ctx, db, done)
+	ended, err := d.pay(ctx, db, w.clients, done)
 	if ofRows {
 		w.rowsOwedUntil = w.entries.State().End.Index
 	}

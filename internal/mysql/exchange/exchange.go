@@ -157,6 +157,9 @@ func (t *Tracker) Busy() bool { return t.stage != lost && !t.Idle() }
 // AwaitsFile reports whether the server has asked the client for one, and has not had its end.
 func (t *Tracker) AwaitsFile() bool { return t.stage == upload }
 
+// InTransaction reports whether one is sure to be open.
+func (t *Tracker) InTransaction() bool { return t.inTransaction && !t.failed && t.Idle() }
+
 // MayBeInTransaction reports whether one may be open. An error does not say.
 func (t *Tracker) MayBeInTransaction() bool { return t.inTransaction || t.failed || !t.Idle() }
 

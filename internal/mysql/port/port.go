@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"cellmend/internal/arrival"
-	"cellmend/internal/freshness"
 	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/exchange"
 	"cellmend/internal/mysql/screen"
@@ -61,12 +60,6 @@ type Backend interface {
 	Purged() string
 	// SendLog answers a command that asks for the binlog.
 	SendLog(ctx context.Context, id uint32, command []byte, to *wire.Conn) error
-}
-
-// Bound is how stale a follower's answers may be. With no Judge there is none.
-type Bound struct {
-	Judge        *freshness.Judge
-	MaxStaleness time.Duration
 }
 
 // Service is a Backend with its sessions, which end when its context does.
@@ -157,6 +150,9 @@ func (p *Port) serve(ctx context.Context, arrivals *arrival.Meter, conn net.Conn
 	defer arrived.Leave()
 	arrived.Pause() // A wait for a promotion is reported as such.
 	service, err := p.admit(ctx)
+	if err == nil {
+		err = service.Bound.admit(service.ctx)
+	}
 	if err != nil {
 		wire.Refuse(conn, wire.Unavailable, err)
 		return

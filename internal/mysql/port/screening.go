@@ -108,6 +108,7 @@ func (s *session) look(p []byte) bool {
 		if text, whole = s.textOf(command, length); !whole {
 			return false
 		}
+		s.foresee(text)
 	}
 	s.passing, s.number, s.long = wire.HeaderBytes+length, number, length == wire.MaxPacket
 	if begins && command[0] == wire.ComPrepare && s.tracker.Idle() {
@@ -164,7 +165,13 @@ func (s *session) judge(text string, command []byte) {
 		statement.Reading = s.prepared[idIn(command)].Reading
 	}
 	var reading screen.Reading
+	plain := command[0] == wire.ComQuery
 	s.holdFor(func() (err error) {
+		if plain {
+			if statement.Text, err = s.screen.Reword(s.pump.Context(), text); err != nil {
+				return err
+			}
+		}
 		if prepares {
 			if reading, err = s.screen.Reading(s.pump.Context(), text); err != nil {
 				return err
@@ -172,7 +179,9 @@ func (s *session) judge(text string, command []byte) {
 		}
 		return s.screen.Judge(s.pump.Context(), statement)
 	}, func(refusal error) error {
-		s.preparing.Reading = reading
+		if s.preparing.Reading = reading; statement.Text != text {
+			s.substitute = s.tracker.Query(statement.Text)
+		}
 		s.branching = !prepares && s.screen.Branches()
 		if s.refusal = refusal; refusal != nil {
 			s.preparing = screen.Prepared{}

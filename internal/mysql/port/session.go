@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 
-	"cellmend/internal/freshness"
 	"cellmend/internal/mysql/exchange"
 	"cellmend/internal/mysql/wire"
 	"cellmend/internal/readgate"
@@ -21,6 +20,7 @@ type session struct {
 	service *Service
 	tracker *exchange.Tracker
 	screening
+	reader
 	// id is its number in the server.
 	id uint32
 	// remote says that its client is on another machine.
@@ -34,10 +34,6 @@ type session struct {
 	checked, later stretch
 	// left is why the server's connection has ended, if it has.
 	left error
-	// span is open on a follower with a bound on staleness, from a request until its answer has been heard.
-	span *freshness.Span
-	// amidAnswer says that the client has heard some of the span's answers.
-	amidAnswer bool
 	// consumer takes the session over once that has asked for the binlog.
 	consumer *consumer
 }
@@ -69,9 +65,7 @@ func (s *session) pass(p []byte) error {
 			gate.Want(s.ticket, readgate.Read)
 		}
 	}
-	if bound := s.service.Bound; bound.Judge != nil && s.span == nil {
-		s.span = bound.Judge.Begin(bound.MaxStaleness)
-	}
+	s.beginSpan()
 	return s.pump.ToServer(p)
 }
 
@@ -115,8 +109,7 @@ func (s *session) resume(failure error) {
 func (s *session) confirm() error {
 	gate, ticket, need := s.service.gate, s.checked.ticket, s.checked.need
 	if s.span != nil {
-		s.pump.Go(s.releaseIfFresh)
-		return nil
+		return s.releaseIfFresh()
 	}
 	if gate == nil || gate.Clear(ticket, need) {
 		return s.release()
@@ -131,27 +124,6 @@ func (s *session) confirm() error {
 		})
 	}
 	return nil
-}
-
-// releaseIfFresh waits for other members' word. A session that is refused ends, since the server has run what it asked.
-func (s *session) releaseIfFresh() {
-	stale := s.span.SoFar(s.pump.Context())
-	s.pump.Step(func() error {
-		if stale == nil {
-			return s.release()
-		}
-		if !s.amidAnswer {
-			stale = errors.Join(stale, s.pump.ToClient(wire.Reply(wire.Failure(wire.Unavailable, "08S01", "cellmend: "+stale.Error()))))
-		}
-		return stale
-	})
-}
-
-func (s *session) endSpan() {
-	if s.span != nil {
-		s.span.End()
-	}
-	s.span, s.amidAnswer = nil, false
 }
 
 func (s *session) release() error {

@@ -54,6 +54,7 @@ func (s *Session) Branches() bool { return len(s.branches) > 0 }
 // Answered is called once a command has been answered. It returns the XIDs that the command may have prepared.
 func (s *Session) Answered() (xids []binlog.XID) {
 	s.endTurn()
+	s.endSkipping()
 	xids, s.branches = s.branches, nil
 	return xids
 }

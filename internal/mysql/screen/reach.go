@@ -60,10 +60,15 @@ type effect struct {
 	executes bool
 	// cascades says that it may update or delete a row whose children follow by themselves.
 	cascades bool
+	// skips says that it may have SKIP LOCKED or NOWAIT.
+	skips bool
 }
 
 func (e effect) with(other effect) effect {
-	return effect{e.reads | other.reads, e.sets | other.sets, e.modes | other.modes, e.executes || other.executes, e.cascades || other.cascades}
+	return effect{
+		e.reads | other.reads, e.sets | other.sets, e.modes | other.modes,
+		e.executes || other.executes, e.cascades || other.cascades, e.skips || other.skips,
+	}
 }
 
 // amid returns that of a body which runs within another statement.
@@ -165,7 +170,7 @@ func (r *reach) leadOf(d definition) lead {
 // effectOf returns that of SQL with some words. Writes says that it counts as a write whatever its verbs are.
 func (r *reach) effectOf(words iter.Seq[string], writes bool) effect {
 	var found lead
-	var calls, shows, selects, status, catalog bool
+	var calls, shows, selects, status, catalog, skip, locked bool
 	var caused events
 	if writes {
 		caused = anyEvent
@@ -182,6 +187,12 @@ func (r *reach) effectOf(words iter.Seq[string], writes bool) effect {
 			status = true
 		case "tables", "partitions", "statistics", "sys":
 			catalog = true
+		case "skip":
+			skip = true
+		case "locked":
+			locked = true
+		case "nowait":
+			skip, locked = true, true
 		}
 		found = found.with(r.leads[word])
 	}
@@ -201,5 +212,5 @@ func (r *reach) effectOf(words iter.Seq[string], writes bool) effect {
 	if calls {
 		found.named = found.named.with(found.called)
 	}
-	return found.named
+	return found.named.with(effect{skips: skip && locked})
 }

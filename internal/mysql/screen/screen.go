@@ -24,6 +24,7 @@ type Screen struct {
 	questions  sync.WaitGroup
 	procedures memo[[]procedure]
 	atlas      atlas
+	rowLocks   rowLocks
 
 	mu sync.Mutex
 	// closed says that no more questions may begin.

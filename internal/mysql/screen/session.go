@@ -16,7 +16,8 @@ type Session struct {
 	// id is its server's for it.
 	id       uint32
 	follower bool
-	hasTurn  bool
+	// hasTurn and skipping say that its present command has the Screen's turn, and its rowLocks.
+	hasTurn, skipping bool
 	// standing is changed only by the session's own methods, which may therefore read it with no lock.
 	standing *standing
 	// wrote says that its transaction may have written before its present command, and writes that this command may.
@@ -45,6 +46,7 @@ func (s *Screen) NewSession(id uint32, follower bool) *Session {
 // Close is called once the client has left.
 func (s *Session) Close() {
 	s.endTurn()
+	s.endSkipping()
 	s.screen.locked(func() {
 		delete(s.screen.foreseen, s.id)
 		delete(s.screen.spelledOut, s.id)
@@ -72,10 +74,10 @@ func (s *Session) Begin(text string, mayBeInTransaction bool) bool {
 	}
 	reach := s.screen.atlas.current.Load()
 	s.wrote, s.writes = mayBeInTransaction && (s.wrote || s.writes), mayWrite(text, reach)
-	if reach == nil || mustBeWalked(text) || mentionsSetting(text) {
+	if reach == nil || mustBeWalked(text) || mentionsSetting(text) || mentionsSkipping(text) {
 		return true
 	}
-	return reach.any.reads|reach.any.sets&^keyChecks != 0 && s.matters(reach.effectOf(wordsOf(text), false)) != effect{}
+	return (reach.any.reads|reach.any.sets&^keyChecks != 0 || reach.any.skips) && s.matters(reach.effectOf(wordsOf(text), false)) != effect{}
 }
 
 // mayWrite is false only for one plain statement that calls no stored function. The reach is nil if it is not known.

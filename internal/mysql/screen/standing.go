@@ -130,6 +130,7 @@ func (w *walk) judgeSettings(text string, dialect syntax.Dialect) error {
 	wrote, branched := w.wrote, false
 	for _, statement := range w.statements {
 		verb, e := statement.At(0), w.effectOf(statement, reach, texts)
+		w.skips = w.skips || e.skips || e.executes
 		if e.cascades && w.cascadesAmid(statement, reach, texts) {
 			return errKeyChecks
 		}

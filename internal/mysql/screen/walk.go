@@ -34,6 +34,8 @@ type walk struct {
 	// created has the tables whose whole definitions it has.
 	created     []string
 	awaitedTurn bool
+	// skips says that it may notice a lock on a row.
+	skips bool
 	// statements has all that it would run, and definitions those that define something, each in its pieces.
 	statements  []syntax.Phrase
 	definitions [][]syntax.Phrase
@@ -80,7 +82,10 @@ func (w *walk) command(command Prepared) error {
 	if err != nil {
 		return err
 	}
-	return w.judgeSettings(text, in.dialect)
+	if err := w.judgeSettings(text, in.dialect); err != nil || !w.skips {
+		return err
+	}
+	return w.awaitRowLocks(w.ctx)
 }
 
 // client returns the session as it will be at the present statement.
@@ -155,6 +160,8 @@ func (w *walk) statement(statement syntax.Phrase, in *scope) error {
 	switch {
 	case w.follower && verb.Is("analyze", "optimize", "repair", "xa") && !rest.At(0).Is("recover"):
 		return fmt.Errorf("a read-only server may log %s as a transaction of its own: send it to the primary", strings.ToUpper(verb.Text))
+	case verb.Is("grant", "revoke"):
+		return w.judgeGrant(statement)
 	case builds:
 		return w.build(b, *in)
 	case verb.Is("xa"):
