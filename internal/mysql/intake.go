@@ -174,6 +174,7 @@ func (in *intake) check(t *arrival) error {
 		t.text = true
 		in.auditDue.ring()
 		in.screen.NoteStatement(t.GTID, statement)
+		in.noteRedefinition(statement.Text)
 		err = in.briefly(func(ctx context.Context) (err error) {
 			t.Events, err = in.screen.Check(ctx, t.Events, contents)
 			return err

@@ -3,7 +3,6 @@ package mysql
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"github.com/google/uuid"
 
@@ -13,10 +12,29 @@ import (
 )
 
 // promote makes writable a server that has applied the whole log. If it fails halfway it is called again.
-func (w *watcher) promote(ctx context.Context) error {
+func (w *watcher) promote() error {
+	if err := w.timed(w.allowWrites); err != nil {
+		return err
+	}
+	if err := w.raiseCounters(); err != nil {
+		return err
+	}
 	e := w.e
+	e.announce(func() {
+		// A replica that was away may have applied what this one has passed over.
+		if w.writable, w.heldUp = true, false; e.files.passedOver {
+			w.intake.witness.OweAll()
+		}
+		e.files.waived, e.files.passedOver = false, false
+	})
+	w.auditDue.ring()
+	// The source gives nothing more, so clients need not wait for this.
+	return w.timed(w.process.Unfollow)
+}
+
+func (w *watcher) allowWrites(ctx context.Context) error {
 	var reads bool
-	e.get(func() { reads = w.intake != nil })
+	w.e.get(func() { reads = w.intake != nil })
 	if !reads {
 		if err := w.beginIntake(ctx); err != nil {
 			return err
@@ -27,22 +45,7 @@ func (w *watcher) promote(ctx context.Context) error {
 	for i := 0; err == nil && i < len(seen.Lacking); i++ {
 		err = w.process.Set(ctx, seen.Lacking[i])
 	}
-	if err != nil {
-		return err
-	}
-	if err := w.writer.RaiseCounters(ctx, &w.counters, time.Now().Add(countersPatience)); err != nil {
-		e.opts.Log.Warn("this primary may give out some AUTO_INCREMENT values again that were never committed", "error", err)
-	}
-	e.announce(func() {
-		// A replica that was away may have applied what this one has passed over.
-		if w.writable, w.heldUp = true, false; e.files.passedOver {
-			w.intake.witness.OweAll()
-		}
-		e.files.waived, e.files.passedOver = false, false
-	})
-	w.auditDue.ring()
-	// The source gives nothing more, so clients need not wait for this.
-	return w.process.Unfollow(ctx)
+	return err
 }
 
 func (w *watcher) beginIntake(ctx context.Context) error {

@@ -83,6 +83,8 @@ type run struct {
 	// service is nil until a client comes, and again once stopService has been called.
 	service     *port.Service
 	stopService context.CancelFunc
+	// handing is that of the latest planned move, unless that has been given up.
+	handing *handing
 	// writable says that its promotion is complete.
 	writable bool
 	// mendOrdered says that its watcher is to put its settings right.

@@ -9,8 +9,6 @@ import (
 	"path"
 	"time"
 
-	"cellmend/api"
-	"cellmend/internal/child"
 	"cellmend/internal/freshness"
 	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/port"
@@ -23,9 +21,6 @@ import (
 
 // admitPatience holds a client of a replica that is about to serve.
 const admitPatience = time.Second
-
-// countersPatience is the most that a planned move waits for the counters of tables to be logged.
-const countersPatience = 500 * time.Millisecond
 
 // admit returns the service for a new client, or says why the replica takes none.
 func (e *Engine) admit(ctx context.Context) (service *port.Service, refusal error) {
@@ -84,35 +79,6 @@ func (r *run) endService() {
 	if r.service != nil {
 		r.stopService()
 		r.service = nil
-	}
-}
-
-// Quiesce implements engine.Quiescer.
-func (e *Engine) Quiesce(request *api.QuiesceRequest) (open *api.Transactions, err error) {
-	var r *run
-	var service *port.Service
-	e.get(func() {
-		if r = e.run; r != nil && r.writable {
-			service = r.openService()
-		}
-	})
-	if service == nil {
-		return &api.Transactions{Quiet: true}, nil
-	}
-	e.opts.Sched.Outside(func() {
-		if open, err = service.Moves.Quiesce(request); open.GetQuiet() {
-			r.handOnCounters()
-		}
-	})
-	return open, err
-}
-
-// handOnCounters keeps the next primary from giving out numbers that clients have heard from this one. Clients wait meanwhile.
-func (r *run) handOnCounters() {
-	ctx, cancel := child.WithTimeout(r.ctx, r.process, 2*countersPatience)
-	defer cancel()
-	if err := r.writer.LogCounters(ctx, time.Now().Add(countersPatience)); err != nil {
-		r.e.opts.Log.Warn("the next primary may give out some AUTO_INCREMENT values again that were never committed", "error", err)
 	}
 }
 

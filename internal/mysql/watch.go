@@ -173,7 +173,7 @@ func (w *watcher) step() error {
 		if err := w.marks.Sweep(w.ctx, func() { e.steps.Add(1) }); err != nil {
 			return err
 		}
-		return w.timed(w.promote)
+		return w.promote()
 	case opening && now.heldUp && !now.drifted():
 		// The applier may be waiting for a reader.
 		return w.timed(w.process.EndClients)

@@ -3,7 +3,7 @@
 An outside check, by a model, found it. A client heard the value 2 and rolled back. After a switchover, the next client got 2. A follower's counter moves only with committed rows.
 
 Once a planned move has let the transactions end, the primary logs the counters that are ahead of their rows, in a comment of a statement that does nothing. Its successor raises its own, unlogged, before it takes clients.
-Clients wait meanwhile, so each of the two stops after 0.5 s with a warning. That can happen with very many tables, or when a prepared XA transaction has locked one. A successor that restarts in between forgets them.
+[That holds for any number of tables](mysql-counters-stop-after-half-a-second.md). A successor that restarts in between forgets them.
 
 The first fix logged `ALTER TABLE ... AUTO_INCREMENT = n`. A tester, a model, showed that a reader's open transaction on any follower then stopped its applier, and all other readers of the table.
 `TestAPlannedMoveGivesNoNumberTwice` shows both. The cost was not measured.

@@ -7,18 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 
 	"cellmend/internal/mysql/binlog"
 )
 
 // Writer gives a primary's binlog what the server has told clients of, and would not log by itself. It has one connection of its own.
-type Writer struct {
-	db *sql.DB
-	// noted has the counters that it has last logged, after the server's GTIDs as they were then. Counting guards it.
-	counting sync.Mutex
-	noted    string
-}
+type Writer struct{ db *sql.DB }
 
 // NewWriter connects when it is first used. The caller must Close it.
 func (s *Session) NewWriter() (*Writer, error) {

@@ -1,0 +1,66 @@
+package mysql
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"cellmend/api"
+)
+
+// quiesce asks as an agent does, until the primary is quiet or refuses.
+func (p *pair) quiesce() (err error) {
+	p.t.Helper()
+	await(p.t, "it is quiet", func() bool {
+		var open *api.Transactions
+		err = p.primary.try(func() (err error) {
+			open, err = p.primary.Quiesce(&api.QuiesceRequest{Term: p.term + 1, WaitMs: 100})
+			return err
+		})
+		return open.GetQuiet() || err != nil
+	})
+	return err
+}
+
+// burn makes some tables whose first numbers are rolled back.
+func (n *node) burn(tables int) {
+	for i := range tables {
+		n.write(fmt.Sprintf("create table d.c%[1]d (id int auto_increment primary key); begin; insert into d.c%[1]d values (); rollback", i))
+	}
+}
+
+func TestAPlannedMoveHandsOnEveryCounter(t *testing.T) {
+	p := newPair(t)
+	const tables = 400
+	p.primary.burn(tables)
+	// No ALTER TABLE gets past a prepared transaction.
+	must(t, p.primary.send("create table x like c0; xa start 'x'; insert into x values (); xa end 'x'; xa prepare 'x'", "begin; insert into x values (); rollback"))
+	// These two look level to the census, and change before clients are held.
+	p.primary.write("create table d.later like d.c0; insert into d.later values (); create table d.anew like d.c0; insert into d.anew values ()")
+	r := p.primary.currentRun()
+	var h *handing
+	p.primary.get(func() { h = r.handingFor(p.term + 1) })
+	<-h.prepared
+	p.primary.write("truncate d.anew; begin; insert into d.anew values (); insert into d.later values (); rollback")
+	p.settle()
+	must(t, p.quiesce())
+	p.settle()
+	p.failOver()
+	p.primary.expect(`set information_schema_stats_expiry = 0;
+		select auto_increment, count(*) from information_schema.tables where table_schema = 'd' and table_name <> 't' group by 1 order by 1`,
+		fmt.Sprintf("2 %d 3 2", tables+1))
+	p.primary.expect("table d.x", "")
+}
+
+func TestAMoveThatCannotHandOnTheCountersIsGivenUp(t *testing.T) {
+	p := newPair(t)
+	p.primary.burn(1)
+	p.settle()
+	p.holding.Store(true)
+	if err := p.quiesce(); !strings.Contains(fmt.Sprint(err), "could not be handed on") {
+		t.Fatalf("with no write quorum, it ended with %v", err)
+	}
+	p.holding.Store(false)
+	p.primary.write("insert into d.c0 values ()")
+	p.primary.expect("table d.c0", "2")
+}

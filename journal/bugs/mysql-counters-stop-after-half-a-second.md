@@ -1,0 +1,13 @@
+# A planned MySQL move gave ids again, with many tables
+
+An outside check, by a model, found it. Each of the two primaries stopped [handing on counters](mysql-number-comes-twice.md) after 0.5 s, and `switchover` succeeded. With 1,800 tables, 27 of 31 ids came again.
+
+No limit now leaves a counter out. The primary compares counters with rows before it holds clients. Once they are held it lists the counters in one query, and looks only at those that have moved.
+One that it has no time for is handed on unseen. If it can't log them, the move is refused.
+
+The successor raises all of them, eight at a time, and reports each as progress. Beside a prepared XA transaction no `ALTER TABLE` gets its lock, so it first writes a row with the last number and rolls that back.
+
+Two steps of the pause still grow: the one query with all tables, and the successor's work with the tables whose last numbers were rolled back. A read-only follower can't do that earlier.
+`information_schema.innodb_tablestats` was tried for the query, and took 3.3 to 3.7 s for 5,000 tables where `tables` took 0.2 to 0.3 s, on crowded cores.
+
+`TestAPlannedMoveHandsOnEveryCounter` and `TestAMoveThatCannotHandOnTheCountersIsGivenUp` show it.
