@@ -34,7 +34,7 @@ func moveCommand(name, short, example string, run func(*cobra.Command, move) (st
 		Use: name + " DATADIR --data-dir DIR --replica NAME", Short: short,
 		Example: "  cellmend-mysql " + name + " " + example + " --data-dir /var/lib/cellmend/a-host1 --replica s0001-a1",
 	}
-	var flags serverFlags
+	flags := serverFlags{ofPlainServer: name == "adopt"}
 	flags.addTo(cmd)
 	placed.RunOn(cmd, func(r placed.Replica, dir string) error {
 		mysqld, missing := flags.find()
@@ -75,6 +75,7 @@ func adoptCommand() *cobra.Command {
 	}
 	cmd := moveCommand("adopt", "Copy a stopped server's data to a new shard's replica", "/var/lib/mysql", adopt)
 	cmd.Flags().StringVar(&passwordFile, "password-file", "/etc/cellmend/password", "the fleet's password-file, as in its configuration")
+	cmd.Flags().StringVar(&adoption.DefaultsFile, "defaults-file", "", "the old server's option `file` (default: those that mysqld looks for)")
 	cmd.Flags().BoolVar(&adoption.LockAccounts, "lock-accounts", false, "lock the accounts that a shard can't have, instead of refusing")
 	return cmd
 }
@@ -95,7 +96,8 @@ func giveToOwner(dir string) error {
 	})
 }
 
-const plainAdvice = "Give it to the server's user with chown. Its root@localhost has admin's password, unless it was adopted with its own."
+const plainAdvice = "Give it to the server's user with chown. Its root@localhost has admin's password, unless it was adopted with its own.\n" +
+	"It has the shard's time zone and settings as by SET PERSIST, which a server ignores under --no-defaults."
 
 // checkNothingIsLost refuses a primary whose disk has gone back in time, since its own files then agree with each other.
 func (m move) checkNothingIsLost(owner string) error {

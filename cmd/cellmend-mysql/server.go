@@ -14,6 +14,8 @@ import (
 type serverFlags struct {
 	dir      string
 	settings []string
+	// ofPlainServer says that the settings describe one, whose zone may be its host's.
+	ofPlainServer bool
 }
 
 func (f *serverFlags) addTo(cmd *cobra.Command) {
@@ -27,6 +29,9 @@ func (f *serverFlags) find() (server.Program, error) {
 		name, value, found := strings.Cut(setting, "=")
 		if !found {
 			return server.Program{}, fmt.Errorf("--set %s: write name=value", setting)
+		}
+		if f.ofPlainServer && name == server.ZoneVariable {
+			continue
 		}
 		if err := kind.CheckMySQLSetting(name, value); err != nil {
 			return server.Program{}, fmt.Errorf("--set: %w", err)

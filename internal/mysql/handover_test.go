@@ -19,7 +19,8 @@ import (
 )
 
 func plainCommand(t *testing.T, data string, more ...string) *exec.Cmd {
-	args := append([]string{"--no-defaults", "--user=root", "--datadir=" + data, "--skip-networking", "--loose-mysqlx=OFF"}, more...)
+	// Unlike --no-defaults, an empty file leaves SET PERSIST in force.
+	args := append([]string{"--defaults-file=" + os.DevNull, "--user=root", "--datadir=" + data, "--skip-networking", "--loose-mysqlx=OFF"}, more...)
 	for _, setting := range SmallServer() {
 		args = append(args, "--"+setting)
 	}
@@ -28,7 +29,10 @@ func plainCommand(t *testing.T, data string, more ...string) *exec.Cmd {
 
 // startPlain runs a server with no guard, and returns its root.
 func startPlain(t *testing.T, data, password string, flags ...string) (root mysqltest.Client, stop func(syscall.Signal)) {
-	cmd := plainCommand(t, data, append(flags, "--socket=socket")...)
+	return runPlain(t, plainCommand(t, data, append(flags, "--socket=socket")...), data, password)
+}
+
+func runPlain(t *testing.T, cmd *exec.Cmd, data, password string) (root mysqltest.Client, stop func(syscall.Signal)) {
 	must(t, cmd.Start())
 	dir, err := os.Open(data)
 	must(t, err)

@@ -1,7 +1,10 @@
 package binlog
 
 import (
+	"bufio"
 	"encoding/binary"
+	"io"
+	"slices"
 )
 
 // findZone returns the time zone of a statement's event, or else "" and where among its session's values one belongs.
@@ -40,4 +43,29 @@ func WithZone(transaction []byte, contents Contents, zone string) []byte {
 		}
 		return body
 	})
+}
+
+// ZonesIn returns those in which the statements of a binlog file have read the time. It stops at anything that it can't read.
+func ZonesIn(file io.Reader) (zones []string) {
+	in := bufio.NewReaderSize(file, 1<<20)
+	for skip := MagicBytes; ; {
+		if _, err := in.Discard(skip); err != nil {
+			return zones
+		}
+		header, err := in.Peek(headerBytes)
+		if err != nil {
+			return zones
+		}
+		if skip = int(binary.LittleEndian.Uint32(header[lengthAt:])); skip < headerBytes {
+			return zones
+		}
+		if Event(header).Type() != query {
+			continue
+		}
+		if head, _ := in.Peek(min(skip, in.Size())); len(head) > headerBytes+statusAt {
+			if zone, _ := findZone(head[headerBytes:]); zone != "" && !slices.Contains(zones, zone) {
+				zones = append(zones, zone)
+			}
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -21,6 +22,8 @@ type Adoption struct {
 	// From is the data directory of a server that was shut down cleanly, and To the home of a replica that has never had data.
 	From string
 	To   home.Dir
+	// DefaultsFile is the old server's option file, or "" for those that it would look for on this machine.
+	DefaultsFile string
 	// Password is given to the administrator's account, if the data has none.
 	Password password.SHA2
 	// LockAccounts locks those that would otherwise stand in the way.
@@ -32,6 +35,13 @@ func (m Mover) Adopt(ctx context.Context, a Adoption) (locked []string, err erro
 	if err := a.check(); err != nil {
 		return nil, err
 	}
+	had, err := m.options(ctx, a)
+	if err != nil {
+		return nil, err
+	}
+	// The server must show what this machine's zone is, so it is given no other.
+	given := slices.DeleteFunc(slices.Clone(m.Settings), func(setting string) bool { return server.NameOf(setting) == server.ZoneVariable })
+	m.Settings = append(server.Loose(had.kept()), given...)
 	if err := a.To.Prepare(); err != nil {
 		return nil, err
 	}
@@ -44,7 +54,11 @@ func (m Mover) Adopt(ctx context.Context, a Adoption) (locked []string, err erro
 			// Its service may have started it again meanwhile.
 			return errors.Join(os.CopyFS(data, plainData{os.DirFS(a.From)}), checkShutDown(a.From))
 		},
-		change: func(process *server.Process) (err error) { locked, err = a.fit(ctx, process.Session); return err },
+		change: func(process *server.Process) (err error) {
+			locked, err = a.fit(ctx, process, had, m.Progress)
+			return err
+		},
+		env: slices.DeleteFunc(os.Environ(), func(variable string) bool { return !strings.HasPrefix(variable, "TZ") }),
 	})
 	if err != nil {
 		return nil, err
@@ -71,10 +85,29 @@ func (a Adoption) check() error {
 }
 
 // fit refuses data that a shard could not keep, and makes any other ready for one.
-func (a Adoption) fit(ctx context.Context, session *server.Session) (locked []string, err error) {
+func (a Adoption) fit(ctx context.Context, process *server.Process, had options, progress io.Writer) (locked []string, err error) {
+	session := process.Session
 	obstacles, err := session.Obstacles(ctx)
 	if err != nil {
 		return nil, err
+	}
+	lost, err := had.obstacles(ctx, session)
+	if err != nil {
+		return nil, err
+	}
+	zone, doubt, err := a.zone(ctx, session, had[server.ZoneVariable])
+	if err != nil {
+		return nil, err
+	}
+	if obstacles = append(obstacles, lost...); doubt != "" {
+		obstacles = append(obstacles, doubt)
+	}
+	patterns, err := session.FitGrants(ctx, canonical(had["partial_revokes"].value) == "1")
+	if err != nil {
+		return nil, err
+	}
+	if len(patterns) > 0 {
+		obstacles = append(obstacles, "a shard takes no pattern for a grant's database, so grant each database once, by its name: "+server.Some(patterns))
 	}
 	if locked, err = session.UnfitAccounts(ctx); err != nil {
 		return nil, err
@@ -90,7 +123,12 @@ func (a Adoption) fit(ctx context.Context, session *server.Session) (locked []st
 	if len(obstacles) > 0 {
 		return nil, fmt.Errorf("the data can't be adopted as it is:\n  %s", strings.Join(obstacles, "\n  "))
 	}
-	return locked, session.BeginShard(ctx, locked, a.Password)
+	if err := session.BeginShard(ctx, locked, a.Password); err != nil {
+		return nil, err
+	}
+	fmt.Fprintln(progress, "the shard keeps", strings.Join(append(had.kept(), server.ZoneVariable+"="+zone), " "))
+	fmt.Fprintln(progress, "any setting that was only on the old server's command line must be given with --set")
+	return locked, process.Keep(ctx, zone, had.kept())
 }
 
 // plainData is a server's directory without its binlogs, relay logs and sockets.

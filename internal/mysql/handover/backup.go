@@ -18,6 +18,12 @@ func (m Mover) Backup(ctx context.Context, from home.Dir, to string) error {
 	if err := checkSound(from); err != nil {
 		return err
 	}
+	declared, err := shardSettings(from)
+	if err != nil {
+		return err
+	}
+	// The replica's own server runs on, and may need all the memory that is declared.
+	m.Settings = append(thoseThatMatter(declared), m.Settings...)
 	var during span
 	return m.make(ctx, to, move{
 		fill: func(data string) (err error) { during, err = clone(ctx, from, data); return err },
@@ -31,7 +37,7 @@ func (m Mover) Backup(ctx context.Context, from home.Dir, to string) error {
 			if found, _ := process.BranchesFound(ctx); err != nil || len(prepared) > 0 && len(prepared) < found {
 				return cmp.Or(err, errSeveralFormats)
 			}
-			return process.LeaveShard(ctx)
+			return m.leaveShard(ctx, process)
 		},
 	})
 }

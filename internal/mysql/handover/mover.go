@@ -5,13 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"cellmend/internal/disk"
 	"cellmend/internal/mysql/home"
 	"cellmend/internal/mysql/server"
+	"cellmend/internal/mysql/settings"
+	"cellmend/internal/sched"
 	"cellmend/internal/timing"
 )
 
@@ -31,6 +35,8 @@ type move struct {
 	// fill makes the directory. Change works on it through a server, which is then shut down cleanly.
 	fill   func(data string) error
 	change func(*server.Process) error
+	// env is added to that server's environment.
+	env []string
 }
 
 // errCrashed is a start that ended by a fatal signal, for which mysqld has the status crashStatus.
@@ -68,7 +74,8 @@ func (m Mover) try(ctx context.Context, path string, how move) error {
 	if err := how.fill(data); err != nil {
 		return err
 	}
-	if err := m.run(ctx, server.StartOptions{Data: data, Run: filepath.Join(stage, home.Run), Settings: m.Settings}, how.change); err != nil {
+	opts := server.StartOptions{Data: data, Run: filepath.Join(stage, home.Run), Settings: m.Settings, Env: how.env}
+	if err := m.run(ctx, opts, how.change); err != nil {
 		return err
 	}
 	// Each server that is made from the result must take a UUID of its own.
@@ -77,6 +84,29 @@ func (m Mover) try(ctx context.Context, path string, how move) error {
 		return err
 	}
 	return rename(data, path)
+}
+
+// shardSettings returns those that a replica's server is started with, beyond what its data keeps.
+func shardSettings(from home.Dir) ([]string, error) {
+	turns := sched.NewReal()
+	defer turns.Stop()
+	return settings.Stored(home.Note{Sched: turns, Disk: disk.NewOS(turns), Path: from.Path(home.Declaration)})
+}
+
+// leaveShard makes a shard's data fit for a plain server, on which it is to mean the same.
+func (m Mover) leaveShard(ctx context.Context, process *server.Process) error {
+	o := options{}
+	for _, setting := range thoseThatMatter(slices.Concat(process.Kept(), m.Settings)) {
+		o.set(setting, byShard)
+	}
+	left, err := process.Persist(ctx, slices.Sorted(maps.Keys(o)))
+	if err != nil {
+		return err
+	}
+	for _, name := range left {
+		fmt.Fprintf(m.Progress, "SET PERSIST can't store %s=%s, so give that to any server on the data, and to adopt\n", name, o[name].value)
+	}
+	return process.LeaveShard(ctx)
 }
 
 func rename(from, to string) error {

@@ -15,7 +15,6 @@ import (
 	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/replay"
 	"cellmend/internal/mysql/server"
-	"cellmend/internal/mysql/settings"
 	"cellmend/internal/mysql/stream"
 	"cellmend/internal/mysql/txlog"
 	"cellmend/internal/sched"
@@ -68,12 +67,12 @@ func (m Mover) Release(ctx context.Context, from home.Dir, owner, to string) err
 	if err != nil {
 		return fmt.Errorf("use another replica, since %w", err)
 	}
-	declared, err := settings.Open(note(home.Declaration), nil)
+	declared, err := shardSettings(from)
 	if err != nil {
 		return err
 	}
 	// The rest of the log must be applied as the shard would have applied it.
-	m.Settings = slices.Concat(declared.ForStart(), m.Settings)
+	m.Settings = slices.Concat(declared, m.Settings)
 	return m.make(ctx, to, move{
 		fill: func(data string) error { return server.CopyStopped(ctx, from.Path(home.CurrentData), data) },
 		change: func(process *server.Process) error {
@@ -84,7 +83,7 @@ func (m Mover) Release(ctx context.Context, from home.Dir, owner, to string) err
 			if err != nil || slices.ContainsFunc(prepared, func(xid binlog.XID) bool { return xid.FormatID() != prepared[0].FormatID() }) {
 				return cmp.Or(err, errSeveralFormats)
 			}
-			return process.LeaveShard(ctx)
+			return m.leaveShard(ctx, process)
 		},
 	})
 }

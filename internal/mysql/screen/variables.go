@@ -31,7 +31,7 @@ const (
 )
 
 // hostZone is the value of time_zone that means another zone on each host.
-const hostZone = "SYSTEM"
+const hostZone = server.HostZone
 
 // readIn reports whether some expressions in lower case may read a variable. Any may read one that allSettings lacks, and the zone.
 func readIn(expressions, variable string) bool {

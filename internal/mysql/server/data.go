@@ -73,8 +73,14 @@ func (s *Session) Clone(ctx context.Context, dir string) error {
 	_, err = conn.ExecContext(unending, "clone local data directory ?", dir)
 	if !spare() {
 		return errors.Join(ctx.Err(), <-killed)
+	} else if err != nil {
+		return err
 	}
-	return err
+	kept, err := s.askKept(ctx)
+	if err != nil {
+		return err
+	}
+	return storeKept(dir, kept)
 }
 
 // CopyStopped copies the data directory of a server that has been killed.

@@ -2,8 +2,11 @@ package server
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -19,7 +22,7 @@ func (s *Session) Obstacles(ctx context.Context) (obstacles []string, err error)
 		and table_schema not in ('mysql', 'sys', 'performance_schema') and `
 	for _, check := range [][2]string{
 		{"these tables are not InnoDB's, so convert them: ", tables + "engine <> 'InnoDB'"},
-		{"these tables have no primary key, so add one, or set sql_require_primary_key=0 here and in the fleet file: ",
+		{"these tables have no primary key, so add one, or give --set sql_require_primary_key=0: ",
 			tables + `@@sql_require_primary_key and (table_schema, table_name) not in (
 				select table_schema, table_name from information_schema.statistics where index_name = 'PRIMARY')`},
 		{"these files are outside the data directory, so move them into it: ",
@@ -61,10 +64,42 @@ func (s *Session) UnfitAccounts(ctx context.Context) ([]string, error) {
 	return slices.Compact(slices.Sorted(slices.Values(append(unsafe, limited...)))), err
 }
 
-// BeginShard gives the data a time zone and a redo log, locks some accounts, makes the administrator's if there is none,
+// WasInShard reports whether the data has an administrator as a shard makes one.
+func (s *Session) WasInShard(ctx context.Context) bool {
+	found, _ := s.column(ctx, "select 1 from mysql.user where user = ? and user_attributes ->> '$.Restrictions[0].Database' = 'mysql'", AdminUser)
+	return len(found) > 0
+}
+
+// Keep has every server that is started on the data, or on a copy of it, take a zone and some settings.
+func (p *Process) Keep(ctx context.Context, zone string, settings []string) error {
+	attributes, _ := json.Marshal(map[string]any{ZoneVariable: zone, "settings": settings}) // Any strings can be.
+	if _, err := p.db.ExecContext(ctx, "alter user "+guardAccount+" attribute ?", string(attributes)); err != nil {
+		return err
+	}
+	return storeKept(p.opts.Data, settings)
+}
+
+// Persist has a plain server on the data take this one's zone, its reading of grants, and its values of some variables.
+// It returns those of them that only an option can set.
+func (p *Process) Persist(ctx context.Context, names []string) (left []string, _ error) {
+	// The file may be that of the server from which the data was once adopted.
+	if err := errors.Join(storeKept(p.opts.Data, nil), os.RemoveAll(filepath.Join(p.opts.Data, PersistedFile))); err != nil {
+		return nil, err
+	}
+	for _, name := range append(names, ZoneVariable, "partial_revokes") {
+		if err := p.Exec(ctx, fmt.Sprintf("set persist_only %[1]s = @@global.%[1]s", name)); Refusal(err) != 0 {
+			left = append(left, name)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return left, nil
+}
+
+// BeginShard gives the data a redo log, locks some accounts, makes the administrator's if there is none,
 // and forgets the GTIDs, which no log has.
 func (s *Session) BeginShard(ctx context.Context, locked []string, hash password.SHA2) error {
-	statements := []string{"set global read_only = 0", giveZone, "alter instance enable innodb redo_log"}
+	statements := []string{"set global read_only = 0", "alter instance enable innodb redo_log"}
 	for _, account := range locked {
 		statements = append(statements, "alter user "+account+" account lock")
 	}

@@ -32,8 +32,11 @@ const (
 	clientFile = "guard.cnf"
 )
 
-// UUIDFile is the file of a data directory in which a server keeps its UUID.
-const UUIDFile = "auto.cnf"
+// The files of a data directory in which a server keeps its UUID, and what it was given by SET PERSIST.
+const (
+	UUIDFile      = "auto.cnf"
+	PersistedFile = "mysqld-auto.cnf"
+)
 
 // StartOptions describe one run of a server.
 type StartOptions struct {
@@ -41,6 +44,8 @@ type StartOptions struct {
 	Data, Run string
 	// Settings are the operator's, each name=value.
 	Settings []string
+	// Env is added to its environment.
+	Env []string
 	// Log takes the server's own, and may be nil.
 	Log *slog.Logger
 	// DiskStalled is as in child.Server.
@@ -73,9 +78,15 @@ func (p Program) Start(ctx context.Context, opts StartOptions, patience time.Dur
 			return nil, err
 		}
 		process.second = !first
+		var outdated bool
+		if err = process.awaitAnswer(ctx, patience, advanced); err == nil {
+			limited, cancel := context.WithTimeout(ctx, patience)
+			outdated, err = process.relearnKept(limited)
+			cancel()
+		}
 		// A server that was killed as it moved a table to another database calls the file missing, and only then moves it back.
 		// So a file counts as missing only if a second start says so too.
-		if err = process.awaitAnswer(ctx, patience, advanced); err == nil && (!first || !process.said.onlyMissesFiles()) {
+		if err == nil && !outdated && (!first || !process.said.onlyMissesFiles()) {
 			if err = process.loadForeignKeys(ctx, patience, advanced); err == nil {
 				return process, nil
 			}
@@ -115,8 +126,9 @@ func (p Program) launch(ctx context.Context, opts StartOptions) (*Process, error
 	}
 	process := &Process{Session: session, opts: opts, exited: make(chan struct{})}
 	process.said = words{log: opts.Log, news: make(chan struct{}, 1), diskFull: opts.DiskFull}
-	cmd := p.command(context.WithoutCancel(ctx), opts.Data, defaultSettings(), opts.Settings, guardedSettings(), own)
-	cmd.Stderr, cmd.ExtraFiles = &process.said, []*os.File{lock}
+	session.kept = keptIn(opts.Data)
+	cmd := p.command(context.WithoutCancel(ctx), opts.Data, defaultSettings(), Loose(session.kept), opts.Settings, guardedSettings(), own)
+	cmd.Stderr, cmd.ExtraFiles, cmd.Env = &process.said, []*os.File{lock}, append(cmd.Env, opts.Env...)
 	ended := func(why error) {
 		process.ended = process.said.explain(cmp.Or(why, errShutDown))
 		close(process.exited)

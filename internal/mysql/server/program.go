@@ -83,6 +83,21 @@ func (p Program) command(ctx context.Context, data string, settings ...[]string)
 	return cmd
 }
 
+// FileOptions returns what the option files give a plain server, each as on a command line, without its dashes.
+// The flags say which files, as mysqld takes them.
+func (p Program) FileOptions(ctx context.Context, flags ...string) ([]string, error) {
+	cmd := exec.CommandContext(ctx, p.Path, append(flags, "--print-defaults")...)
+	var complaints strings.Builder
+	cmd.Stderr = &complaints
+	said, err := cmd.Output()
+	// It only warns of a file that it passes over.
+	if err != nil || complaints.Len() > 0 {
+		return nil, errors.Join(fmt.Errorf("the server's option files can't be read: %s", strings.TrimSpace(complaints.String())), err)
+	}
+	_, options, _ := strings.Cut(string(said), "\n")
+	return strings.Split(strings.TrimSuffix(" "+options, " \n"), " --")[1:], nil
+}
+
 // Initialize makes a new data directory, whose only account is AdminUser.
 func (p Program) Initialize(ctx context.Context, data string, hash password.SHA2, settings []string) error {
 	if err := p.Supported(); err != nil {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -35,6 +36,8 @@ type Session struct {
 	config *mysql.Config
 	// run is the run directory. The socket is reached through it, since the whole path may be too long.
 	run *os.File
+	// kept are the settings of its data that it was started with, if this is its Process's.
+	kept []string
 	// lenient and renewing are the guard's own doings to the applier, which a probe must not take for faults.
 	lenient, renewing spell
 	// changed says that a variable has been set since the applier started.
@@ -238,7 +241,7 @@ func (s *Session) Show(ctx context.Context, name string) (string, error) {
 
 // Set gives a global variable a value as the command line would take it. The setting is name=value, or only a name for the default.
 func (s *Session) Set(ctx context.Context, setting string) error {
-	for _, usual := range defaultSettings() {
+	for _, usual := range slices.Concat(s.kept, defaultSettings()) {
 		if NameOf(usual) == setting {
 			setting = usual
 		}
@@ -247,7 +250,7 @@ func (s *Session) Set(ctx context.Context, setting string) error {
 	expression, args := "?", []any{value}
 	if number := regexp.MustCompile(`^(-?[\d.]+)([KMGT]?)$`).FindStringSubmatch(strings.ToUpper(value)); number != nil {
 		expression, args = number[1]+" * "+strconv.Itoa(1<<(10*strings.Index(" KMGT", number[2]))), nil
-	} else if name == zoneVariable && (!given || strings.EqualFold(value, "SYSTEM")) {
+	} else if name == ZoneVariable && (!given || strings.EqualFold(value, "SYSTEM")) {
 		expression, args = shardZone, nil
 	} else if !given {
 		expression, args = "default", nil

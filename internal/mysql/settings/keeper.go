@@ -22,6 +22,8 @@ type stored struct {
 	Declared []string `json:"declared"`
 	// Proven are the declared settings with which a server last started.
 	Proven []string `json:"proven"`
+	// Flags are the program's own settings at that start.
+	Flags []string `json:"flags,omitempty"`
 }
 
 // Keeper is safe for concurrent use, but only one run of a server may use it at a time.
@@ -59,6 +61,15 @@ func Open(file home.Note, flags []string) (*Keeper, error) {
 		return k, err
 	}
 	return k, nil
+}
+
+// Stored returns the settings with which the replica that has a Keeper's file would start its server.
+func Stored(file home.Note) ([]string, error) {
+	k, err := Open(file, nil)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(k.stored.Flags, k.ForStart()), nil
 }
 
 func (k *Keeper) locked(work func()) {
@@ -161,11 +172,12 @@ func (k *Keeper) StartFailed(why error) (again bool) {
 
 // Started notes that the run's settings are fit to start with.
 func (k *Keeper) Started() error {
-	var started, proven []string
-	if k.locked(func() { started, proven = k.run.started, k.stored.Proven }); slices.Equal(started, proven) {
+	var started []string
+	var was stored
+	if k.locked(func() { started, was = k.run.started, k.stored }); slices.Equal(started, was.Proven) && slices.Equal(k.flags, was.Flags) {
 		return nil
 	}
-	return k.save(func(s *stored) { s.Proven = started })
+	return k.save(func(s *stored) { s.Proven, s.Flags = started, k.flags })
 }
 
 // Watched returns the declared settings as the server should show them.
