@@ -86,6 +86,14 @@ func TestWhatAdministratorsDoToRolesAndDatabasesStopsNoTermChangeOrCopy(t *testi
 }
 
 func TestGuardsRoleIsNoClientsAndHarmToItIsUndoneOrReported(t *testing.T) {
+	testHarmToTheGuardsRole(t, steadied)
+}
+
+func TestGuardsRoleIsNoClientsAndHarmToItIsUndoneOrReportedFreeRunning(t *testing.T) {
+	testHarmToTheGuardsRole(t, freeRunning)
+}
+
+func testHarmToTheGuardsRole(t *testing.T, mode testMode) {
 	t.Parallel()
 	a, b, _ := newPair(t)
 	b.shows("")
@@ -122,10 +130,15 @@ func TestGuardsRoleIsNoClientsAndHarmToItIsUndoneOrReported(t *testing.T) {
 		t.Errorf("the alerts are %q, with %v", alerts, err)
 	}
 	for harm, cure := range map[string]string{"nosuperuser": "cellmend_guard superuser", renamedAndDemoted: "other superuser; alter role other rename to cellmend_guard"} {
-		a.disarm()
-		query(t, conn, "alter role cellmend_guard "+harm)
-		eventually(t, "it is reported", func() bool { return a.alerts("role cellmend_guard") })
-		query(t, conn, "alter role "+cure)
+		lockOut(mode, func() { query(t, conn, "alter role cellmend_guard "+harm) }, a)
+		var undone bool
+		eventually(t, "it is reported", func() bool {
+			undone = mode == freeRunning && a.guardIsSuperuser()
+			return undone || a.alerts("role cellmend_guard")
+		})
+		if !undone {
+			query(t, conn, "alter role "+cure)
+		}
 		eventually(t, "the report ends", func() bool { return !a.alerts("role cellmend_guard") })
 	}
 	if level := a.inside("show log_min_error_statement"); level != "panic" {
@@ -231,6 +244,14 @@ func TestSessionsLeaveARenamedRoleOnceTheGuardsIsBack(t *testing.T) {
 }
 
 func TestRoleIsRestoredWhateverTheServersSettingsAndDatabases(t *testing.T) {
+	testRoleIsRestoredWhateverTheSettings(t, steadied)
+}
+
+func TestRoleIsRestoredWhateverTheServersSettingsAndDatabasesFreeRunning(t *testing.T) {
+	testRoleIsRestoredWhateverTheSettings(t, freeRunning)
+}
+
+func testRoleIsRestoredWhateverTheSettings(t *testing.T, mode testMode) {
 	t.Parallel()
 	for name, test := range map[string]struct{ running, pending, statement string }{
 		"a lower wal_level awaits a restart": {pending: "wal_level=minimal"},
@@ -250,16 +271,11 @@ func TestRoleIsRestoredWhateverTheServersSettingsAndDatabases(t *testing.T) {
 			stop = replicate(a, b)
 			b.shows("")
 			query(t, a.connect(), test.statement)
-			a.disarm()
-			b.disarm()
-			query(t, a.connect(), "alter role cellmend_guard "+renamedAndDemoted+"; insert into t values ('kept')")
-			b.shows("kept")
+			lockOutPair(mode, renamedAndDemoted, a, b)
 			stop()
 			must(t, a.do(a.engine.Yield))
 			configure(test.pending)
-			if err := b.do(func() error { return b.engine.Lead(2) }); server.LockedOut(err) == nil {
-				t.Fatalf("the promotion ended with %v", err)
-			}
+			b.leadLockedOut(mode, 2)
 			// The other replica replays that WAL, and needs nothing more.
 			for a.state().End.Index < b.state().End.Index {
 				must(t, a.pull(b))
@@ -378,23 +394,26 @@ func TestStandbyThatStopsReplayingSaysThatItIsBacklogged(t *testing.T) {
 
 // A term change may need the copy before any promotion can put the role right.
 func TestAStandbyWhoseGuardIsLockedOutGivesACopy(t *testing.T) {
+	testLockedOutStandbyGivesACopy(t, steadied)
+}
+
+func TestAStandbyWhoseGuardIsLockedOutGivesACopyFreeRunning(t *testing.T) {
+	testLockedOutStandbyGivesACopy(t, freeRunning)
+}
+
+func testLockedOutStandbyGivesACopy(t *testing.T, mode testMode) {
 	t.Parallel()
 	for _, harm := range []string{"nosuperuser", renamedAndDemoted} {
 		t.Run(harm, func(t *testing.T) {
 			t.Parallel()
 			a, b, stop := newPair(t)
 			b.shows("")
-			a.disarm()
-			b.disarm()
-			query(t, a.connect(), "alter role cellmend_guard "+harm+"; insert into t values ('kept')")
-			b.shows("kept")
+			lockOutPair(mode, harm, a, b)
 			stop()
 			a.stop()
 			c := b.newNode()
 			c.copyFrom(b)
-			if err := b.do(func() error { return b.engine.Lead(2) }); server.LockedOut(err) == nil {
-				t.Fatalf("the first promotion ended with %v", err)
-			}
+			b.leadLockedOut(mode, 2)
 			b.lead(3)
 			replicate(b, c)
 			query(t, b.connect(), "insert into t values ('since')")
