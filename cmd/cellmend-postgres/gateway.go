@@ -49,7 +49,10 @@ List the gateway under "gateways" in cellmend.yaml, and run cellmend init to iss
   psql "host=10.0.1.9 dbname=s0007.shop user=app"
   PGOPTIONS='-c cellmend.shard=s0007' psql "host=10.0.1.9 dbname=shop user=app"`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context()) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			cpu.GoFirst() // it carries the sessions of hundreds of backends, and would have the weight of one
+			return f.run(cmd.Context())
+		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.config, "config", "", "the fleet's cellmend.yaml (default $CELLMEND_CONFIG)")
@@ -68,7 +71,6 @@ List the gateway under "gateways" in cellmend.yaml, and run cellmend init to iss
 }
 
 func (f gatewayFlags) run(ctx context.Context) error {
-	cpu.GoFirst() // it carries the sessions of hundreds of backends, and would have the weight of one
 	f.Log = slog.Default().With("gateway", f.name)
 	routing, err := f.load()
 	if err != nil {

@@ -72,6 +72,8 @@ type Options struct {
 	// Monitor, if set, serves the health check and the metrics over HTTP.
 	Monitor net.Listener
 	Log     *slog.Logger
+	// Stepper is nil, unless a test is to hold and step SurveyLoop.
+	Stepper *sched.Stepper
 }
 
 type gateway struct {

@@ -5,7 +5,12 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"cellmend/internal/sched"
 )
+
+// SurveyLoop names the reading of idle sessions' state, for a sched.Stepper. Each round reads one session.
+const SurveyLoop sched.Loop = "survey of idle sessions"
 
 const (
 	// Reading a session's state costs its server as much as ten writes, so the budget is the gateway's, and does not grow with the fleet.
@@ -33,4 +38,6 @@ func (b surveyBudget) allow(now time.Time, idleFor time.Duration) bool {
 }
 
 // MaySurvey implements mover.
-func (s *session) MaySurvey(idleFor time.Duration) bool { return s.surveys.allow(time.Now(), idleFor) }
+func (s *session) MaySurvey(idleFor time.Duration) bool {
+	return !s.Stepper.Skips(SurveyLoop) && s.surveys.allow(time.Now(), idleFor)
+}
