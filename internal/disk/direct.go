@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -19,67 +18,52 @@ const (
 	directBytes = 192 << 10
 )
 
-// watcher is a scheduler that can wait for a descriptor with no thread, as sched.Real can.
-type watcher interface {
-	Watch(fd int, ready func()) (stop func(), err error)
-}
+// A direct append that ends with either of these has shown nothing wrong with the disk. A plain one
+// finishes it, or finds out why it was cut short. After errNotDirect, every later one would end the same way.
+var (
+	errCutShort  = errors.New("the direct write was cut short")
+	errNotDirect = errors.New("the file takes no direct writes")
+)
 
-// directLog appends past the page cache, with one system call and no thread that waits.
+// direct appends to a file past the page cache, with one system call and no thread that waits. Every engine's log goes through it.
 //
 // Each append writes whole blocks with O_DIRECT and O_DSYNC: what the last block already held,
 // then the new bytes, then zeros. That is what the kernel writes back after a plain append, so a
 // power loss can leave nothing that it could not before.
-//
-// The first append is plain. So is any that is long, or that the kernel or the file system does not take.
-type directLog struct {
-	*osFile
-	watcher watcher
-	// path is nil until the first append has ended, and stays so where direct writes are not to be had.
-	path  *directPath
-	tried bool
-	// end is where the last append ended, or -1 if the ring's buffer does not hold what its block has up to there.
-	end int64
+type direct struct {
+	fd   int
+	name string
+	ring *raw.Ring
+	// The ring's buffer holds the file from base, which begins a block, up to end, and then zeros. End is -1 while it holds nothing.
+	base, end int64
+	// kept is how much the buffer goes on holding before the last block, for those who read the log.
+	kept int64
 	// uncached says that the last append was direct.
-	uncached, closed bool
-	// pending is the append that the ring is writing.
-	pending appending
+	uncached bool
+	// length and span are those of the append under way, without and with the rest of its blocks.
+	length, span int
 }
 
-type appending struct {
-	p       []byte
-	offset  int64
-	reserve int
-	done    func(error)
-}
-
-// span is the length of the blocks that an append touches.
-func (a appending) span() int {
-	return (int(a.offset%block) + len(a.p) + a.reserve + block - 1) / block * block
-}
-
-// directPath is what direct writes need.
-type directPath struct {
-	fd      int
-	ring    *raw.Ring
-	unwatch func()
-}
-
-func (o osFS) OpenLog(path string) (Log, error) {
-	file, err := o.open(path, 0)
+// openDirect returns nil if anything that direct writes need is missing. It waits for no device.
+func openDirect(fd int, name string, kept int64) *direct {
+	own, err := unix.Open(fmt.Sprint("/proc/self/fd/", fd), unix.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return nil
 	}
-	file.learnMedium()
-	o.s.Outside(func() {
-		// A direct write can outlive its process, and would overwrite what the next one has written. It
-		// keeps its descriptor's lock until it ends. Where there are no locks, there are no direct writes either.
-		_ = file.control(func(fd int) error { return errors.Join(lock(fd, unix.LOCK_EX), lock(fd, unix.LOCK_UN)) })
-	})
-	if w, ok := o.s.(watcher); ok && file.tmpfs == nil {
-		return &directLog{osFile: file, watcher: w, end: -1}, nil
+	d := &direct{fd: own, name: name, end: -1, kept: kept}
+	if err = lock(own, unix.LOCK_EX|unix.LOCK_NB); err == nil {
+		d.ring, err = raw.NewRing(int(2*kept + directBytes))
 	}
-	return PlainLog(o.s, file), nil
+	if err != nil {
+		d.close()
+		return nil
+	}
+	return d
 }
+
+// awaitDirect returns once no direct write to a file is under way. Such a write can outlive its process, and would overwrite what the next
+// one has written. It keeps its descriptor's lock until it ends. Where there are no locks, there are no direct writes either.
+func awaitDirect(fd int) { _ = errors.Join(lock(fd, unix.LOCK_EX), lock(fd, unix.LOCK_UN)) }
 
 func lock(fd, how int) error {
 	for {
@@ -89,141 +73,75 @@ func lock(fd, how int) error {
 	}
 }
 
-func (l *directLog) Append(p []byte, offset int64, reserve int, done func(error)) {
-	a := appending{p, offset, reserve, done}
-	if offset == l.end && a.span() <= directBytes {
-		copy(l.path.ring.Buffer[offset%block:], p)
-		if l.path.ring.Write(l.path.fd, a.span(), offset-offset%block) == nil {
-			l.pending = a
-			return
-		}
-	}
-	l.appendPlainly(a)
-}
-
-// collect ends the pending append, if the kernel has.
-func (l *directLog) collect() {
-	ring, a := l.path.ring, l.pending
-	if !ring.Ended() {
-		return
-	}
-	l.pending = appending{}
-	switch written, err := ring.Result(); {
-	case written == a.span():
-		// The last block moves to the front of the buffer, and the rest is zeros again.
-		used := int(a.offset%block) + len(a.p)
-		kept := copy(ring.Buffer, ring.Buffer[used-used%block:used])
-		clear(ring.Buffer[kept:used])
-		l.end, l.uncached = a.offset+int64(len(a.p)), true
-		a.done(nil)
-	case errors.Is(err, unix.EINVAL), errors.Is(err, unix.EOPNOTSUPP):
-		l.dropPath().close()
-		l.appendPlainly(a)
-	case err == nil, isAny(err, unix.EAGAIN, unix.EINTR, unix.ECANCELED, unix.ENOMEM, unix.EFBIG, unix.EPERM):
-		l.appendPlainly(a) // It finishes the write, or finds out why it was cut short.
-	default:
-		l.end = -1
-		a.done(fileSyncError(&fs.PathError{Op: "write", Path: l.file.Name(), Err: err})) // the write was a sync too
+// resume lets an append at end be direct. Last is what the file's last block holds up to there.
+func (d *direct) resume(last []byte, end int64) {
+	// This turns the buffer back into zeros, and gives back what memory it took.
+	if d.forget(); unix.Madvise(d.ring.Buffer, unix.MADV_DONTNEED) == nil {
+		d.base, d.end = end-int64(copy(d.ring.Buffer, last)), end
 	}
 }
 
-func (l *directLog) appendPlainly(a appending) {
-	if kept := a.offset % block; a.offset == l.end && l.uncached {
-		// Writing the block from its start depends on nothing that the page cache may have kept of it.
-		a.p, a.offset = slices.Concat(l.path.ring.Buffer[:kept], a.p), a.offset-kept
-	}
-	l.end, l.uncached = -1, false
-	l.fs.s.Go(func() {
-		err := writeAndSync(l.osFile, a.p, a.offset, a.reserve)
-		if err == nil {
-			l.prepare(a.offset + int64(len(a.p)))
-		}
-		a.done(err)
-	})
+// forget comes before any other change to the file.
+func (d *direct) forget() { d.end, d.uncached = -1, false }
+
+// span is the length of the blocks that an append touches.
+func span(offset int64, length int) int {
+	return (int(offset%block) + length + block - 1) / block * block
 }
 
-// prepare lets the next append be direct, if it can.
-func (l *directLog) prepare(end int64) {
-	if !l.tried && !l.closed {
-		l.tried = true
-		l.path = l.openPath()
+// begin starts an append, with reserve zeros after it, or reports false and starts nothing.
+func (d *direct) begin(p []byte, offset int64, reserve int) bool {
+	if d.length, d.span = len(p), span(offset, len(p)+reserve); offset != d.end || d.span > directBytes {
+		return false
 	}
-	if l.path == nil {
-		return
-	}
-	last := make([]byte, end%block)
-	if _, err := l.ReadAt(last, end-end%block); err == nil && l.path != nil {
-		// This turns the buffer back into zeros, and gives back what memory it took.
-		if unix.Madvise(l.path.ring.Buffer, unix.MADV_DONTNEED) == nil {
-			copy(l.path.ring.Buffer, last)
-			l.end = end
-		}
-	}
+	copy(d.ring.Buffer[offset-d.base:], p)
+	first := offset - offset%block
+	return d.ring.Write(d.fd, d.ring.Buffer[first-d.base:][:d.span], first) == nil
 }
 
-// openPath returns nil if anything is missing. It waits for no device, and does not yield.
-func (l *directLog) openPath() *directPath {
-	path := &directPath{fd: -1}
-	err := l.control(func(fd int) (err error) {
-		path.fd, err = unix.Open(fmt.Sprint("/proc/self/fd/", fd), unix.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC|unix.O_CLOEXEC, 0)
-		return err
-	})
-	if err == nil {
-		err = lock(path.fd, unix.LOCK_EX|unix.LOCK_NB)
-	}
-	if err == nil {
-		path.ring, err = raw.NewRing(directBytes)
-	}
-	if err == nil {
-		path.unwatch, err = l.watcher.Watch(path.ring.Descriptor(), l.collect)
-	}
-	if err != nil {
-		path.close()
+// finish takes the outcome of an append that the ring has ended. With no error, it is durable.
+func (d *direct) finish() error {
+	switch written, err := d.ring.Result(); {
+	case written == d.span:
+		d.end, d.uncached = d.end+int64(d.length), true
+		d.slide()
 		return nil
-	}
-	return path
-}
-
-// dropPath ends direct writes, and returns the path for the caller to close.
-func (l *directLog) dropPath() *directPath {
-	path := l.path
-	path.unwatch()
-	l.path, l.end = nil, -1
-	return path
-}
-
-func (p *directPath) close() {
-	if p.ring != nil {
-		p.ring.Close()
-	}
-	if p.fd >= 0 {
-		_ = unix.Close(p.fd) // Nothing is buffered in it.
+	case isAny(err, unix.EINVAL, unix.EOPNOTSUPP):
+		return errNotDirect
+	case err == nil, isAny(err, unix.EAGAIN, unix.EINTR, unix.ECANCELED, unix.EFAULT, unix.ENOMEM, unix.EFBIG, unix.EPERM):
+		return errCutShort // The kernel also cancels the write of a thread that ends.
+	default:
+		d.forget()
+		return fileSyncError(&fs.PathError{Op: "write", Path: d.name, Err: err}) // the write was a sync too
 	}
 }
 
-func (l *directLog) WriteAt(p []byte, offset int64) (int, error) {
-	l.end = -1
-	return l.osFile.WriteAt(p, offset)
+// slide makes room for the next append. What is kept moves to the front of the buffer, and the rest is zeros again.
+func (d *direct) slide() {
+	last := d.end - d.end%block
+	if last-d.base <= 2*d.kept {
+		return
+	}
+	held := d.ring.Buffer[:d.end-d.base]
+	clear(held[copy(held, held[last-d.kept-d.base:]):])
+	d.base = last - d.kept
 }
 
-func (l *directLog) Truncate(size int64) error {
-	l.end = -1
-	return l.osFile.Truncate(size)
+// plainly returns what a plain append is to write, and where. After a direct one it writes the last
+// block from its start, and so depends on nothing that the page cache may have kept of that.
+func (d *direct) plainly(p []byte, offset int64) ([]byte, int64) {
+	defer d.forget()
+	if offset != d.end || !d.uncached {
+		return p, offset
+	}
+	first := offset - offset%block
+	return slices.Concat(d.ring.Buffer[first-d.base:offset-d.base], p), first
 }
 
-func (l *directLog) Close() error {
-	if l.closed = true; l.path == nil {
-		return l.osFile.Close()
+// close needs any append to have ended.
+func (d *direct) close() {
+	if d.ring != nil {
+		d.ring.Close()
 	}
-	path, done := l.dropPath(), l.pending.done
-	if done != nil {
-		l.fs.s.Go(func() { done(os.ErrClosed) })
-	}
-	return l.fs.do(func() error {
-		if done != nil {
-			path.ring.Await()
-		}
-		path.close()
-		return l.file.Close()
-	})
+	_ = unix.Close(d.fd) // Nothing is buffered in it.
 }

@@ -41,7 +41,7 @@ func withDirectLog(t *testing.T, test func(*logRig, *directLog)) {
 	withLog(t, t.TempDir(), itself, func(r *logRig) {
 		r.check(r.append(100, block))
 		direct, ok := r.log.(*directLog)
-		if !ok || direct.path == nil {
+		if !ok || direct.direct == nil {
 			t.Skip("this kernel or file system has no direct writes")
 		}
 		test(r, direct)
@@ -128,12 +128,12 @@ func TestALogHoldsWhatWasAppendedWhateverTheWayToTheDisk(t *testing.T) {
 
 func TestShortAppendsAreDirectAndSynchronous(t *testing.T) {
 	withDirectLog(t, func(r *logRig, l *directLog) {
-		flags, err := unix.FcntlInt(uintptr(l.path.fd), unix.F_GETFL, 0)
+		flags, err := unix.FcntlInt(uintptr(l.direct.fd), unix.F_GETFL, 0)
 		if want := unix.O_DIRECT | unix.O_DSYNC; err != nil || flags&want != want {
 			t.Errorf("the flags are %#o, with %v", flags, err)
 		}
 		for range 50 {
-			if r.check(r.append(150, 0)); !l.uncached {
+			if r.check(r.append(150, 0)); !l.direct.uncached {
 				t.Fatal("an append was plain")
 			}
 		}
@@ -145,9 +145,9 @@ func TestAnAppendThatTheKernelRefusesIsMadePlainly(t *testing.T) {
 	withDirectLog(t, func(r *logRig, l *directLog) {
 		// A write to an eventfd of other than 8 bytes is invalid, as is one that a device can't align.
 		refusing, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
-		r.check(errors.Join(err, unix.Dup3(refusing, l.path.fd, unix.O_CLOEXEC), unix.Close(refusing)))
+		r.check(errors.Join(err, unix.Dup3(refusing, l.direct.fd, unix.O_CLOEXEC), unix.Close(refusing)))
 		r.check(errors.Join(r.append(150, 0), r.append(150, 0)))
-		if r.compare(); l.path != nil {
+		if r.compare(); l.direct != nil {
 			t.Error("it goes on trying direct writes")
 		}
 	})
@@ -156,7 +156,7 @@ func TestAnAppendThatTheKernelRefusesIsMadePlainly(t *testing.T) {
 func TestAFailedAppendIsReported(t *testing.T) {
 	withDirectLog(t, func(r *logRig, l *directLog) {
 		full, err := unix.Open("/dev/full", unix.O_WRONLY|unix.O_CLOEXEC, 0)
-		r.check(errors.Join(err, unix.Dup3(full, l.path.fd, unix.O_CLOEXEC), unix.Close(full)))
+		r.check(errors.Join(err, unix.Dup3(full, l.direct.fd, unix.O_CLOEXEC), unix.Close(full)))
 		if err := r.append(150, 0); !errors.Is(err, unix.ENOSPC) {
 			t.Errorf("it gave %v", err)
 		}
@@ -180,7 +180,7 @@ func TestALimitOnAFilesSizeIsNoDamage(t *testing.T) {
 func TestTheNextProcessWaitsForADirectWriteToEnd(t *testing.T) {
 	withDirectLog(t, func(r *logRig, l *directLog) {
 		// A write that outlives its process holds the descriptor, as this copy does.
-		held, err := unix.Dup(l.path.fd)
+		held, err := unix.Dup(l.direct.fd)
 		r.check(err)
 		wait := r.start(150, 0)
 		r.turns.Go(func() { _ = l.Close() })

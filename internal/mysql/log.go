@@ -43,14 +43,7 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 	if log == nil {
 		return engine.ErrNeedsCopy
 	}
-	return e.outside(func() error { return appendSynced(log, chunk.GetData()) })
-}
-
-func appendSynced(log *txlog.Log, frames []byte) error {
-	if err := log.Append(frames); err != nil {
-		return err
-	}
-	return log.Sync()
+	return e.outside(func() error { return log.AppendSynced(chunk.GetData()) })
 }
 
 // Commit implements engine.Engine.

@@ -31,14 +31,37 @@ func (r *Real) Watch(fd int, ready func()) (stop func(), err error) {
 	}, nil
 }
 
-// WhenReadable calls ready at once, and then each time that a descriptor becomes readable, until it is done. No thread waits meanwhile.
-func WhenReadable(fd int, ready func() (done bool)) error {
+// Readable waits again and again for a condition that can come to hold only as a descriptor becomes readable.
+// A wait takes no thread, and makes no system call of its own.
+type Readable struct {
+	file *os.File
+	conn syscall.RawConn
+	test func(uintptr) bool
+}
+
+// NewReadable returns a Readable, which the caller must close.
+func NewReadable(fd int, holds func() bool) (*Readable, error) {
 	file, conn, err := polled(fd)
+	if err != nil {
+		return nil, err
+	}
+	return &Readable{file, conn, func(uintptr) bool { return holds() }}, nil
+}
+
+// Await tests the condition at once, and then each time that the descriptor becomes readable, until it holds.
+func (r *Readable) Await() error { return r.conn.Read(r.test) }
+
+// Close leaves the descriptor open.
+func (r *Readable) Close() { _ = r.file.Close() } // It holds no data.
+
+// WhenReadable is one wait of a Readable.
+func WhenReadable(fd int, ready func() (done bool)) error {
+	r, err := NewReadable(fd, ready)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	return conn.Read(func(uintptr) bool { return ready() })
+	defer r.Close()
+	return r.Await()
 }
 
 // polled gives the runtime's poller a duplicate of a descriptor, until that is closed.

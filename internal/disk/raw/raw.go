@@ -34,3 +34,13 @@ func Stat(path string, stat *unix.Statx_t) error {
 	_, _, errno := unix.RawSyscall6(unix.SYS_STATX, uintptr(here), uintptr(unsafe.Pointer(name)), 0, unix.STATX_BASIC_STATS, uintptr(unsafe.Pointer(stat)), 0)
 	return failure(errno)
 }
+
+// Linked reports whether an open file still has a name, as far as this machine knows. It asks for no times, since
+// the kernel would then record a new one at the next write.
+func Linked(fd int) bool {
+	var stat unix.Statx_t
+	var noName byte
+	_, _, errno := unix.RawSyscall6(unix.SYS_STATX, uintptr(fd), uintptr(unsafe.Pointer(&noName)), unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC,
+		unix.STATX_NLINK, uintptr(unsafe.Pointer(&stat)), 0)
+	return errno == 0 && stat.Nlink > 0
+}

@@ -17,6 +17,9 @@ import (
 type Ring struct {
 	// Buffer is aligned to a page, and starts as zeros. It takes memory only where it has been changed.
 	Buffer []byte
+	// ByWorker leaves the whole of each write to one of the kernel's workers. That costs a wake-up. Without it, a file
+	// system that waits for its journal to note the file's new time holds up the caller, and so the process.
+	ByWorker bool
 
 	fd              int
 	queues, entries []byte
@@ -44,7 +47,8 @@ type (
 	}
 	request struct {
 		operation       uint8
-		_               [3]uint8
+		flags           uint8
+		_               [2]uint8
 		fd              int32
 		offset, address uint64
 		length          uint32
@@ -59,6 +63,7 @@ type (
 
 const (
 	operationWrite = 23
+	byWorker       = 1 << 4
 	getEvents      = 1
 	entriesOffset  = 0x10000000
 	// nativeWorkers came with Linux 5.12. From then on a process's workers end with it.
@@ -101,11 +106,15 @@ func (r *Ring) counter(offset uint32) *atomic.Uint32 {
 	return (*atomic.Uint32)(unsafe.Pointer(&r.queues[offset]))
 }
 
-// Write begins to write the start of the buffer to a file. If it fails, nothing has begun.
+// Write begins to write a part of the buffer to a file. If it fails, nothing has begun.
 // Otherwise the buffer must not change, nor the ring be closed, until there is a result.
-func (r *Ring) Write(fd, length int, offset int64) error {
-	*(*request)(unsafe.Pointer(&r.entries[0])) = request{
-		operation: operationWrite, fd: int32(fd), offset: uint64(offset), address: uint64(uintptr(unsafe.Pointer(&r.Buffer[0]))), length: uint32(length),
+func (r *Ring) Write(fd int, part []byte, offset int64) error {
+	entry := (*request)(unsafe.Pointer(&r.entries[0]))
+	*entry = request{
+		operation: operationWrite, fd: int32(fd), offset: uint64(offset), address: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(part)))), length: uint32(len(part)),
+	}
+	if r.ByWorker {
+		entry.flags = byWorker
 	}
 	tail := r.counter(r.layout.requests.tail)
 	before := tail.Load()

@@ -48,6 +48,8 @@ type Log struct {
 	// syncing is held to sync, since the kernel tells only one caller of a failure. It guards that failure, which is final.
 	syncing sync.Mutex
 	failure error
+	// appends takes every write of entries, and has the latest ones, which the page cache may not.
+	appends disk.Appender
 
 	// mu guards the rest and the segments' fields, and is never held across I/O.
 	mu       sync.Mutex
@@ -108,6 +110,9 @@ func Open(dir string, opts Options) (*Log, error) {
 	if len(l.segments) == 0 {
 		return nil, fmt.Errorf("%w: %s has no segment", ErrDamaged, dir)
 	}
+	if err := disk.AwaitAppends(l.path(l.last().after)); err != nil {
+		return nil, err
+	}
 	last, history, err := l.scan(l.last().after)
 	if err != nil {
 		return nil, err
@@ -147,7 +152,18 @@ func (l *Log) tail() (segment, State, error) {
 }
 
 // Append adds whole frames that continue the log. They can be read at once, and are on disk after the next Sync.
-func (l *Log) Append(frames []byte) error {
+func (l *Log) Append(frames []byte) error { return l.append(frames, false) }
+
+// AppendSynced is Append and then Sync, which a few entries get with no thread that waits.
+func (l *Log) AppendSynced(frames []byte) error {
+	if err := l.append(frames, true); err != nil {
+		return err
+	}
+	return l.Sync()
+}
+
+// append syncs the frames too if it is asked to, and can do that directly.
+func (l *Log) append(frames []byte, directly bool) error {
 	l.shape.RLock()
 	defer l.shape.RUnlock()
 	l.writing.Lock()
@@ -171,18 +187,51 @@ func (l *Log) Append(frames []byte) error {
 		rest, end = rest[e.frameBytes():], end+int64(e.frameBytes())
 		s.offsets = append(s.offsets, end)
 	}
-	if _, err := s.file.WriteAt(frames, s.bytes); err != nil {
-		l.reserved = 0
-		return errors.Join(err, s.file.Truncate(s.bytes))
+	var synced bool
+	if directly && len(frames) > 0 && end <= l.reserved {
+		synced, err = l.appendDirectly(s, frames)
 	}
-	if end > l.reserved && len(frames) < reserveBytes {
-		n, _ := s.file.WriteAt(make([]byte, reserveBytes), end) // Without them a sync is only slower.
-		l.reserved = end + int64(n)
+	if !synced {
+		err = l.appendPlainly(s, frames)
+	}
+	if err != nil {
+		l.reserved = 0
+		l.appends.Release()
+		return errors.Join(err, s.file.Truncate(s.bytes))
 	}
 	l.locked(func() {
 		l.last().bytes, l.last().offsets = end, s.offsets
-		l.state.setHistory(state.History)
+		if l.state.setHistory(state.History); synced {
+			l.state.Durable = state.End.Index
+		}
 	})
+	return nil
+}
+
+// appendDirectly reports false if the frames are still to be written. The caller holds shape and writing.
+func (l *Log) appendDirectly(s segment, frames []byte) (done bool, err error) {
+	l.syncing.Lock()
+	defer l.syncing.Unlock()
+	if state := l.State(); l.failure != nil || state.Durable != state.End.Index {
+		return false, nil
+	}
+	l.locked(func() { l.state.SyncingSince = time.Now() })
+	defer l.locked(func() { l.state.SyncingSince = time.Time{} })
+	if done, err = l.appends.TryAppend(s.onDisk(), frames, s.bytes); err != nil {
+		l.failure = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return done, l.failure
+}
+
+// appendPlainly makes no sync. The caller holds shape and writing.
+func (l *Log) appendPlainly(s segment, frames []byte) error {
+	if err := l.appends.Write(s.onDisk(), frames, s.bytes); err != nil {
+		return err
+	}
+	if end := s.bytes + int64(len(frames)); end > l.reserved && len(frames) < reserveBytes {
+		n, _ := s.file.WriteAt(make([]byte, reserveBytes), end) // Without them a sync is only slower.
+		l.reserved = end + int64(n)
+	}
 	return nil
 }
 
@@ -276,7 +325,7 @@ func (l *Log) Read(after, upTo uint64, maxBytes int) (frames []byte, last Entry,
 	ends = ends[:min(uint64(len(ends)), upTo-after)]
 	fitting, _ := slices.BinarySearch(ends, from+int64(maxBytes)+1)
 	frames = make([]byte, ends[max(fitting, 1)-1]-from)
-	if _, err := s.file.ReadAt(frames, from); err != nil && !errors.Is(err, io.EOF) { // A short file fails a checksum.
+	if _, err := s.file.ReadAt(l.appends.Recall(s.after, frames, from), from); err != nil && !errors.Is(err, io.EOF) { // A short file fails a checksum.
 		return nil, last, err
 	}
 	for rest := frames; len(rest) > 0; rest = rest[last.frameBytes():] {
@@ -318,6 +367,7 @@ func (l *Log) Cut(index uint64) error {
 	}
 	s.offsets = s.offsets[:index-s.after+1]
 	s.bytes, l.reserved = s.offsets[index-s.after], 0
+	l.appends.Release()
 	if err := l.shorten(s, l.segments[place+1:]); err != nil {
 		l.closeFiles()
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -416,6 +466,7 @@ func (l *Log) Close() {
 }
 
 func (l *Log) closeFiles() {
+	l.appends.Release()
 	for _, s := range l.segments {
 		s.unload()
 	}

@@ -82,6 +82,8 @@ func (l *Log) scan(after uint64) (*segment, History, error) {
 	return s, history, err
 }
 
+func (s *segment) onDisk() disk.Segment { return disk.Segment{File: s.file, Number: s.after} }
+
 func (s *segment) unload() {
 	if s.file != nil {
 		_ = s.file.Close() // Whatever counts has been synced.

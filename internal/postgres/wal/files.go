@@ -10,6 +10,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+
+	"cellmend/internal/disk"
 )
 
 // walkWindow is how much Walk reads at a time.
@@ -20,6 +22,8 @@ type Files struct {
 	Dir      string
 	Size     SegmentSize
 	Timeline uint32
+	// appends is nil unless these are a Log's files. It has their latest bytes, which the page cache may not.
+	appends *disk.Appender
 }
 
 // Name returns the name of the file that holds at.
@@ -57,17 +61,25 @@ func (f Files) HasPage(at LSN) (bool, error) {
 func (f Files) readInto(segment *held, data []byte, from LSN) (int, error) {
 	for at, to := from, from+LSN(len(data)); at < to; {
 		stop := min(to, f.Size.Floor(at)+LSN(f.Size))
-		err := segment.use(f, at, os.O_RDONLY, func(file *os.File) error {
-			n, err := file.ReadAt(data[at-from:stop-from], int64(at-f.Size.Floor(at)))
-			at += LSN(n)
-			return err
-		})
+		start, left := f.Size.Floor(at), data[at-from:stop-from]
+		if f.appends != nil {
+			left = f.appends.Recall(uint64(start), left, int64(at-start))
+		}
+		var n int
+		var err error
+		if len(left) > 0 {
+			err = segment.use(f, at, os.O_RDONLY, func(file *os.File) (err error) {
+				n, err = file.ReadAt(left, int64(at-start))
+				return err
+			})
+		}
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
-			return int(at - from), nil
+			return int(at-from) + n, nil
 		}
 		if err != nil {
 			return 0, err
 		}
+		at = stop
 	}
 	return len(data), nil
 }

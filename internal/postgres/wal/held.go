@@ -4,7 +4,7 @@ import (
 	"os"
 	"sync"
 
-	"golang.org/x/sys/unix"
+	"cellmend/internal/disk/raw"
 )
 
 // held keeps open the segment that was last used, since opening one costs a commit more than writing to it.
@@ -18,7 +18,7 @@ type held struct {
 func (h *held) use(f Files, at LSN, mode int, do func(*os.File) error) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if start := f.Size.Floor(at); h.file == nil || h.start != start || !linked(h.file) {
+	if start := f.Size.Floor(at); h.file == nil || h.start != start || !raw.Linked(int(h.file.Fd())) {
 		file, err := os.OpenFile(f.Path(at), mode, 0)
 		if err != nil {
 			return err
@@ -27,13 +27,6 @@ func (h *held) use(f Files, at LSN, mode int, do func(*os.File) error) error {
 		h.start = start
 	}
 	return do(h.file)
-}
-
-// linked reports whether a file still has a name. It asks for no times, since
-// the kernel would then record a new one at the next write.
-func linked(file *os.File) bool {
-	var status unix.Statx_t
-	return unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_NLINK, &status) == nil && status.Nlink > 0
 }
 
 // release closes the segment. A later use opens it again.

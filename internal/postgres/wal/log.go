@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cellmend/internal/disk"
 	"cellmend/internal/sched"
 )
 
@@ -106,7 +107,7 @@ func CreateFrom(dir string, written Files, checkpoint LSN) (*Log, error) {
 }
 
 func newLog(dir string, size SegmentSize, start, end LSN) *Log {
-	l := &Log{Files: Files{Dir: dir, Size: size}, tended: end}
+	l := &Log{Files: Files{Dir: dir, Size: size, appends: new(disk.Appender)}, tended: end}
 	l.start.Store(uint64(start))
 	l.end.Store(uint64(end))
 	l.synced.Store(uint64(end))
@@ -123,6 +124,11 @@ func Open(dir string, size SegmentSize, sealed LSN) (*Log, error) {
 	}
 	if !slices.Contains(segments, size.Floor(sealed-1)) {
 		return nil, fmt.Errorf("%w: %s is missing", ErrInvalid, files.Path(sealed-1))
+	}
+	for _, segment := range segments[slices.Index(segments, size.Floor(sealed-1)):] {
+		if err := disk.AwaitAppends(files.Path(segment)); err != nil {
+			return nil, err
+		}
 	}
 	end, err := files.Walk(sealed, func([]byte) error { return nil })
 	if err != nil {
@@ -169,9 +175,11 @@ func (l *Log) AppendSynced(records []byte, step func()) error {
 	from := l.End()
 	for piece := range slices.Chunk(records, LongAppend) {
 		step()
-		err := l.Append(piece)
-		if err == nil {
-			err = l.Sync()
+		done, err := l.appendDirectly(piece)
+		if err == nil && !done {
+			if err = l.Append(piece); err == nil {
+				err = l.Sync()
+			}
 		}
 		if err != nil {
 			return errors.Join(err, l.Truncate(from))
@@ -180,28 +188,55 @@ func (l *Log) AppendSynced(records []byte, step func()) error {
 	return nil
 }
 
+// appendDirectly is Append and Sync with no thread that waits. It reports false where those are needed: to
+// begin a segment, to write zeros ahead, to sync earlier records too, or for whatever the Appender declines.
+func (l *Log) appendDirectly(records []byte) (done bool, err error) {
+	l.syncing.Lock()
+	defer l.syncing.Unlock()
+	at := l.End()
+	segment, end := l.Size.Floor(at), at+LSN(len(records))
+	if at == segment || end > segment+LSN(l.Size) || l.needsZeros(segment, end) || l.Synced() != at || l.note(nil) != nil {
+		return false, nil
+	}
+	err = l.forWrites.use(l.Files, at, os.O_RDWR, func(file *os.File) (err error) {
+		if done, err = l.appends.TryAppend(disk.Segment{File: file, Number: uint64(segment)}, records, int64(at-segment)); done {
+			return l.note(err)
+		}
+		return nil
+	})
+	if done && err == nil {
+		l.inBulk.Store(len(records) > bulkAppend)
+		l.end.Store(uint64(end))
+		l.synced.Store(uint64(end))
+	}
+	return done, err
+}
+
 func (l *Log) write(at LSN, data []byte) error {
 	write := func(file *os.File) error {
-		_, err := file.WriteAt(data, int64(at-l.Size.Floor(at)))
+		segment := l.Size.Floor(at)
+		err := l.appends.Write(disk.Segment{File: file, Number: uint64(segment)}, data, int64(at-segment))
 		if err == nil && len(data) < PageSize {
 			l.zeroAhead(file, at, at+LSN(len(data)))
 		}
 		return err
 	}
-	err := l.forWrites.use(l.Files, at, os.O_WRONLY, write)
+	err := l.forWrites.use(l.Files, at, os.O_RDWR, write)
 	if errors.Is(err, fs.ErrNotExist) && at == l.Size.Floor(at) {
 		if err = l.install(at); err == nil {
-			err = l.forWrites.use(l.Files, at, os.O_WRONLY, write)
+			err = l.forWrites.use(l.Files, at, os.O_RDWR, write)
 		}
 	}
 	return err
 }
 
+func (l *Log) needsZeros(segment, end LSN) bool { return l.zeroed > segment && end >= l.zeroed }
+
 // zeroAhead follows a small write to a segment that was installed empty, so that few of the next syncs have blocks to allocate.
 func (l *Log) zeroAhead(file *os.File, at, end LSN) {
 	const stretch = 256 << 10
 	segment := l.Size.Floor(at)
-	if l.zeroed <= segment || end < l.zeroed {
+	if !l.needsZeros(segment, end) {
 		return
 	}
 	from := (end + PageSize - 1) &^ (PageSize - 1)
@@ -221,6 +256,7 @@ func writeZeros(file *os.File, from, to LSN) (err error) {
 // Release closes the files that the log keeps open. It can still be used.
 func (l *Log) Release() {
 	l.forWrites.release()
+	l.appends.Release()
 	l.forSyncs.release()
 }
 
