@@ -2,6 +2,7 @@
 package disktest
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,13 +23,15 @@ var makers = map[string]string{
 const imageBytes = 300 << 20
 
 // Disk is a file system on a loop device, which is on a second one, which is on an image. The second one's page cache stands
-// for a disk's volatile cache: only a flush takes a write on to the image. So a copy of the image is what a power loss would leave.
+// for a disk's volatile cache: only a flush takes a write on to the image. So the image is what a power loss would leave.
 type Disk struct {
 	// Dir is where it is mounted.
 	Dir string
 
-	t           *testing.T
-	kind, image string
+	t    *testing.T
+	kind string
+	// image is in memory, where it can be sealed against writes in an instant.
+	image *os.File
 	// devices are the upper and the lower, as far as they are attached.
 	devices []string
 }
@@ -42,13 +45,19 @@ func Each(t *testing.T, test func(*testing.T, *Disk)) {
 
 // New mounts an empty file system, such as "ext4", until the test ends.
 func New(t *testing.T, kind string) *Disk {
-	d := &Disk{Dir: t.TempDir(), t: t, kind: kind, image: filepath.Join(t.TempDir(), "image")}
-	t.Cleanup(d.unmount)
-	d.check(os.WriteFile(d.image, nil, 0o600))
-	d.check(os.Truncate(d.image, imageBytes))
-	d.run(t.Skipf, append(strings.Fields(makers[kind]), d.image)...)
+	d := &Disk{Dir: t.TempDir(), t: t, kind: kind}
+	d.newImage()
+	t.Cleanup(func() { d.unmount(); d.image.Close() })
+	d.check(d.image.Truncate(imageBytes))
+	d.run(t.Skipf, append(strings.Fields(makers[kind]), d.image.Name())...)
 	d.mount(t.Skipf)
 	return d
+}
+
+func (d *Disk) newImage() {
+	fd, err := unix.MemfdCreate("disk", unix.MFD_ALLOW_SEALING|unix.MFD_CLOEXEC)
+	d.check(err)
+	d.image = os.NewFile(uintptr(fd), fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), fd))
 }
 
 func (d *Disk) check(err error) {
@@ -68,7 +77,7 @@ func (d *Disk) run(fail func(string, ...any), words ...string) string {
 }
 
 func (d *Disk) mount(fail func(string, ...any)) {
-	top := d.image
+	top := d.image.Name()
 	for range 2 {
 		top = d.run(fail, "losetup", "--find", "--show", top)
 		d.devices = append([]string{top}, d.devices...)
@@ -89,22 +98,22 @@ func (d *Disk) unmount() {
 	d.devices = nil
 }
 
-// Cut takes the power away. Whatever has not been flushed is lost, and every later write fails.
+// Cut takes the power away. Whatever has not been flushed is lost, and every later sync fails.
+// Shutting the file system down would not do, since ext4 flushes the disk as it gives up its journal.
 func (d *Disk) Cut() {
-	const shutDown, noFlush = 0x8004587D, 2 // FS_IOC_SHUTDOWN, and its flag
-	dir, err := os.Open(d.Dir)
+	_, err := unix.FcntlInt(d.image.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_WRITE)
 	d.check(err)
-	defer dir.Close()
-	d.check(unix.IoctlSetPointerInt(int(dir.Fd()), shutDown, noFlush))
-	d.run(d.t.Fatalf, "cp", "--sparse=always", d.image, d.image+".left")
 }
 
 // Restore mounts what a Cut has left.
 func (d *Disk) Restore() {
 	d.unmount()
-	d.check(os.Rename(d.image+".left", d.image))
-	if d.kind != "xfs" {
-		_ = exec.Command("e2fsck", "-fy", d.image).Run() // It exits 1 when it has recovered.
+	left := d.image
+	defer left.Close()
+	d.newImage()
+	d.run(d.t.Fatalf, "cp", "--sparse=always", left.Name(), d.image.Name())
+	if d.kind == "ext4 with no journal" {
+		_ = exec.Command("e2fsck", "-fy", d.image.Name()).Run() // It exits 1 when it has recovered.
 	}
 	d.mount(d.t.Fatalf)
 }

@@ -7,19 +7,21 @@ import (
 )
 
 // CutUnderLoad calls write again and again, and cuts the power while one of those calls is likely to be under way.
-// It returns once write has failed or been stopped, with how many calls had succeeded before the cut.
+// It returns once write has failed, with how many calls succeeded.
 func (d *Disk) CutUnderLoad(write func() error) (acknowledged int) {
-	var done atomic.Int64
-	var stopped atomic.Bool
-	due, ended, enough := make(chan struct{}), make(chan error, 1), int64(5+rand.N(40))
+	due, ended, enough := make(chan struct{}), make(chan error, 1), 5+rand.N(40)
+	var cut atomic.Bool
 	go func() {
-		var err error
-		for err == nil && !stopped.Load() {
-			if err = write(); err == nil && done.Add(1) == enough {
+		for {
+			late := cut.Load()
+			if err := write(); err != nil || late {
+				ended <- err
+				return
+			}
+			if acknowledged++; acknowledged == enough {
 				close(due)
 			}
 		}
-		ended <- err
 	}()
 	select {
 	case err := <-ended:
@@ -27,9 +29,9 @@ func (d *Disk) CutUnderLoad(write func() error) (acknowledged int) {
 	case <-due:
 	}
 	time.Sleep(rand.N(time.Millisecond)) // This only varies the instant.
-	acknowledged = int(done.Load())
 	d.Cut()
-	stopped.Store(true)
-	<-ended
+	if cut.Store(true); <-ended == nil {
+		d.t.Fatal("a write was acknowledged with the power off")
+	}
 	return acknowledged
 }

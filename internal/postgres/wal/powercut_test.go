@@ -127,7 +127,7 @@ func TestNoAppendIsBelievedAfterOneThatTheDiskFailed(t *testing.T) {
 	f.check(f.next())
 	synced := f.Synced()
 	d.Cut()
-	if err := f.next(); err == nil || f.Synced() != synced || f.End() != synced {
+	if err := f.next(); !errors.Is(err, ErrUnsynced) || f.Synced() != synced || f.End() != synced {
 		t.Errorf("it gave %v, and the log went from %s to %s", err, synced, f.End())
 	}
 }
