@@ -584,6 +584,8 @@ type FetchRequest struct {
 	RoomUntil uint64 `protobuf:"varint,40,opt,name=room_until,json=roomUntil,proto3" json:"room_until,omitempty"`
 	// The most bytes of data that it could ever hold, if its engine has such a bound. 0 says nothing.
 	Capacity uint64 `protobuf:"varint,41,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// Nobody waits to read from it. While the write quorum does without it, entries may gather for as long as wait_ms.
+	Unhurried bool `protobuf:"varint,42,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
 	// Set if other fetches are under way: the number of the Stamp of the last answer to a fetch that was alone. This one
 	// asks for what comes after the latest answer since then, in place of what comes after position.
 	Continues uint64 `protobuf:"varint,50,opt,name=continues,proto3" json:"continues,omitempty"`
@@ -770,6 +772,13 @@ func (x *FetchRequest) GetCapacity() uint64 {
 		return x.Capacity
 	}
 	return 0
+}
+
+func (x *FetchRequest) GetUnhurried() bool {
+	if x != nil {
+		return x.Unhurried
+	}
+	return false
 }
 
 func (x *FetchRequest) GetContinues() uint64 {
@@ -1913,7 +1922,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\"5\n" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xa7\x06\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xc5\x06\n" +
 	"\fFetchRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x04from\x12\x12\n" +
@@ -1943,6 +1952,7 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"room_until\x18( \x01(\x04R\troomUntil\x12\x1a\n" +
 	"\bcapacity\x18) \x01(\x04R\bcapacity\x12\x1c\n" +
+	"\tunhurried\x18* \x01(\bR\tunhurried\x12\x1c\n" +
 	"\tcontinues\x182 \x01(\x04R\tcontinues\x12\x14\n" +
 	"\x05depth\x183 \x01(\rR\x05depth\x12.\n" +
 	"\afeeding\x184 \x01(\v2\x14.cellmend.v1.FeedingR\afeeding\"7\n" +

@@ -193,6 +193,7 @@ func (m *FetchRequest) CloneVT() *FetchRequest {
 	r.Unapplied = m.Unapplied
 	r.RoomUntil = m.RoomUntil
 	r.Capacity = m.Capacity
+	r.Unhurried = m.Unhurried
 	r.Continues = m.Continues
 	r.Depth = m.Depth
 	r.Feeding = m.Feeding.CloneVT()
@@ -806,6 +807,9 @@ func (this *FetchRequest) EqualVT(that *FetchRequest) bool {
 		return false
 	}
 	if this.Capacity != that.Capacity {
+		return false
+	}
+	if this.Unhurried != that.Unhurried {
 		return false
 	}
 	if this.Continues != that.Continues {
@@ -1796,6 +1800,18 @@ func (m *FetchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.Unhurried {
+		i--
+		if m.Unhurried {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Capacity != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Capacity))
@@ -3236,6 +3252,9 @@ func (m *FetchRequest) SizeVT() (n int) {
 	}
 	if m.Capacity != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Capacity))
+	}
+	if m.Unhurried {
+		n += 3
 	}
 	if m.Continues != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Continues))
@@ -5241,6 +5260,26 @@ func (m *FetchRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unhurried", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unhurried = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Continues", wireType)

@@ -68,6 +68,8 @@ type ApplyWaiter interface {
 type LeisurelyApplier interface {
 	// Hurry says that someone may be waiting. It does not yield.
 	Hurry()
+	// Unhurried reports whether nobody is. The follower may then be sent its entries late too. It does not yield.
+	Unhurried() bool
 }
 
 // RoomKeeper is implemented by an engine that, as a primary, holds writes back before they fill its followers. The measure is the

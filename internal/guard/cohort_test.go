@@ -45,6 +45,8 @@ type cohort struct {
 	onStart func(*sched.Process)
 	// spareRest is what every engine reports.
 	spareRest time.Duration
+	// unhurried says that nobody reads from the followers.
+	unhurried bool
 	// While ticking, replicas' clocks never read the same twice, like real ones.
 	ticking bool
 	ticks   time.Duration
@@ -71,10 +73,13 @@ func (e cohortEngine) State() engine.State {
 }
 
 func (e cohortEngine) Features() engine.Features {
-	return engine.Features{ApplyWaiter: e, RoomKeeper: e, Greeter: e, Streamer: e.r.db}
+	return engine.Features{ApplyWaiter: e, RoomKeeper: e, Greeter: e, LeisurelyApplier: e, Streamer: e.r.db}
 }
 
 func (e cohortEngine) AppliedByQuorum(index uint64) { e.r.applied = index }
+
+func (e cohortEngine) Hurry()          {}
+func (e cohortEngine) Unhurried() bool { return e.r.c.unhurried }
 
 func (e cohortEngine) RoomUntil() uint64          { return e.r.room }
 func (e cohortEngine) QuorumHasRoom(until uint64) { e.r.quorumRoom = until }

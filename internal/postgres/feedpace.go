@@ -54,6 +54,12 @@ func (f feedPacer) leisurely() bool {
 	return time.Since(s.feed.hurried) > hurryLasts && !s.process.HasClients()
 }
 
+// Unhurried implements engine.LeisurelyApplier.
+func (f feedPacer) Unhurried() (unhurried bool) {
+	f.e.get(func() { unhurried = f.leisurely() })
+	return unhurried
+}
+
 // inspect takes a follower's new records, which begin at the boundary at, and hurries for a commit that waits to be replayed.
 func (f feedPacer) inspect(size wal.SegmentSize, records []byte, at wal.LSN) {
 	var hurried time.Time

@@ -16,6 +16,9 @@ import (
 	"cellmend/internal/transport"
 )
 
+// unhurriedBytes is the largest batch after which a follower lets entries gather. A faster log would leave it far behind.
+const unhurriedBytes = 128 << 10
+
 var errStreamEnded = errors.New("the stream was stopped")
 
 // stream takes entries from a confirmed primary. Each request acknowledges what
@@ -30,6 +33,8 @@ type stream struct {
 	// told is the highest commit index that this stream has given the engine, and round the latest that it has heard.
 	told, round uint64
 	wait        time.Duration
+	// lastBytes is the size of the latest batch.
+	lastBytes int
 	// continued is set once it has been sent entries that continue its log.
 	continued bool
 	// goal is where the primary's log ended after the confirmation.
@@ -202,6 +207,9 @@ func (s *stream) fetch(by *fetcher, among *pipeline) (transfer.Request, *api.Bat
 	if keeper := s.DB.Features.CapacityKeeper; keeper != nil {
 		r.Capacity = keeper.Capacity()
 	}
+	if applier := s.DB.Features.LeisurelyApplier; applier != nil {
+		r.Unhurried = s.lastBytes <= unhurriedBytes && applier.Unhurried()
+	}
 	if s.taker != nil {
 		r.Feeding = s.taker.Feeding()
 	}
@@ -231,7 +239,7 @@ func (s *stream) fetch(by *fetcher, among *pipeline) (transfer.Request, *api.Bat
 func (s *stream) noteBatch(made transfer.Request, position shard.Position, batch *api.Batch) {
 	now := s.Sched.Now()
 	took, chunk, end := now.Sub(made.Began), batch.GetChunk(), batch.GetEnd().GetIndex()
-	if len(chunk.GetData()) < transfer.LeastWindow/2 && batch.GetPart() == nil {
+	if s.lastBytes = len(chunk.GetData()); s.lastBytes < transfer.LeastWindow/2 && batch.GetPart() == nil {
 		s.Detector.TimeAnswer(made.Began, now, batch.GetHeldMicros())
 		s.Peers.Distances.Note(s.primary.GetId(), s.Detector.RoundTrip())
 	}

@@ -78,6 +78,8 @@ func (h *heldFetch) hold(at place) (bare bool) {
 	sched.Until(s, &l.roused, deadline.Sub(now), func() bool { return !l.hush.holds })
 	switch f.spare = l.canSpare(f); {
 	case needed() || f.backlog:
+	case l.spareRest > 0 && f.counts && request.GetUnhurried():
+		sched.Until(s, &l.roused, deadline.Sub(s.Now()), needed)
 	case l.spareRest > 0:
 		sched.Until(s, &l.roused, min(deadline.Sub(s.Now()), l.spareRest), needed)
 	default:
