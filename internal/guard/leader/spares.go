@@ -79,7 +79,8 @@ func (h *heldFetch) hold(at place) (bare bool) {
 	switch f.spare = l.canSpare(f); {
 	case needed() || f.backlog:
 	case l.spareRest > 0 && f.counts && request.GetUnhurried():
-		sched.Until(s, &l.roused, deadline.Sub(s.Now()), needed)
+		// Heartbeats slow down with a shortage of processors, which would leave it too stale for its first reader.
+		sched.Until(s, &l.roused, min(deadline.Sub(s.Now()), l.DefaultTiming().Heartbeat()), needed)
 	case l.spareRest > 0:
 		sched.Until(s, &l.roused, min(deadline.Sub(s.Now()), l.spareRest), needed)
 	default:
