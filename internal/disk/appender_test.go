@@ -159,7 +159,7 @@ func TestAnAppenderReportsOnlyAFailureThatAPlainWriteCouldNotExplain(t *testing.
 				if done, err := r.TryAppend(r.file, []byte{1}, int64(len(r.want))); !done || !errors.Is(err, ErrSyncFailed) {
 					t.Errorf("it gave %v, %v", done, err)
 				}
-			} else if r.add(150) || r.add(150) {
+			} else if r.add(150) || r.add(block) {
 				t.Error("an append passed for direct")
 			}
 			r.compare()
@@ -177,8 +177,8 @@ func TestALogWaitsForAnotherProcesssAppendAndNotForItsOwn(t *testing.T) {
 	opened := make(chan error, 1)
 	go func() { opened <- AwaitAppends(r.file.Name()) }()
 	select {
-	case <-opened:
-		t.Error("the log was opened while a write could still land in it")
+	case err := <-opened:
+		t.Errorf("the log was opened while a write could still land in it, with %v", err)
 		r.check(unix.Close(held))
 	case <-time.After(100 * time.Millisecond):
 		r.check(errors.Join(unix.Close(held), <-opened))
