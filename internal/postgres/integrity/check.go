@@ -90,7 +90,7 @@ func (k *Check) Run(ctx context.Context, process *server.Process) {
 	var scrubbing sync.WaitGroup
 	defer scrubbing.Wait()
 	if k.scrubber != nil {
-		scrubbing.Go(func() { k.scrubber.run(ctx, process) })
+		scrubbing.Go(func() { k.scrubber.run(ctx, process, k.changes) })
 	}
 	rounds := k.checker.opts.Home.Lull.Rounds(server.FileCheckLoop, wholeLook|server.FilesWritten)
 	k.checker.locked(func() { k.checker.rounds = rounds })

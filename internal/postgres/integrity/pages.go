@@ -147,11 +147,8 @@ func (s *scrubber) withExpected(listed []wal.File, chosen func(database uint32) 
 	s.extents.mu.Lock()
 	expected := slices.Collect(s.extents.filesOf(chosen))
 	s.extents.mu.Unlock()
-	s.recent.mu.RLock()
-	expected = slices.AppendSeq(expected, s.recent.changes.Files())
-	s.recent.mu.RUnlock()
 	seen := make(map[wal.File]bool, len(listed))
-	return slices.DeleteFunc(append(listed, expected...), func(file wal.File) bool {
+	return slices.DeleteFunc(slices.Concat(listed, expected, s.recent.files()), func(file wal.File) bool {
 		again := seen[file]
 		seen[file] = true
 		return again || !chosen(file.Owner())

@@ -75,6 +75,13 @@ func (r *recent) of(p part) (newest wal.LSN, reach uint32) {
 	return r.changes.Newest(p.File, p.run()), reach
 }
 
+// files returns those that have been changed since the checkpoint.
+func (r *recent) files() []wal.File {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return slices.Collect(r.changes.Files())
+}
+
 // divide tells the parts that are due from those that are as they were last read. Those that have waited longest are due first.
 func (s *scrubber) divide(parts []part, flawsLast time.Duration) (due, unchanged []part) {
 	s.mu.Lock()
@@ -92,6 +99,15 @@ func (s *scrubber) divide(parts []part, flawsLast time.Duration) (due, unchanged
 	}
 	slices.SortStableFunc(due, func(a, b part) int { return s.read[a.Page].when.Compare(s.read[b.Page].when) })
 	return due, unchanged
+}
+
+// unfinished returns the files that have a part which will be due again though nothing changes it.
+func (s *scrubber) unfinished(parts []part) (files []wal.File) {
+	due, _ := s.divide(parts, 0)
+	for _, p := range due {
+		files = append(files, p.File)
+	}
+	return files
 }
 
 // overdue reports whether a part has not been read since the server started, or for scrubEvery.

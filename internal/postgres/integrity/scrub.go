@@ -13,7 +13,8 @@ import (
 
 const (
 	// Every page is read after a start and then every scrubEvery, with a rest of scrubRest times as long as each turn took.
-	// Files that have changed are read again with a rest of changedRest times as long, since a busy server always has some.
+	// Files that have changed are read again with a rest of changedRest times as long, and at most once in each LookEvery,
+	// since a busy server always has some.
 	scrubEvery, scrubRest, changedRest = 24 * time.Hour, 3, 50
 	// A turn reads for shortestTurn, or for turnPerSurvey times as long as it took to find what is due.
 	shortestTurn, turnPerSurvey = 50 * time.Millisecond, 4
@@ -43,28 +44,31 @@ func newScrubber(x *extents) *scrubber {
 }
 
 // run reads what is due, until ctx ends. A file in which the server meets a bad page does not wait for its turn.
-func (s *scrubber) run(ctx context.Context, process *server.Process) {
+// The changes are nil if the files can't be watched.
+func (s *scrubber) run(ctx context.Context, process *server.Process, changes *server.Changes) {
 	c := s.c
 	defer s.recent.attach(c, process)()
 	if c.opts.Replica.Await(ctx, Snapshot.judgeable) != nil {
 		return
 	}
-	rounds := c.opts.Home.Lull.Rounds(server.ScrubLoop, server.PageAccused|server.FilesWritten)
-	for due, next := true, time.Now(); ctx.Err() == nil; due = due || rounds.Heard(server.FilesWritten) {
+	rounds := c.opts.Home.Lull.Rounds(server.ScrubLoop, server.PageAccused|server.FilesWritten|server.Unannounced)
+	list := &shortlist{changes: changes}
+	for next := (turn{due: true}); ctx.Err() == nil; next.due = next.due || rounds.Heard(server.FilesWritten) {
+		list.outdated = list.outdated || rounds.Heard(server.Unannounced)
 		err := s.follow(ctx, LookEvery, func() {})
 		if accused := process.TakeAccused(); len(accused) > 0 {
 			err = s.readAccused(ctx, accused)
-		} else if due && !time.Now().Before(next) {
-			due, next, err = s.takeTurn(ctx)
+		} else if next.due && !time.Now().Before(next.after) {
+			next, err = s.takeTurn(ctx, list)
 		}
 		if err != nil && ctx.Err() == nil {
 			c.opts.Log.Warn("the server's pages can't be judged yet", "error", err)
 		}
 		pace := LookEvery
-		if due && err == nil && time.Until(next) < pace {
+		if next.due && next.overdue && err == nil && time.Until(next.after) < pace {
 			pace = shortestTurn
 		}
-		rounds.Rest(ctx, pace, !due)
+		rounds.Rest(ctx, pace, !next.due)
 	}
 }
 
@@ -73,23 +77,36 @@ func (s *scrubber) readAccused(ctx context.Context, accused map[wal.File]bool) e
 	return err
 }
 
-// takeTurn reads some of the parts that are due. It reports whether any are left, and when the next turn may begin.
-func (s *scrubber) takeTurn(ctx context.Context) (more bool, next time.Time, err error) {
+// turn describes the next spell of reading.
+type turn struct {
+	// due says that there is something to read, and overdue that some of it has not been read since the start, or for scrubEvery.
+	due, overdue bool
+	// after is when it may begin.
+	after time.Time
+}
+
+// takeTurn reads some of the parts that are due.
+func (s *scrubber) takeTurn(ctx context.Context, list *shortlist) (next turn, err error) {
 	began := time.Now()
-	parts := s.survey(ctx, s.files.List())
-	s.forgetOthers(parts)
+	files, all := list.take(s.files.List, s.recent.files(), s.extents.settledAt())
+	parts := s.survey(ctx, files)
+	if all {
+		s.forgetOthers(parts)
+	}
 	due, _ := s.divide(parts, askAgainAfter)
 	until := time.Now().Add(readingAfter(time.Since(began)))
 	left, err := s.inspect(ctx, due, inspection{readers: 1, until: until})
 	took := time.Since(began)
 	rest := scrubRest * took
-	if !slices.ContainsFunc(due, s.overdue) {
+	list.unfinished = s.unfinished(parts)
+	if next.overdue = slices.ContainsFunc(due, s.overdue); !next.overdue {
 		// Time that was spent waiting for a processor must not put the next turn off by fifty times as much.
 		survey := time.Duration(len(parts)) * usualSurvey
 		rest = max(rest, changedRest*min(took, survey+readingAfter(survey)))
 		s.extents.keepLearned()
 	}
-	return left > 0, time.Now().Add(rest), err
+	next.due, next.after = left > 0, time.Now().Add(rest)
+	return next, err
 }
 
 func readingAfter(survey time.Duration) time.Duration { return max(shortestTurn, turnPerSurvey*survey) }

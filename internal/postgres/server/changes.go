@@ -51,6 +51,16 @@ type Changes struct {
 	removed        map[wal.File]string
 	since          Heard
 	writes         int
+	// rewritten is what the next call of TakeRewritten gives.
+	rewritten Rewritten
+}
+
+// Rewritten is what has happened to the files that hold pages since the last call of TakeRewritten.
+type Rewritten struct {
+	// Files have been written or cut, or have had their visibility maps written.
+	Files map[wal.File]bool
+	// Any says that Files may not be all: a name has changed, or some writes were not heard.
+	Any bool
 }
 
 // Heard is what has happened since the last call of Take, beside removals.
@@ -70,7 +80,7 @@ func (d *Dir) WatchChanges(data string) (*Changes, error) {
 	}
 	c := &Changes{
 		root: d.Path(data), lull: &d.Lull, events: os.NewFile(uintptr(events), "inotify"),
-		buffer: make([]byte, 4<<10), removed: map[wal.File]string{},
+		buffer: make([]byte, 4<<10), removed: map[wal.File]string{}, rewritten: Rewritten{Files: map[wal.File]bool{}},
 	}
 	if root := new(unix.Stat_t); unix.Stat(c.root, root) == nil {
 		c.owner = root.Uid
@@ -142,6 +152,7 @@ func (c *Changes) note(dir, name string, mask uint32) (news child.News) {
 	if mask&unix.IN_MODIFY != 0 {
 		c.writes++
 	}
+	c.noteRewritten(dir, name, mask)
 	file, paged := ParseFile(dir + "/" + name)
 	if dir == "global" && (name == mapFile || paged && mask&unix.IN_CREATE != 0) {
 		news |= CatalogChanged // a shared catalog is being rewritten
@@ -167,6 +178,15 @@ func (c *Changes) note(dir, name string, mask uint32) (news child.News) {
 	return news
 }
 
+func (c *Changes) noteRewritten(dir, name string, mask uint32) {
+	mainFork := strings.Replace(strings.Replace(name, mapFork, "", 1), initFork, "", 1)
+	if file, paged := ParseFile(dir + "/" + mainFork); paged {
+		if c.rewritten.Any = c.rewritten.Any || mask&nameChanges != 0; !c.rewritten.Any {
+			c.rewritten.Files[file] = true
+		}
+	}
+}
+
 // mayBeStray reports whether a name is anything but a plain file of the directory's owner.
 func (c *Changes) mayBeStray(name string) bool {
 	var file unix.Stat_t
@@ -180,7 +200,7 @@ func (c *Changes) mayBeStray(name string) bool {
 // replay removes one before it makes that database again. The watches tell, since the event that says so may have been dropped.
 func (c *Changes) watchAll(events int, removed map[wal.File]string) {
 	old, hearing := c.dirs, true
-	c.dirs = map[int]string{}
+	c.dirs, c.rewritten.Any = map[int]string{}, true
 	watch := func(dir string, mask uint32) {
 		// The same directory gets the same watch, and one that has gone needs none.
 		switch watch, err := unix.InotifyAddWatch(events, filepath.Join(c.root, dir), mask|watchOptions); {
@@ -242,6 +262,20 @@ func (c *Changes) Take(removed map[wal.File]string) (heard Heard) {
 	heard, c.since, c.writes = c.since, Heard{}, 0
 	heard.AnyWritten = heard.AnyWritten || heard.Dropped
 	return heard
+}
+
+// TakeRewritten covers all that happened before the call. It is for a reader of pages, and takes nothing from the caller of Take.
+// A nil Changes hears nothing, so any file may have changed.
+func (c *Changes) TakeRewritten() (since Rewritten) {
+	if c == nil {
+		return Rewritten{Any: true}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	closed := c.raw.Control(func(events uintptr) { c.drain(int(events)) })
+	since, c.rewritten = c.rewritten, Rewritten{Files: map[wal.File]bool{}}
+	since.Any = since.Any || c.stale || closed != nil
+	return since
 }
 
 // Close ends the watch. It does not wait for the kernel to let go of each directory, since a fence would wait for that.

@@ -142,3 +142,56 @@ func TestEachChangeWakesTheChecksThatItConcerns(t *testing.T) {
 		})
 	}
 }
+
+func TestAReaderOfPagesHearsWhichFilesWereRewrittenOrThatAnyMayHaveBeen(t *testing.T) {
+	t.Parallel()
+	home, err := OpenHome(t.TempDir(), "/bin")
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	must(err)
+	defer home.Close()
+	write := func(name string) { must(home.WriteFile("data/base/5/"+name, []byte("page"), 0o600)) }
+	must(home.MkdirAll("data/base/5", 0o700))
+	names := []string{"1", "2.1", "3_vm", "4_vm.1"}
+	for _, name := range append(names, "5_fsm") {
+		write(name)
+	}
+	changes, err := home.WatchChanges("data")
+	if err != nil {
+		t.Skip(err)
+	}
+	defer changes.Close()
+	expectAny := func(after string) {
+		t.Helper()
+		if !changes.TakeRewritten().Any {
+			t.Errorf("it claims to know what was written, after %s", after)
+		}
+	}
+	expectAny("its start")
+	for i, name := range names {
+		write(name)
+		write("5_fsm")
+		write(fmt.Sprint("t3_", i))
+		changes.Take(map[wal.File]string{})
+		file := wal.File{Space: defaultSpace, Database: 5, Number: uint32(i + 1)}
+		if heard := changes.TakeRewritten(); heard.Any || len(heard.Files) != 1 || !heard.Files[file] {
+			t.Errorf("of a write to %s, it heard %+v", name, heard)
+		}
+	}
+	write("1_init")
+	expectAny("a file was made")
+	for n := range 4 * maxWrites {
+		write(names[n%2])
+	}
+	expectAny("too many writes")
+	expectAny("it had stopped listening")
+	changes.Take(map[wal.File]string{})
+	expectAny("it began to listen again")
+	if heard := changes.TakeRewritten(); heard.Any || len(heard.Files) > 0 {
+		t.Errorf("with no change, it heard %+v", heard)
+	}
+}
