@@ -11,7 +11,6 @@ import (
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/subscriptions"
 	"cellmend/internal/postgres/wal"
-	"cellmend/internal/sched"
 )
 
 const (
@@ -21,8 +20,6 @@ const (
 	// maxEarly bounds how far the log runs ahead of a stream that has stopped.
 	maxEarly    = 4 << 20
 	recentBytes = 256 << 10
-	// barrenRest keeps each page of a bulk load from waking the guard.
-	barrenRest = 5 * time.Millisecond
 )
 
 // intake fills a primary's log, for as long as its server runs. The server streams WAL only once
@@ -30,12 +27,14 @@ const (
 // sync them while the server does. An early record is not durable, and so can't
 // be committed, until the stream has brought the same bytes.
 type intake struct {
-	e   *Engine
-	log *wal.Log
+	e    *Engine
+	log  *wal.Log
+	pace earlyPace
 
 	mu sync.Mutex
-	// early is the end of the log, which the stream has yet to bring.
+	// early is the end of the log, which the stream has yet to bring, and awaited is since when the stream has brought none of it.
 	early   []byte
+	awaited time.Time
 	drawing wal.Drawing
 	code    wal.Code
 	version int
@@ -97,7 +96,12 @@ func (in *intake) takeSome(records []byte, received wal.LSN) (left []byte, err e
 		return nil, err
 	}
 	in.early = in.early[:copy(in.early, in.early[known:])]
-	in.publish(fresh, received)
+	if commits := in.publish(fresh, received); known > 0 {
+		in.pace.noteSync(time.Since(in.awaited))
+		in.awaited = time.Now()
+	} else if commits {
+		in.pace.noteSync(0)
+	}
 	if in.log.End()-in.log.Synced() > maxUnsynced {
 		return left, in.log.Sync()
 	}
@@ -141,12 +145,16 @@ func (in *intake) takeEarly(tail *wal.Tail) error {
 	if err := in.log.Append(records); err != nil {
 		return err
 	}
+	if len(in.early) == 0 {
+		in.awaited = time.Now()
+	}
 	in.early = append(in.early, records...)
 	in.publish(records, 0)
 	return nil
 }
 
-func (in *intake) publish(appended []byte, received wal.LSN) {
+// publish tells the engine of the records that have just been appended, and reports whether they commit anything.
+func (in *intake) publish(appended []byte, received wal.LSN) bool {
 	e, end := in.e, in.log.End()
 	at := end - wal.LSN(len(appended))
 	in.code.Take(in.log.Size, appended, at, in.majorVersion, e.front.Code.Note)
@@ -163,24 +171,7 @@ func (in *intake) publish(appended []byte, received wal.LSN) {
 		r.drawing, r.commits = in.drawing, r.commits.After(e.commit).With(commits...)
 		r.flushed, r.received = end-wal.LSN(len(in.early)), max(r.received, received)
 	})
-}
-
-// readEarly runs until ctx ends. Only the speed of commits depends on it.
-func (in *intake) readEarly(ctx context.Context, timeline uint32) {
-	e := in.e
-	tail, err := wal.OpenTail(e.serverWAL(timeline))
-	if err != nil {
-		e.opts.Log.Warn("commits will be slower, since pg_wal can't be watched", "error", err)
-		return
-	}
-	defer tail.Close()
-	context.AfterFunc(ctx, tail.Interrupt)
-	for tail.Wait() == nil {
-		_ = e.checkSync(in.takeEarly(tail)) // the stream brings the same records, and reports what is wrong
-		if tail.Barren(in.log.End()) {
-			sched.Rest(ctx, barrenRest)
-		}
-	}
+	return len(commits) > 0
 }
 
 // inspect shows the subscriptions' guard a primary's records, which begin at the boundary at, before they can be acknowledged.
