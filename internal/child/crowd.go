@@ -17,7 +17,7 @@ const (
 	// A crowd is so many backends for each processor that all want one.
 	crowdPerProcessor = 4
 	// One is looked for every countEvery. New backends are looked for every joinEvery, until loginTakes after a client connects.
-	countEvery, joinEvery, loginTakes = 200 * time.Millisecond, 20 * time.Millisecond, 500 * time.Millisecond
+	countEvery, joinEvery, loginTakes = 250 * time.Millisecond, 20 * time.Millisecond, 500 * time.Millisecond
 	// countPause is the pause between two counts of the busy backends, for each backend. It keeps their cost near a hundredth of a processor.
 	countPause = 3 * time.Millisecond
 	// calmAfter is how long a crowd must have gone before backends get their weight back.
@@ -28,6 +28,13 @@ const (
 	stride = 5
 )
 
+// Crowded is a server that may have a crowd.
+type Crowded interface {
+	Server
+	// MostClients is at least as many as the clients' processes that Processes would give, and costs much less.
+	MostClients() int
+}
+
 // Crowd keeps busy backends, which are the processes that serve clients, from starving the guard and the server's own processes. The
 // scheduler would give each of those one share among hundreds, and the followers would take that silence for a death. So the
 // backends are put behind by as many steps as make the busy ones weigh, together, no more than one process for each processor.
@@ -35,7 +42,9 @@ type Crowd struct {
 	// Weigh puts a backend behind. Where those are threads, it must be changed before the Crowd is used.
 	Weigh func(id, steps int)
 
-	server  Server
+	server Crowded
+	// wanted is cpu.Wanted.
+	wanted  func() int
 	present atomic.Bool
 	// arrived is when a client last connected, in Unix milliseconds.
 	arrived atomic.Int64
@@ -52,15 +61,16 @@ type Crowd struct {
 }
 
 // NewCrowd returns one that has put nobody behind.
-func NewCrowd(server Server) *Crowd {
-	return &Crowd{Weigh: cpu.Weigh, server: server, filled: make(chan struct{}, 1)}
+func NewCrowd(server Crowded) *Crowd {
+	return &Crowd{Weigh: cpu.Weigh, server: server, wanted: cpu.Wanted, filled: make(chan struct{}, 1)}
 }
 
 // Run weighs the backends until ctx ends.
 func (c *Crowd) Run(ctx context.Context) {
 	for pause := countEvery; sched.Rest(ctx, pause); {
 		c.weigh()
-		if pause = countEvery; c.Present() && time.Since(time.UnixMilli(c.arrived.Load())) < loginTakes {
+		// On a beat, the look shares a wake-up with the guard's other rounds.
+		if pause = time.Until(sched.BeatAfter(time.Now(), countEvery)); c.Present() && time.Since(time.UnixMilli(c.arrived.Load())) < loginTakes {
 			pause = joinEvery
 		}
 		if c.room.Load() > 0 && !c.present.Load() {
@@ -103,7 +113,7 @@ func (c *Crowd) weigh() {
 		return
 	}
 	defer func() { c.looked = time.Now() }()
-	if c.steps == 0 && cpu.Wanted() < crowdPerProcessor*allowed.Count() {
+	if least := crowdPerProcessor * allowed.Count(); c.steps == 0 && (c.wanted() < least || c.server.MostClients() < least) {
 		return
 	}
 	_, serving := c.server.Processes()

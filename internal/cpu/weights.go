@@ -1,6 +1,7 @@
 package cpu
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -70,9 +71,9 @@ func sessionNiceness(pid string) (nice int, grouped bool) {
 
 // Wanted returns how many threads of the whole machine have or want a processor now.
 func Wanted() (threads int) {
-	var load float64
-	text, _ := os.ReadFile("/proc/loadavg") // every kernel has it
-	_, _ = fmt.Sscanf(string(text), "%f %f %f %d/", &load, &load, &load, &threads)
+	// The count is the word before the slash, as in "0.5 0.4 0.3 2/700 12345".
+	text, _, _ := bytes.Cut(beginning("/proc/loadavg", new([headBytes]byte)), []byte("/"))
+	threads, _ = strconv.Atoi(string(text[bytes.LastIndexByte(text, ' ')+1:])) // every kernel has it
 	return threads
 }
 

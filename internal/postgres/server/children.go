@@ -97,6 +97,12 @@ func (p *Process) Processes() (own, clients []int) {
 	return own, clients
 }
 
+// MostClients implements child.Crowded.
+func (p *Process) MostClients() int {
+	const alwaysOwn = 3 // the checkpointer, the background writer, and the WAL writer or the startup process
+	return len(p.childIDs()) - alwaysOwn
+}
+
 // AwaitsGuard implements child.Server. With an archive_library, even a login makes a hundred calls that wait at the system call gate.
 func (p *Process) AwaitsGuard() (waits bool) {
 	_ = p.gate.raw.Control(func(fd uintptr) { // once it is closed, no call waits
