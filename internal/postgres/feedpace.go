@@ -42,13 +42,10 @@ type feedPacer struct{ e *Engine }
 // Hurry implements engine.LeisurelyApplier.
 func (f feedPacer) Hurry() { f.e.set(func() { f.e.server.feed.hurried = time.Now() }) }
 
-// leisurely reports whether nobody waits for the server's replay. The caller holds mu.
+// leisurely reports whether the server is only a little behind, and nobody waits for its replay. The caller holds mu.
 func (f feedPacer) leisurely() bool {
 	e, s := f.e, &f.e.server
-	if e.replayLimit >= s.sent+leisurelyBytes {
-		s.feed.hurried = time.Now()
-	}
-	if e.leading || !s.Up || e.news.catalog != 0 {
+	if e.leading || !s.Up || e.news.catalog != 0 || e.replayLimit >= s.sent+leisurelyBytes {
 		return false
 	}
 	return time.Since(s.feed.hurried) > hurryLasts && !s.process.HasClients()

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -37,5 +38,20 @@ func TestStandbyIsFedAtLeisureOnlyWhileNobodyWaitsForItsReplay(t *testing.T) {
 	eventually(t, "it is fed at leisure again", b.isLeisurely)
 	if b.connect(); b.isLeisurely() {
 		t.Error("it has a client, and is still fed at leisure")
+	}
+}
+
+func TestABurstOfWALIsFedWithoutHurryingWhatFollows(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t, "autovacuum=off")
+	conn := a.connect()
+	eventually(t, "it is fed at leisure", b.isLeisurely)
+	var before, after time.Time
+	b.engine.get(func() { before = b.engine.server.feed.hurried })
+	query(t, conn, fmt.Sprintf("select pg_logical_emit_message(true, 'test', repeat('x', %d))", 2*leisurelyBytes))
+	end := a.state().End.Index
+	eventually(t, "the standby has replayed it", func() bool { return b.state().Applied >= end })
+	if b.engine.get(func() { after = b.engine.server.feed.hurried }); !after.Equal(before) {
+		t.Error("it is hurried, though nobody waits for it")
 	}
 }
