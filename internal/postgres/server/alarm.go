@@ -208,9 +208,9 @@ func pipesOf(pid string) map[string]string {
 func (a *alarm) count(ctx context.Context) (uint64, error) {
 	var space [4]unix.PollFd
 	a.mu.RLock()
-	pipes, abandoned, err := append(space[:0], a.watched...), a.abandoned, error(unix.EINTR)
-	for !a.ended && errors.Is(err, unix.EINTR) {
-		_, err = unix.Poll(pipes, 0)
+	pipes, abandoned, err := append(space[:0], a.watched...), a.abandoned, errEnded
+	if !a.ended {
+		err = pollNow(pipes)
 	}
 	a.mu.RUnlock()
 	if err != nil || slices.ContainsFunc(pipes[1:], func(pipe unix.PollFd) bool { return pipe.Revents != 0 }) {

@@ -3,13 +3,16 @@ package server
 import (
 	"fmt"
 	"os"
+	"sync"
 
 	"github.com/prometheus/procfs"
 )
 
 // Memory is a server's shared memory, opened to read.
 type Memory struct {
-	*os.File
+	file *os.File
+	// closing keeps the file's descriptor from passing to another file during a read.
+	closing sync.RWMutex
 	// Segment is the address from which pg_shmem_allocations counts.
 	Segment uint64
 }
@@ -34,5 +37,12 @@ func (p *Process) OpenMemory() (*Memory, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Memory{File: file, Segment: uint64(start)}, nil
+	return &Memory{file: file, Segment: uint64(start)}, nil
+}
+
+// Close may overlap with reads, which then fail.
+func (m *Memory) Close() error {
+	m.closing.Lock()
+	defer m.closing.Unlock()
+	return m.file.Close()
 }

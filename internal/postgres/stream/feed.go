@@ -185,8 +185,7 @@ func (f *feeder) put(messages ...pgproto3.BackendMessage) error {
 func (f *feeder) putData(header, data []byte) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	const copyData, lengthBytes = 'd', 4
-	parts := net.Buffers{binary.BigEndian.AppendUint32([]byte{copyData}, uint32(lengthBytes+len(header)+len(data))), header, data}
+	parts := net.Buffers{binary.BigEndian.AppendUint32([]byte{copyData}, uint32(copyDataHeader-1+len(header)+len(data))), header, data}
 	_, err := parts.WriteTo(f.conn)
 	return err
 }

@@ -25,13 +25,16 @@ const (
 	status, statusLength       = 'r', 34
 )
 
+// A CopyData begins with its kind and its length, which counts all but the kind.
+const copyData, copyDataHeader = 'd', 5
+
 // longRecord is more than the server sends in one message.
 const longRecord = 1 << 20
 
 // Relay receives a primary's WAL, all of which is already on that server's disk.
 type Relay struct {
 	conn     net.Conn
-	raw      syscall.RawConn
+	socket   *socket
 	frontend *pgproto3.Frontend
 	size     wal.SegmentSize
 	// pending begins at the record boundary at, and holds no whole record until it gets to reach.
@@ -39,6 +42,8 @@ type Relay struct {
 	pending   []byte
 	// buffer is where pending is moved to make room, unless it has a long record.
 	buffer []byte
+	// acknowledgement is the room for one.
+	acknowledgement [copyDataHeader + statusLength]byte
 }
 
 // OpenRelay takes over a replication connection, and streams from a boundary.
@@ -60,14 +65,16 @@ func OpenRelay(ctx context.Context, conn *pgconn.PgConn, size wal.SegmentSize, t
 	if err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
-	raw.Frontend.Send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION %s PHYSICAL %s TIMELINE %d", slot, from, timeline)})
-	r := &Relay{conn: raw.Conn, frontend: raw.Frontend, size: size, at: from}
-	socket, ok := raw.Conn.(syscall.Conn)
+	plain, ok := raw.Conn.(syscall.Conn)
 	if !ok {
 		return nil, errors.Join(errors.New("a relay needs a plain socket"), raw.Conn.Close())
 	}
-	r.raw, err = socket.SyscallConn()
-	if err := errors.Join(err, raw.Frontend.Flush()); err != nil {
+	direct, err := plain.SyscallConn()
+	r := &Relay{conn: raw.Conn, socket: newSocket(direct), size: size, at: from}
+	// The server has said that it is ready for a query, so the old reader has nothing left.
+	r.frontend = pgproto3.NewFrontend(r.socket, raw.Conn)
+	r.frontend.Send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION %s PHYSICAL %s TIMELINE %d", slot, from, timeline)})
+	if err := errors.Join(err, r.frontend.Flush()); err != nil {
 		return nil, errors.Join(err, raw.Conn.Close())
 	}
 	return r, nil
@@ -120,18 +127,16 @@ func (r *Relay) add(at wal.LSN, data []byte) ([]byte, error) {
 }
 
 // Acknowledge lets the commits up to end return, and those with remote_apply up to applied. It may
-// overlap with Next, and does not wait for a server that has stopped reading: it ends the stream.
+// overlap with Next, but not with itself. It does not wait for a server that has stopped reading: it ends the stream.
 func (r *Relay) Acknowledge(end, applied wal.LSN) {
-	body := make([]byte, statusLength)
-	body[0] = status
+	message := r.acknowledgement[:]
+	body := message[copyDataHeader:]
+	message[0], body[0] = copyData, status
+	binary.BigEndian.PutUint32(message[1:], uint32(len(message)-1))
 	for i, position := range [...]wal.LSN{end, end, applied} { // written, flushed, applied
 		binary.BigEndian.PutUint64(body[1+8*i:], uint64(position))
 	}
-	message, _ := (&pgproto3.CopyData{Data: body}).Encode(nil) // of a fixed size
-	var sent int
-	// The socket does not block, and returning true keeps Go from waiting on it.
-	_ = r.raw.Write(func(fd uintptr) bool { sent, _ = syscall.Write(int(fd), message); return true })
-	if sent != len(message) {
+	if !r.socket.tryWrite(message) {
 		r.Close()
 	}
 }
