@@ -149,8 +149,8 @@ type Engine struct {
 	saving sync.Mutex
 
 	// mu guards the rest, and is never held across I/O.
-	mu    sync.Mutex
-	moved sync.Cond
+	mu      sync.Mutex
+	waiters waiters
 	// ledger and log are nil while the replica is empty or damaged.
 	ledger *ledger
 	log    *wal.Log
@@ -190,7 +190,6 @@ type Engine struct {
 // it was before. It needs the turn.
 func Open(opts Options, gate engine.Gate) (*Engine, error) {
 	e := &Engine{opts: opts, t: cmp.Or(opts.Timing, timing.Default()).Engine(), gate: gate, wanted: &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true}}
-	e.moved.L = &e.mu
 	e.readers.period = e.t.Reader()
 	e.freshness = freshness.NewJudge(standby{e})
 	e.logins = newLoginSteps(e)
@@ -349,14 +348,14 @@ func (e *Engine) Close() error {
 	return e.home.Close()
 }
 
-// set changes the fields under mu, tells the commit gate, and wakes whatever waits on them.
+// set changes the fields under mu, tells the commit gate, and ends the waits that the change satisfies.
 func (e *Engine) set(change func()) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	change()
 	e.commits.Observe(gatedReplica{e}.gatedLog())
 	newsroom{e}.observe()
-	e.moved.Broadcast()
+	e.waiters.review()
 }
 
 // get reads the fields under mu.
@@ -376,7 +375,7 @@ func (e *Engine) announce(change func()) {
 
 // await waits for a condition, which is tested under mu.
 func (e *Engine) await(ctx context.Context, done func() bool) error {
-	return sched.Await(ctx, &e.moved, done)
+	return e.waiters.await(ctx, &e.mu, done)
 }
 
 // outside does a guard's request without the turn, and notes a full or damaged disk.

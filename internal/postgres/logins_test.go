@@ -68,7 +68,7 @@ func TestAStandbyHoldsLoginsOnlyWhileAFailoverMayBeUnderWay(t *testing.T) {
 func TestAPrimarysHoldOnASearchingCallerCountsAgainstItsPort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e, meter := &Engine{logins: newLoginSteps(nil)}, new(arrival.Meter)
-		e.leading, e.moved.L = true, &e.mu
+		e.leading = true
 		conn, _ := net.Pipe()
 		client := port.Client{Addr: conn.RemoteAddr()}
 		caller := callerOf(client, true)
