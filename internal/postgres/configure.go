@@ -24,7 +24,7 @@ const (
 // actualSettings is what was last configured, overlaid with whatever the server says
 // is otherwise. The caller holds mu.
 func (e *Engine) actualSettings() *api.Settings {
-	s := e.server
+	s := &e.server
 	if !e.drifted() {
 		return e.wanted
 	}
@@ -54,7 +54,7 @@ func (e *Engine) actualSettings() *api.Settings {
 
 // drifted reports whether the server differs from what was configured. The caller holds mu.
 func (e *Engine) drifted() bool {
-	s := e.server
+	s := &e.server
 	standbyDrifted := !e.leading && (s.Paused == e.wanted.GetApply() || s.Conninfo != server.Conninfo)
 	return s.fault != "" || s.relayFailures > maxRelayFailures || s.Up && (s.ReadOnly || standbyDrifted)
 }

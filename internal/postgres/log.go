@@ -68,10 +68,12 @@ func decodeChunk(data []byte) (head preface, records []byte, err error) {
 	if length > len(rest) {
 		return head, nil, errShortChunk
 	}
-	if length > 0 {
-		err = json.Unmarshal(rest[:length], &head)
+	if length == 0 {
+		return head, rest, nil
 	}
-	return head, rest[length:], err
+	given := new(preface) // only now, since nearly all chunks have none
+	err = json.Unmarshal(rest[:length], given)
+	return *given, rest[length:], err
 }
 
 // Read implements engine.Engine.
@@ -142,7 +144,8 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 		if joins, err := v.log.Continues(records); !joins {
 			return cmp.Or(err, engine.ErrNeedsCopy)
 		}
-		defer e.busy()()
+		e.setBusy(time.Now())
+		defer e.setBusy(time.Time{})
 		if eras := append(v.erasUpTo(from), head.Eras...); !slices.Equal(eras, v.Eras) || v.Founding && !head.Founding {
 			err := e.amend(func(l *ledger) {
 				l.Founding = l.Founding && head.Founding
@@ -167,7 +170,7 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 		if err := e.slots.Take(v.Stored, head.Slots); err != nil {
 			return err
 		}
-		if err := v.log.AppendSynced(records, func() { e.busy() }); err != nil {
+		if err := v.log.AppendSynced(records, func() { e.setBusy(time.Now()) }); err != nil {
 			return err
 		}
 		e.get(func() { e.end = last; e.archive.SetMark(head.Archived) }) // nothing waits for a follower's end
@@ -175,11 +178,8 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 	})
 }
 
-// busy marks a write that the guard may find stalled, until the result is called.
-func (e *Engine) busy() (done func()) {
-	e.get(func() { e.busySince = time.Now() })
-	return func() { e.get(func() { e.busySince = time.Time{} }) }
-}
+// setBusy gives the start of a write that the guard may find stalled, or the zero time once that has ended.
+func (e *Engine) setBusy(since time.Time) { e.get(func() { e.busySince = since }) }
 
 // Cut implements engine.Engine. If the server has seen the tail, its data is
 // rebuilt in the background, while the log goes on following.

@@ -130,7 +130,6 @@ func (r *record) transaction() uint32 {
 
 // each passes visit every whole record, with a cursor at its start, and its head.
 func (s SegmentSize) each(records []byte, at LSN, visit func(r *record, c cursor, head fields)) {
-	buffer := make([]byte, 0, longestHead)
 	var r record
 	for end := at; ; end = r.end {
 		var err error
@@ -138,7 +137,7 @@ func (s SegmentSize) each(records []byte, at LSN, visit func(r *record, c cursor
 			return
 		}
 		c := cursor{size: s, data: records[end-at:], at: end}
-		visit(&r, c, c.gather(buffer, min(r.length(), longestHead))[recordHeader:])
+		visit(&r, c, r.head(c))
 	}
 }
 

@@ -38,8 +38,13 @@ func (r *record) isCheckpoint() bool {
 }
 
 // head returns the start of a whole record's body: all its headers, or the first fields of one that has no blocks.
+// It is a copy only if a page's header comes within it.
 func (r *record) head(c cursor) fields {
-	return c.gather(nil, min(r.length(), longestHead))[recordHeader:]
+	length := min(r.length(), longestHead)
+	if length <= min(len(c.data), int(-c.at%PageSize)) {
+		return c.data[recordHeader:length:length]
+	}
+	return c.gather(nil, length)[recordHeader:]
 }
 
 // skipHeaders passes those of a record that has no blocks, and reports whether it understood them.
