@@ -22,4 +22,4 @@ A primary stores its overrides at the start of its term, and at each acknowledge
 
 ## Cost
 
-One more synced file at each promotion. The value still applies while that replica is a standby. An edit by hand of a stopped primary's file counts as unacknowledged too.
+One more synced file at each promotion. The value still applies while that replica is a standby. It also dropped [edits of a stopped primary's file](edit-of-a-stopped-primary-is-dropped.md) at first.

@@ -86,6 +86,8 @@ type Keeper struct {
 
 	// acknowledging is held to change acknowledgedFile. It is never held across a question to the server.
 	acknowledging sync.Mutex
+	// inTerm says that this process has begun a term and not ended it. acknowledging guards it.
+	inTerm bool
 
 	// writing is held to change the server's files, to compare them with the declaration, and to start a server on them.
 	writing sync.Mutex

@@ -96,6 +96,7 @@ func (k *Keeper) Replicate(ctx context.Context) error {
 	session := k.home.NewSession()
 	defer session.Close()
 	file, _ := k.read(k.overrides) // updateNote fails on a file that can't be read
+	k.noteChanges()
 	err := k.updateNote(ctx, session)
 	for (server.Blocked(err) || server.Full(err)) && sched.Rest(ctx, overridesEvery) {
 		err = k.updateNote(ctx, session)
@@ -129,6 +130,7 @@ func (k *Keeper) updateNote(ctx context.Context, session *server.Session) error 
 	if err != nil {
 		return err
 	}
+	k.noteChanges()
 	own, err := k.draftNote(ctx, last)
 	if own.Libraries = libraries; err != nil {
 		return err

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io/fs"
 	"maps"
 
 	"cellmend/internal/postgres/server"
@@ -15,7 +14,7 @@ import (
 const (
 	// acknowledgedFile lasts for a term. It has the overrides as they were at its start, or when a quorum last had their note.
 	acknowledgedFile = "acknowledged-overrides"
-	// unacknowledgedFile has those that differed from it when the term ended.
+	// unacknowledgedFile has those that differ from it, and outlasts the term.
 	unacknowledgedFile = "unacknowledged-overrides"
 )
 
@@ -23,20 +22,38 @@ const (
 func (k *Keeper) EndTerm() error {
 	k.acknowledging.Lock()
 	defer k.acknowledging.Unlock()
-	acknowledged, err := k.home.ReadFile(acknowledgedFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	file, unread := k.read(k.overrides)
-	if err := errors.Join(err, unread); err != nil {
+	if err := k.storeUnacknowledged(); err != nil {
 		return err
 	}
-	if added := k.beyond(file, acknowledged); len(added) > 0 {
-		if err := k.home.Put(unacknowledgedFile, server.OverrideLines(added)); err != nil {
-			return err
-		}
-	}
+	k.inTerm = false
 	return k.home.RemoveAll(acknowledgedFile)
+}
+
+// storeUnacknowledged brings unacknowledgedFile up to date. The caller holds acknowledging.
+// A guard that has started since the term leaves it alone, because an operator may have edited the stopped server's file, and that edit must stay.
+func (k *Keeper) storeUnacknowledged() error {
+	if !k.inTerm {
+		return nil
+	}
+	acknowledged, err := k.read(acknowledgedFile)
+	file, unread := k.read(k.overrides)
+	stored, unknown := k.read(unacknowledgedFile)
+	if err := errors.Join(err, unread, unknown); err != nil {
+		return err
+	}
+	if added := server.OverrideLines(k.beyond(file, acknowledged)); !bytes.Equal(added, stored) {
+		return k.home.Put(unacknowledgedFile, added)
+	}
+	return nil
+}
+
+// noteChanges comes before any wait for a quorum, since the guard may not outlive that wait.
+func (k *Keeper) noteChanges() {
+	k.acknowledging.Lock()
+	defer k.acknowledging.Unlock()
+	if err := k.storeUnacknowledged(); err != nil {
+		k.opts.Log.Warn("an ALTER SYSTEM that a failover loses would stay on this replica", "error", err)
+	}
 }
 
 // beginTerm comes once the last primary's settings have been taken over. The caller holds writing.
@@ -47,16 +64,15 @@ func (k *Keeper) beginTerm() error {
 	if err != nil {
 		return err
 	}
-	if err := k.home.Put(acknowledgedFile, server.OverrideLines(k.beyond(file, k.owed.unacknowledged))); err != nil {
-		return err
-	}
-	return k.home.RemoveAll(unacknowledgedFile)
+	err = k.home.Put(acknowledgedFile, server.OverrideLines(k.beyond(file, k.owed.unacknowledged)))
+	k.inTerm = err == nil
+	return errors.Join(err, k.storeUnacknowledged())
 }
 
 func (k *Keeper) noteAcknowledged(file []byte) error {
 	k.acknowledging.Lock()
 	defer k.acknowledging.Unlock()
-	return k.home.Put(acknowledgedFile, file)
+	return errors.Join(k.home.Put(acknowledgedFile, file), k.storeUnacknowledged())
 }
 
 // acknowledgeEdits does for an edit by hand what Replicate does for ALTER SYSTEM. The catalog must have the file's note.
@@ -74,9 +90,8 @@ func (k *Keeper) acknowledgeEdits(ctx context.Context, file []byte) (done bool) 
 	k.acknowledging.Lock()
 	defer k.acknowledging.Unlock()
 	// The term may have ended meanwhile, or a newer file have been acknowledged.
-	lasts, _ := k.home.Exists(acknowledgedFile)
 	now, err := k.read(k.overrides)
-	return lasts && err == nil && bytes.Equal(now, file) && k.home.Put(acknowledgedFile, file) == nil
+	return k.inTerm && err == nil && bytes.Equal(now, file) && k.home.Put(acknowledgedFile, file) == nil && k.storeUnacknowledged() == nil
 }
 
 // beyond returns the values in one file of overrides that another lacks.
