@@ -32,9 +32,16 @@ A test calls `Hold`, and `Step`, which returns when a round that began after the
 It does not reach loops that follow events and only pause to retry or to pace themselves, such as the relay and the commit gate's. A loop
 whose first round comes before its first pause runs that round even if it is held.
 
+## Settled shards
+
+Tests guessed in two ways that a new primary had gone quiet: by a sleep, or by a checkpoint on the new timeline. That checkpoint can be the
+server's own, with the guard's still to come. `awaitSettled` waits until the term is open, the guard's checkpoint has ended, and the given
+standbys have replayed both. Its limit begins again whenever recovery or replay advances. Tests that need only the start of the guard's
+checkpoint still wait for that.
+
 ## Free-running twins
 
-A test that holds a loop has a twin with the suffix `FreeRunning`. It has the same body
+A test that holds a loop, or that now waits until the shard has settled, has a twin with the suffix `FreeRunning`. It has the same body
 and holds nothing. Where the race has two right outcomes it accepts both, and checks the second: a promotion may succeed only if the
 guard's role is a superuser again, and a session may move only with its setting.
 

@@ -29,3 +29,28 @@ func (n *node) holdLoop(loop sched.Loop) (release func()) {
 	n.step(loop)
 	return release
 }
+
+// awaitSettled waits until all that a primary's promotion set going has ended: its term is open, its guard's checkpoint is done,
+// and these standbys have replayed both. Replay has not hung for as long as it advances.
+func (n *node) awaitSettled(standbys ...*node) {
+	n.t.Helper()
+	n.onceOpen("its term is open and has a checkpoint", func() bool { return n.reportedOpen() && n.engine.sequences.Load().HasCheckpointed() })
+	end := n.state().End.Index
+	for _, standby := range standbys {
+		applied := func() uint64 { return standby.state().Applied }
+		for reached := applied(); reached < end; reached = applied() {
+			standby.onceOpen("the standby's replay advances", func() bool { return applied() > reached })
+		}
+	}
+}
+
+// awaitFirstCheckpoint is awaitSettled for a steadied test. Its twin goes on as soon as any checkpoint of the first term has ended,
+// which may be the server's own, with the guard's still to come.
+func (n *node) awaitFirstCheckpoint(mode testMode, standbys ...*node) {
+	n.t.Helper()
+	if mode == steadied {
+		n.awaitSettled(standbys...)
+		return
+	}
+	eventually(n.t, "the first checkpoint has ended", func() bool { return n.inside("select timeline_id from pg_control_checkpoint()") == "2" })
+}

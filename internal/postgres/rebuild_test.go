@@ -23,11 +23,19 @@ import (
 )
 
 func TestRewindThatHangsGivesWayToABaseBackup(t *testing.T) {
+	testRewindThatHangs(t, steadied)
+}
+
+func TestRewindThatHangsGivesWayToABaseBackupFreeRunning(t *testing.T) {
+	testRewindThatHangs(t, freeRunning)
+}
+
+func testRewindThatHangs(t *testing.T, mode testMode) {
 	t.Parallel()
 	a, b, stop := newPair(t)
 	c := a.newNode()
 	c.copyFrom(a)
-	eventually(t, "the first checkpoint has ended", func() bool { return a.inside("select timeline_id from pg_control_checkpoint()") == "2" })
+	a.awaitFirstCheckpoint(mode, b)
 	writer := a.connect()
 	stop()
 	b.catchUp(a)

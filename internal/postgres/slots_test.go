@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"cellmend/internal/postgres/commitgate"
 	"cellmend/internal/postgres/server"
 )
 
@@ -330,12 +329,20 @@ func TestMappingOfARewriteThatNeverCommittedCostsNoSlot(t *testing.T) {
 
 // From version 16, a standby invalidates a slot as it replays a vacuum of what the slot claims to need.
 func TestSlotThatWaitedForAnOlderTransactionIsCarried(t *testing.T) {
+	testSlotThatWaitedIsCarried(t, steadied)
+}
+
+func TestSlotThatWaitedForAnOlderTransactionIsCarriedFreeRunning(t *testing.T) {
+	testSlotThatWaitedIsCarried(t, freeRunning)
+}
+
+func testSlotThatWaitedIsCarried(t *testing.T, mode testMode) {
 	t.Parallel()
 	for _, kept := range []bool{false, true} {
 		t.Run(fmt.Sprint("same primary=", kept), func(t *testing.T) {
 			t.Parallel()
 			a, b, stop := newPair(t)
-			time.Sleep(2 * commitgate.RenewEvery) // the checkpoint that follows a promotion would keep the vacuum out of the replay
+			a.awaitFirstCheckpoint(mode, b) // the checkpoint that follows a promotion would keep the vacuum out of the replay
 			older, err := a.dial(server.Superuser, "dbname=template1")
 			must(t, err)
 			query(t, older, "begin; select txid_current()")
@@ -363,9 +370,17 @@ func TestSlotThatWaitedForAnOlderTransactionIsCarried(t *testing.T) {
 }
 
 func TestFollowerThatMissedTheSlotsGetsThemAsItStarts(t *testing.T) {
+	testFollowerThatMissedTheSlots(t, steadied)
+}
+
+func TestFollowerThatMissedTheSlotsGetsThemAsItStartsFreeRunning(t *testing.T) {
+	testFollowerThatMissedTheSlots(t, freeRunning)
+}
+
+func testFollowerThatMissedTheSlots(t *testing.T, mode testMode) {
 	t.Parallel()
 	a, b, stop := newPairWithSlot(t)
-	time.Sleep(2 * commitgate.RenewEvery) // the checkpoint that follows a promotion would carry the slots too
+	a.awaitFirstCheckpoint(mode, b) // the checkpoint that follows a promotion would carry the slots too
 	a.run(insert("one"))
 	stop()
 	b.catchUp(a)

@@ -61,10 +61,18 @@ func TestKeptPrimaryKeepsItsSessionsAndAnswersOnlyWithTheNewTermsQuorum(t *testi
 }
 
 func TestSuspendedPrimaryThatIsNotChosenHasShownNothingAndIsRewound(t *testing.T) {
+	testSuspendedPrimaryThatIsNotChosen(t, steadied)
+}
+
+func TestSuspendedPrimaryThatIsNotChosenHasShownNothingAndIsRewoundFreeRunning(t *testing.T) {
+	testSuspendedPrimaryThatIsNotChosen(t, freeRunning)
+}
+
+func testSuspendedPrimaryThatIsNotChosen(t *testing.T, mode testMode) {
 	t.Parallel()
 	a, b, stop := newPair(t)
 	writer, reader := a.connect(), a.connect()
-	eventually(t, "the first checkpoint has ended", func() bool { return a.inside("select timeline_id from pg_control_checkpoint()") == "2" })
+	a.awaitFirstCheckpoint(mode, b)
 	stop()
 	must(t, a.do(a.engine.Suspend))
 	a.lead(2)

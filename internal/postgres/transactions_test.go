@@ -64,10 +64,18 @@ func TestPassingOverTransactionsCountsAsAPromotionsProgress(t *testing.T) {
 }
 
 func TestTransactionIDBeyondManyUnloggedSubtransactionsIsNotGivenOutAgain(t *testing.T) {
+	testIDBeyondUnloggedSubtransactions(t, steadied)
+}
+
+func TestTransactionIDBeyondManyUnloggedSubtransactionsIsNotGivenOutAgainFreeRunning(t *testing.T) {
+	testIDBeyondUnloggedSubtransactions(t, freeRunning)
+}
+
+func testIDBeyondUnloggedSubtransactions(t *testing.T, mode testMode) {
 	t.Parallel()
 	a, b, stop := newPair(t, unloggedGivenUp, "autovacuum=off", "wal_level=replica")
 	a.run("create unlogged table scratch (v int)")
-	eventually(t, "the first checkpoint has ended", func() bool { return a.inside("select timeline_id from pg_control_checkpoint()") == "2" })
+	a.awaitFirstCheckpoint(mode, b)
 	conns := make([]*pgconn.PgConn, 41)
 	for i := range conns {
 		conns[i] = a.connect()

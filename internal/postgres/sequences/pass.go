@@ -138,6 +138,9 @@ func NewPass(promoted Server, log *slog.Logger) *Pass {
 // Checkpointed says that a checkpoint which began after the promotion has ended. The files then show which sequences need no draw.
 func (p *Pass) Checkpointed() { p.checkpointed.Store(true) }
 
+// HasCheckpointed reports whether Checkpointed has been called.
+func (p *Pass) HasCheckpointed() bool { return p.checkpointed.Load() }
+
 // Admit implements server.Entrance.
 func (p *Pass) Admit(ctx context.Context, entrant server.Entrant) error {
 	process, database := entrant.Process, entrant.Database
@@ -192,7 +195,7 @@ func (p *Pass) visitTo(id uint32) *visit {
 	v := p.visits[id]
 	if v == nil {
 		v = &visit{
-			database: &database{server: p.server, id: id, checkpointed: p.checkpointed.Load, spent: map[uint32]bool{}},
+			database: &database{server: p.server, id: id, checkpointed: p.HasCheckpointed, spent: map[uint32]bool{}},
 			moved:    make(chan struct{}), guests: map[uint32]*os.Process{}, since: time.Now(),
 		}
 		p.visits[id], p.unstarted = v, append(p.unstarted, v)
