@@ -20,6 +20,7 @@ import (
 	"cellmend/internal/cpu"
 	"cellmend/internal/mysql/gateway"
 	"cellmend/internal/transport/mtls"
+	"cellmend/internal/upstream"
 )
 
 func gatewayCommand() *cobra.Command {
@@ -29,7 +30,8 @@ func gatewayCommand() *cobra.Command {
 		Use:   "gateway SHARD[/follower]=ADDRESS...",
 		Short: "Serve MySQL shards at fixed addresses, through failovers",
 		Long: `Serve each address with a shard's primary, or with one of its followers. A new session waits through a failover,
-and one whose replica loses its role is ended. TLS runs between the client and the replica. It needs a client's certificate.
+and one whose replica loses its role, or whose follower falls silent, is ended.
+TLS runs between the client and the replica. It needs a client's certificate.
 It makes itself known to the agents, so "cellmend status" lists it, and reports it if it dies.`,
 		Example: "  cellmend-mysql gateway --config cellmend.yaml s0001=127.0.0.1:3306 s0001/follower=127.0.0.1:3307",
 		Args:    cobra.MinimumNArgs(1),
@@ -38,6 +40,7 @@ It makes itself known to the agents, so "cellmend status" lists it, and reports 
 	cmd.Flags().StringVar(&name, "name", "", "its `name` in cellmend status (default: this machine's, and its first address)")
 	cmd.Flags().StringVar(&g.Cell, "cell", "", "the `cell` that it runs in, whose agents and followers it prefers")
 	cmd.Flags().DurationVar(&g.Wait, "timeout", 30*time.Second, "how long a new session waits for its shard")
+	cmd.Flags().DurationVar(&g.MaxSilence, "max-silence", gateway.DefaultSilence, "how long a follower may give no sign of life before its sessions are ended")
 	cmd.Flags().Int64Var(&g.MaxSessions, "max-connections", 10000, "the most sessions at once")
 	cmd.RunE = func(cmd *cobra.Command, routes []string) error {
 		path, err := file()
@@ -46,6 +49,9 @@ It makes itself known to the agents, so "cellmend status" lists it, and reports 
 		}
 		if g.Wait <= 0 || g.MaxSessions <= 0 {
 			return errors.New("--timeout and --max-connections must be above zero")
+		}
+		if g.MaxSilence < 2*time.Second || g.MaxSilence > upstream.LongestSilence {
+			return errors.New("--max-silence must be from 2s to 1m")
 		}
 		if !regexp.MustCompile(`^[[:graph:]]{0,200}$`).MatchString(name) {
 			return errors.New("--name must have at most 200 characters of ASCII, and no space")

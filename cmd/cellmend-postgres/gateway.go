@@ -61,7 +61,7 @@ List the gateway under "gateways" in cellmend.yaml, and run cellmend init to iss
 	flags.StringVar(&f.certFile, "tls-cert", "", "a PEM certificate to show clients (default: the gateway's own)")
 	flags.StringVar(&f.keyFile, "tls-key", "", "that certificate's private key")
 	flags.DurationVar(&f.Wait, "timeout", gateway.DefaultWait, "how long a new session waits for its shard")
-	flags.DurationVar(&f.MaxStaleness, "max-staleness", pgwire.DefaultStaleness, "how old a standby's rows may be when a transaction begins")
+	flags.DurationVar(&f.MaxStaleness, "max-staleness", pgwire.DefaultStaleness, "how old a standby's rows may be when a transaction begins, and how long it may be silent")
 	flags.DurationVar(&f.Drain, "drain", gateway.DefaultDrain, "how long open transactions may take once it is told to stop")
 	flags.StringVar(&f.monitor, "http", "", "an `address` on which to serve /healthz and /metrics, with no password")
 	flags.IntVar(&f.Sessions, "max-connections", gateway.DefaultSessions, "the most sessions at once")

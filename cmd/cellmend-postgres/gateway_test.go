@@ -86,9 +86,13 @@ func expectCode(t *testing.T, err error, code string) {
 func (d door) testNames(t *testing.T) {
 	d.expect(t, "s0001.shop", "s0001|f", "sslmode=disable")
 	d.expect(t, "S0002.shop", "s0002|f", "sslmode=verify-full", "host=db.example", "hostaddr=127.0.0.1")
-	eventually(t, func() error {
-		return d.program(t, "psql", "-Xc", whoami, d.conninfo("s0002_standby.shop")).Run() // until it has replayed the table
-	})
+	// The gateway may choose any standby, so each must have replayed the table.
+	for _, m := range d.record(t, "s0002").GetCohort() {
+		host, port, _ := net.SplitHostPort(m.GetDbAddr())
+		eventually(t, func() error {
+			return d.program(t, "psql", "-Xc", whoami, d.conninfo("shop", "host="+host, "port="+port)).Run()
+		})
+	}
 	d.expect(t, "s0002_standby.shop", "s0002|t", "sslmode=verify-full")
 	url := fmt.Sprintf("postgresql://postgres@127.0.0.1:%s/s0002", d.port)
 	if got := output(t, d.program(t, "psql", "-XAtc", "select current_database()", url)); got != "postgres" {

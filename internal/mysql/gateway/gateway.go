@@ -5,10 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"io"
+	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,50 +16,48 @@ import (
 	"cellmend/client"
 	"cellmend/internal/mysql/wire"
 	"cellmend/internal/sched"
-	"cellmend/internal/shard"
+	"cellmend/internal/transport/mtls"
 	"cellmend/internal/transport/proxy"
+	"cellmend/internal/upstream"
 )
 
 const (
-	// With no greeting for doubtAfter, a newer record is searched for. attemptTimeout outlasts a port's own wait for its server.
-	doubtAfter, attemptTimeout, retryPause = 250 * time.Millisecond, 2 * time.Second, 50 * time.Millisecond
-	maxGreeting                            = 4 << 10
+	// DefaultSilence is a follower's default bound on staleness.
+	DefaultSilence = 5 * time.Second
+	// nextFollowerAfter outlasts a port's own wait for its server. It is long, since a KILL must reach the same follower as its query.
+	nextFollowerAfter = 2 * time.Second
+	retryPause        = 50 * time.Millisecond
+	maxGreeting       = 4 << 10
 )
 
-// Router finds the shards. A client.Router is one.
-type Router interface {
-	Locate(ctx context.Context, shard string) (*client.Location, error)
-	Search(at *client.Location, silentSince time.Time) (stop func())
-}
-
 // Route is where the clients of one address go.
-type Route struct {
-	Shard    string
-	Follower bool
-}
-
-func (r Route) suits(record *api.Record, id string) bool {
-	return shard.Member(record, id) != nil && (id != record.GetPrimary()) == r.Follower
-}
+type Route = upstream.Route
 
 // Gateway serves any number of routes.
 type Gateway struct {
-	Router Router
+	Router upstream.Router
 	// Cell is where followers are looked for first.
 	Cell string
 	// Wait is how long a new session waits for its shard.
 	Wait time.Duration
+	// MaxSilence is how long a follower may give no sign of life before its sessions are ended, or 0 for DefaultSilence.
+	MaxSilence time.Duration
 	// MaxSessions counts those that wait too.
 	MaxSessions int64
 
 	sessions atomic.Int64
-	seeding  sync.Once
-	seed     maphash.Seed
+	starting sync.Once
+	finder   *upstream.Finder
 }
 
 // Serve takes a route's clients until ctx ends, and then ends their sessions.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener, route Route) {
-	g.seeding.Do(func() { g.seed = maphash.MakeSeed() })
+	g.starting.Do(func() {
+		g.finder = upstream.NewFinder(upstream.Options{
+			Router: g.Router, Dialer: mtls.NewTCP(""), Cell: g.Cell,
+			Wait: g.Wait, NextAfter: nextFollowerAfter, MaxSilence: cmp.Or(g.MaxSilence, DefaultSilence),
+		})
+	})
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -80,36 +77,38 @@ func (g *Gateway) serve(ctx context.Context, conn net.Conn, route Route) {
 		wire.Refuse(conn, wire.TooManyConnections, fmt.Errorf("this gateway has its limit of %d sessions", g.MaxSessions))
 		return
 	}
-	to, err := g.connect(ctx, route, conn)
+	greeting, to, err := g.connect(ctx, route, conn)
 	if err != nil {
 		wire.Refuse(conn, wire.Unavailable, err)
 		return
 	}
 	ctx, end := context.WithCancel(ctx)
 	var carrying sync.WaitGroup
-	said := &answers{from: to.conn}
+	said := &answers{from: to.Conn}
 	var deposed atomic.Bool
 	carrying.Go(func() {
 		defer end()
-		if (&wire.Conn{W: conn}).Begin(to.greeting) == nil {
+		if (&wire.Conn{W: conn}).Begin(greeting) == nil {
 			_, _ = io.Copy(conn, said) // The session ends either way.
 		}
 	})
 	carrying.Go(func() {
-		if passLogin(conn, to.conn) == nil {
-			_, _ = io.Copy(to.conn, conn)
+		if passLogin(conn, to.Conn) == nil {
+			_, _ = io.Copy(to.Conn, conn)
 		}
 		if !deposed.Load() {
 			end()
 		}
 	})
-	g.awaitLossOfRole(ctx, route, to)
+	if err := g.finder.Watch(ctx, to); errors.Is(err, upstream.ErrSilent) {
+		slog.Warn("a session is ended", "client", conn.RemoteAddr().String(), "replica", to.Member.GetId(), "reason", err)
+	}
 	// The replica gets no more requests, and the client still gets what it has been answered.
 	deposed.Store(true)
 	_, _ = conn.SetReadDeadline(time.Now()), conn.SetWriteDeadline(time.Now().Add(drainLimit))
 	said.drain()
 	<-ctx.Done()
-	_, _ = conn.Close(), to.conn.Close()
+	_, _ = conn.Close(), to.Conn.Close()
 	carrying.Wait()
 }
 
@@ -134,106 +133,36 @@ func passLogin(from, to net.Conn) error {
 	return err
 }
 
-// link is a connection on which a replica has greeted.
-type link struct {
-	at       *client.Location
-	replica  string
-	conn     net.Conn
-	greeting []byte
-}
-
-func (g *Gateway) connect(ctx context.Context, route Route, from net.Conn) (*link, error) {
-	ctx, cancel := context.WithTimeout(ctx, g.Wait)
-	defer cancel()
-	for trouble := errors.New("no answer"); ; {
-		at, err := g.Router.Locate(ctx, route.Shard)
-		if errors.Is(err, client.ErrNoShard) {
-			return nil, fmt.Errorf("there is no shard %s", route.Shard)
-		}
-		var to *link
-		if err != nil {
-			sched.Rest(ctx, retryPause)
-		} else if to, err = g.try(ctx, route, at, from); to != nil {
-			return to, nil
-		}
-		if err != nil {
-			trouble = err
-		}
-		if ctx.Err() != nil {
-			return nil, fmt.Errorf("no replica of %s took the session within %v: %w", route.Shard, g.Wait, trouble)
-		}
-	}
-}
-
-// try goes round a location's replicas until one greets, or the location is superseded. With no link it returns the latest failure, if any.
-func (g *Gateway) try(ctx context.Context, route Route, at *client.Location, from net.Conn) (_ *link, trouble error) {
-	var watching sync.WaitGroup
-	defer watching.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watching.Go(func() { awaitNewer(ctx, at); cancel() })
-	watching.Go(func() {
-		if sched.Rest(ctx, doubtAfter) {
-			defer g.Router.Search(at, time.Time{})()
-			<-ctx.Done()
-		}
-	})
-	members := slices.DeleteFunc(slices.Clone(at.Record.GetCohort()), func(m *api.Member) bool { return !route.suits(at.Record, m.GetId()) })
-	// A client cancels a query by its session's id, on a second connection, and each follower gives out the same ids.
-	// So all that come from one machine to one address have the same order.
+// connect waits until a replica has greeted the client in the role that it asked for.
+func (g *Gateway) connect(ctx context.Context, route Route, from net.Conn) (greeting []byte, to upstream.Place, err error) {
 	machine, _, _ := net.SplitHostPort(from.RemoteAddr().String())
-	rank := func(m *api.Member) uint64 {
-		return maphash.Comparable(g.seed, [...]string{machine, from.LocalAddr().String(), m.GetId()})
+	greeting, to, err = upstream.Connect(ctx, g.finder, upstream.Request[[]byte]{
+		Route: route,
+		// A client cancels a query by its session's id, on a second connection, and each follower gives out the same ids.
+		// So all that come from one machine to one address try them in the same order.
+		Affinity: machine + " " + from.LocalAddr().String(),
+		Open: func(_ *api.Member, conn net.Conn) ([]byte, error) {
+			return readGreeting(conn, wire.RoleIn(route.Shard, route.Follower))
+		},
+	})
+	if errors.Is(err, client.ErrNoShard) {
+		err = fmt.Errorf("there is no shard %s", route.Shard)
+	} else if err != nil {
+		err = fmt.Errorf("no replica of %s took the session within %v: %w", route.Shard, g.Wait, err)
 	}
-	slices.SortFunc(members, func(a, b *api.Member) int { return cmp.Compare(rank(a), rank(b)) })
-	slices.SortStableFunc(members, func(a, b *api.Member) int { return shard.Prefer(a.GetCell() == g.Cell, b.GetCell() == g.Cell) })
-	for again := true; again; again = sched.Rest(ctx, retryPause) {
-		for _, member := range members {
-			to := &link{at: at, replica: member.GetId()}
-			if err := to.open(ctx, member.GetDbAddr(), wire.RoleIn(route.Shard, route.Follower)); err == nil {
-				return to, nil
-			} else if ctx.Err() == nil {
-				trouble = fmt.Errorf("%s: %w", member.GetId(), err)
-			}
-		}
-	}
-	return nil, trouble
+	return greeting, to, err
 }
 
-// open takes a replica's word that it is full for a greeting, since that is for the client to hear.
-func (l *link) open(ctx context.Context, addr string, wanted wire.Role) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
-	if l.conn, err = new(net.Dialer).DialContext(ctx, "tcp", addr); err != nil {
-		return err
-	}
-	keep := context.AfterFunc(ctx, func() { l.conn.Close() })
-	l.greeting, err = (&wire.Conn{R: l.conn, Limit: maxGreeting}).Read()
-	if err == nil && !wire.IsFailure(l.greeting, wire.TooManyConnections) {
-		err = wire.ErrorIn(l.greeting)
+// readGreeting takes a replica's word that it is full for a greeting, since that is for the client to hear.
+func readGreeting(conn net.Conn, wanted wire.Role) ([]byte, error) {
+	greeting, err := (&wire.Conn{R: conn, Limit: maxGreeting}).Read()
+	if err == nil && !wire.IsFailure(greeting, wire.TooManyConnections) {
+		err = wire.ErrorIn(greeting)
 	}
 	// The record may be stale. A replica that states no role is full, or has yet to be upgraded.
-	var role wire.Role
-	if l.greeting, role = wire.CutRole(l.greeting); err == nil && role != "" && role != wanted {
+	greeting, role := wire.CutRole(greeting)
+	if err == nil && role != "" && role != wanted {
 		err = fmt.Errorf("it is %s, and not %s", role, wanted)
 	}
-	if err == nil && !keep() {
-		err = ctx.Err()
-	}
-	return err
-}
-
-func awaitNewer(ctx context.Context, at *client.Location) bool {
-	select {
-	case <-at.Superseded:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-func (g *Gateway) awaitLossOfRole(ctx context.Context, route Route, to *link) {
-	for at, err := to.at, error(nil); err == nil && route.suits(at.Record, to.replica) && awaitNewer(ctx, at); {
-		at, err = g.Router.Locate(ctx, route.Shard)
-	}
+	return greeting, err
 }

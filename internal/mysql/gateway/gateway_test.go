@@ -13,6 +13,7 @@ import (
 	"cellmend/client"
 	"cellmend/internal/mysql/mysqltest"
 	"cellmend/internal/mysql/wire"
+	"cellmend/internal/upstream"
 )
 
 var must = mysqltest.Must
@@ -23,6 +24,8 @@ type fleet struct {
 	cohort  []*api.Member
 	at      atomic.Pointer[client.Location]
 	primary atomic.Value
+	// frozen keeps them all from greeting.
+	frozen atomic.Bool
 	// greeted has the first connection on which one has.
 	greeted chan net.Conn
 }
@@ -42,7 +45,7 @@ func newFleet(t *testing.T, primary string) *fleet {
 		f.cohort = append(f.cohort, &api.Member{Id: name, Cell: name, DbAddr: listener.Addr().String()})
 		go func() {
 			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-				if context.AfterFunc(t.Context(), func() { conn.Close() }); name != "mute" {
+				if context.AfterFunc(t.Context(), func() { conn.Close() }); name != "mute" && !f.frozen.Load() {
 					_ = (&wire.Conn{W: conn}).Begin(wire.Greeting(name + "\x00").As(wire.RoleIn("", name != f.primary.Load())))
 					select {
 					case f.greeted <- conn:
@@ -85,7 +88,7 @@ func (f *fleet) expect(conn *wire.Conn, end string) {
 func TestANewSessionWaitsThroughAFailoverAndEndsAtTheNext(t *testing.T) {
 	f := newFleet(t, "mute")
 	conn := f.connect(Route{}, mysqltest.Patience)
-	time.Sleep(doubtAfter)
+	time.Sleep(upstream.DoubtAfter)
 	f.promote("a")
 	f.expect(conn, "a")
 	f.promote("b")
@@ -101,7 +104,7 @@ func TestASlowClientHearsAllThatAFormerPrimaryHasSent(t *testing.T) {
 	// The answer fills every buffer on its way.
 	replica, sent := <-f.greeted, 0
 	for full := error(nil); full == nil; {
-		must(t, replica.SetWriteDeadline(time.Now().Add(doubtAfter)))
+		must(t, replica.SetWriteDeadline(time.Now().Add(upstream.DoubtAfter)))
 		var n int
 		n, full = replica.Write(make([]byte, 1<<20))
 		sent += n
@@ -112,11 +115,25 @@ func TestASlowClientHearsAllThatAFormerPrimaryHasSent(t *testing.T) {
 	}
 }
 
+func TestASessionEndsOnceItsFollowerIsSilent(t *testing.T) {
+	f, listener := newFleet(t, "a"), listen(t)
+	go (&Gateway{Router: f, Cell: "b", Wait: mysqltest.Patience, MaxSilence: time.Second, MaxSessions: 1}).Serve(t.Context(), listener, Route{Follower: true})
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	must(t, err)
+	defer conn.Close()
+	must(t, conn.SetDeadline(time.Now().Add(mysqltest.Patience)))
+	f.expect(&wire.Conn{R: conn, Limit: maxGreeting}, "b")
+	f.frozen.Store(true)
+	if _, err := io.Copy(io.Discard, conn); err != nil {
+		t.Fatalf("the session did not end: %v", err)
+	}
+}
+
 func TestAStaleRouteGivesNoReplicaInAnotherRole(t *testing.T) {
 	f := newFleet(t, "a")
 	f.primary.Store("b")
 	for _, route := range []Route{{}, {Follower: true}} {
-		if said, err := f.connect(route, doubtAfter).Read(); !wire.IsFailure(said, wire.Unavailable) {
+		if said, err := f.connect(route, upstream.DoubtAfter).Read(); !wire.IsFailure(said, wire.Unavailable) {
 			t.Errorf("the client of %+v heard %q, %v", route, said, err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"cellmend/internal/postgres/handshake"
 	"cellmend/internal/postgres/pgwire"
 	"cellmend/internal/transport/proxy"
+	"cellmend/internal/upstream"
 )
 
 // errDraining is what the client of an idle session is told.
@@ -105,6 +106,8 @@ type carriedSession struct {
 	rejected bool
 	// closing says that the session takes no more requests, and portLeft that no more answers will come.
 	closing, portLeft bool
+	// silent says that it is closing because its standby has stopped answering.
+	silent bool
 }
 
 // Request implements proxy.Policy.
@@ -165,7 +168,8 @@ func (s *carriedSession) Stepped() error {
 		}
 		s.beginClosing()
 	case s.portLeft || s.superseded.Err() != nil:
-		if s.betweenTransactions() && s.answers.Readies > 0 {
+		s.silent = !s.portLeft && errors.Is(context.Cause(s.superseded), upstream.ErrSilent)
+		if !s.silent && s.betweenTransactions() && s.answers.Readies > 0 {
 			_ = s.pump.ToClient(pgwire.Farewell("this session's replica has stopped, or has another role: connect again")) // it ends either way
 		}
 		s.beginClosing()
@@ -174,6 +178,10 @@ func (s *carriedSession) Stepped() error {
 		s.beginClosing()
 	}
 	if s.closing && !s.pump.AnswersInTransit() {
+		// A standby commits nothing, so its client may be told why the session ends even amid a statement.
+		if s.silent && s.answers.AtBoundary() {
+			_ = s.pump.ToClient(pgwire.Farewell(upstream.ErrSilent.Error() + ": connect again")) // it ends either way
+		}
 		return errClosed
 	}
 	return nil

@@ -1,6 +1,6 @@
 // Package gateway gives PostgreSQL's clients one address for a whole fleet.
 //
-// It reads a client's first packet, finds the replica, and then passes bytes, stopping only a restore that would go astray. It
+// It reads a client's first packet, has package upstream find the replica, and then passes bytes, stopping only a restore that would go astray. It
 // decides nothing about access: it tells the replica who the client is, and the
 // replica and its server judge that as they would a client of their own. The replica
 // also refuses a session that was meant for another, so a stale route costs only time.
@@ -24,6 +24,7 @@ import (
 	"sync"
 	"time"
 
+	"cellmend/api"
 	"cellmend/client"
 	"cellmend/internal/pki"
 	"cellmend/internal/postgres/pgwire"
@@ -32,6 +33,7 @@ import (
 	"cellmend/internal/transport"
 	"cellmend/internal/transport/lobby"
 	"cellmend/internal/transport/proxy"
+	"cellmend/internal/upstream"
 )
 
 const (
@@ -42,6 +44,8 @@ const (
 	// DefaultDrain is well within the time that systemd gives a service to stop.
 	DefaultDrain = 20 * time.Second
 	drainPoll    = 10 * time.Millisecond
+	// retryPause follows a failure that would most likely come again at once.
+	retryPause = 200 * time.Millisecond
 	// maxGreeting bounds the connections that have not yet said what they want, and the cancel requests.
 	maxGreeting = 4096
 	// One shard's waiting clients may take 1/waitingShare of the sessions, so that its outage shuts no other's out.
@@ -65,7 +69,7 @@ type Options struct {
 	Sessions int
 	// Wait is how long a new session waits for its shard.
 	Wait time.Duration
-	// MaxStaleness is how old a standby's rows may be when a transaction begins.
+	// MaxStaleness is how old a standby's rows may be when a transaction begins, and how long a standby may be silent.
 	MaxStaleness time.Duration
 	// Drain is how long open transactions may take once the gateway is told to stop.
 	Drain time.Duration
@@ -78,6 +82,7 @@ type Options struct {
 
 type gateway struct {
 	Options
+	finder  *upstream.Finder
 	carrier *carrier
 	meters  meters
 	lobby   *lobby.Lobby
@@ -101,6 +106,9 @@ func Serve(stopping context.Context, listener net.Listener, options Options) {
 		Options: options, carrier: newCarrier(options.TLS), lobby: lobby.New(maxGreeting),
 		waiting: map[string]int{}, keys: map[string]*session{}, surveys: newSurveyBudget(),
 	}
+	g.finder = upstream.NewFinder(upstream.Options{
+		Router: g.Router, Dialer: g.Dialer, Cell: g.Cell, Wait: g.Wait, NextAfter: upstream.DoubtAfter, MaxSilence: g.MaxStaleness,
+	})
 	g.meters = g.newMeters()
 	defer g.carrier.Close()
 	var running sync.WaitGroup
@@ -120,7 +128,7 @@ func Serve(stopping context.Context, listener net.Listener, options Options) {
 		}
 		if err != nil {
 			g.Log.Warn("can't take a connection", "error", err)
-			sched.Rest(ctx, longestPause) // out of descriptors: sessions will end
+			sched.Rest(ctx, retryPause) // out of descriptors: sessions will end
 			continue
 		}
 		g.lobby.Enter(conn)
@@ -215,17 +223,25 @@ func (g *gateway) cancel(ctx context.Context, key string, packet []byte) {
 	g.mu.Unlock()
 	packet = append(packet[:len(packet)-len(key)], now.key...)
 	binary.BigEndian.PutUint32(packet, uint32(len(packet)))
-	ctx, stop := context.WithTimeout(ctx, attemptTimeout)
-	defer stop()
-	conn, err := g.dial(ctx, now.member)
-	if err == nil {
-		defer conn.Close()
-		context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
-		if _, err = conn.Write(packet); err == nil {
-			_, _ = conn.Read(packet) // it only hangs up
-		}
-	}
-	if err != nil {
+	if err := g.sendCancel(ctx, now.member, packet); err != nil {
 		s.log.Warn("can't pass on a cancel request", "error", err)
 	}
+}
+
+func (g *gateway) sendCancel(ctx context.Context, member *api.Member, packet []byte) error {
+	ctx, stop := context.WithTimeout(ctx, upstream.AttemptTimeout)
+	defer stop()
+	conn, err := g.Dialer.DialContext(ctx, "tcp", member.GetDbAddr())
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	secured, err := g.secure(conn, member)
+	if err != nil {
+		return err
+	}
+	if _, err = secured.Write(packet); err == nil {
+		_, _ = secured.Read(packet) // it only hangs up
+	}
+	return err
 }

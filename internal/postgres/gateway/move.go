@@ -22,6 +22,9 @@ import (
 // maxMoveMessage is above any answer to a login, or to the restoring of a state.
 const maxMoveMessage = 4 << 20
 
+// movePause comes between two tries to move a session.
+const movePause = 10 * time.Millisecond
+
 // fencePatience is how long a session that was held for a move waits to be told of the next primary, before it searches.
 const fencePatience = 100 * time.Millisecond
 
@@ -58,7 +61,7 @@ func (s *session) Move(ctx context.Context, ticket []byte, state *sessionstate.S
 		}
 		s.unwatch()
 		_, refused := errors.AsType[refusal](err)
-		if _, unfit := errors.AsType[sessionstate.Refusal](err); refused || unfit || !sched.Rest(limited, firstPause) {
+		if _, unfit := errors.AsType[sessionstate.Refusal](err); refused || unfit || !sched.Rest(limited, movePause) {
 			return newPlace{}, err
 		}
 	}

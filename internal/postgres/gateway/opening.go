@@ -9,9 +9,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"cellmend/client"
 	"cellmend/internal/postgres/pgwire"
 	"cellmend/internal/sched"
+	"cellmend/internal/upstream"
 )
 
 var errLoginCut = refusal{pgwire.CannotConnectNow, "the replica was lost or took another role during the login: connect again"}
@@ -25,7 +25,7 @@ type opening struct {
 }
 
 // open takes a linked session through its opening, on as many links as that needs. It returns the watch of the last.
-func (s *session) open(ctx context.Context, at *client.Location, early <-chan []byte) (superseded context.Context, err error) {
+func (s *session) open(ctx context.Context, at upstream.Place, early <-chan []byte) (superseded context.Context, err error) {
 	o := &opening{early: early}
 	waiting, cancel := context.WithTimeout(ctx, s.Wait)
 	defer cancel()
@@ -36,7 +36,7 @@ func (s *session) open(ctx context.Context, at *client.Location, early <-chan []
 		}
 		s.unwatch()
 		s.link.close()
-		if errors.Is(err, errLoginCut) || !o.answered(waiting) || !sched.Rest(waiting, longestPause) {
+		if errors.Is(err, errLoginCut) || !o.answered(waiting) || !sched.Rest(waiting, retryPause) {
 			return nil, errLoginCut
 		}
 		if at, err = s.connect(waiting); err != nil {
@@ -50,7 +50,7 @@ func (o *opening) answered(ctx context.Context) bool {
 	if o.answer == nil {
 		select {
 		case o.answer = <-o.early:
-		case <-time.After(attemptTimeout):
+		case <-time.After(upstream.AttemptTimeout):
 		case <-ctx.Done():
 		}
 	}

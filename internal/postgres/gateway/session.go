@@ -17,10 +17,9 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cellmend/api"
-	"cellmend/client"
 	"cellmend/internal/postgres/pgwire"
 	"cellmend/internal/postgres/stray"
-	"cellmend/internal/shard"
+	"cellmend/internal/upstream"
 )
 
 // farewellTimeout is how long a session's last words may take, once one side has left or its replica is superseded.
@@ -34,7 +33,9 @@ type session struct {
 	greeting greeting
 	log      *slog.Logger
 	to       destination
-	link     *link
+	// login has the role and the database that the client has named.
+	login string
+	link  *link
 	// announces says that this is no client's session, but only tells a shard that a stray restore is coming.
 	announces bool
 	// key is "" until the server has given it one. The gateway's lock guards it.
@@ -45,8 +46,8 @@ type session struct {
 	reported map[string]string
 	// ticket is set once it has had to move.
 	ticket []byte
-	// watch returns what ends when the link's replica loses its role, and unwatch ends the latest such watch.
-	watch   func(*client.Location) (superseded context.Context)
+	// watch returns what ends when the link's replica loses its role or falls silent, and unwatch ends the latest such watch.
+	watch   func(upstream.Place) (superseded context.Context)
 	unwatch func()
 }
 
@@ -84,14 +85,17 @@ func (s *session) run(ctx context.Context) {
 			s.link.close()
 		}
 	}()
-	s.watch = func(at *client.Location) (superseded context.Context) {
-		superseded, supersede := context.WithCancel(ctx)
-		member, trust := s.link.member, s.Creds.OnRevoked(s.link.conn.ConnectionState(), end)
-		s.unwatch = supersede
+	s.watch = func(at upstream.Place) (superseded context.Context) {
+		superseded, supersede := context.WithCancelCause(ctx)
+		trust := s.Creds.OnRevoked(s.link.conn.ConnectionState(), end)
+		s.unwatch = func() { supersede(nil) }
 		running.Go(func() {
 			defer trust()
-			defer supersede()
-			s.follow(superseded, at, member)
+			why := s.finder.Watch(superseded, at)
+			if errors.Is(why, upstream.ErrSilent) {
+				s.log.Warn("a session is ended", "replica", at.Member.GetId(), "reason", why)
+			}
+			supersede(why)
 		})
 		return superseded
 	}
@@ -141,6 +145,7 @@ func (s *session) begin() error {
 	}
 	user, database := parameters["user"], cmp.Or(parameters["database"], parameters["user"])
 	user, database = user[:min(len(user), maxQuoted)], database[:min(len(database), maxQuoted)]
+	s.login = user + "\x00" + database
 	s.log = s.log.With("tls", s.greeting.TLS, "user", user, "database", database)
 	if s.to, err = findDestination(parameters, s.greeting.ServerName, s.ShardDomains); err != nil {
 		return err
@@ -194,25 +199,6 @@ func (s *session) carryRequests(ctx context.Context, early chan<- []byte, linked
 		}
 		if err != nil {
 			return err
-		}
-	}
-}
-
-// follow returns once the session's replica has lost its role.
-// One that is alive then hangs up, but a silent one would hold its clients for ever.
-func (s *session) follow(ctx context.Context, at *client.Location, replica *api.Member) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-at.Superseded:
-		}
-		var err error
-		if at, err = s.Router.Locate(ctx, s.to.shard); err != nil {
-			return
-		}
-		if member := shard.Member(at.Record, replica.GetId()); member == nil || !s.to.suits(at.Record, member) {
-			return
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"net"
 	"slices"
 	"time"
 
@@ -43,8 +44,14 @@ func DialPeer(ctx context.Context, dialer transport.TCPDialer, creds *pki.Creden
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	return SecurePeer(conn, creds)
+}
+
+// SecurePeer is DialPeer, on a connection that has just been made. It closes that if it fails.
+func SecurePeer(conn net.Conn, creds *pki.Credentials) (*tls.Conn, error) {
 	request, _ := new(pgproto3.SSLRequest).Encode(nil) // of a fixed size
-	if _, err = conn.Write(request); err == nil {
+	_, err := conn.Write(request)
+	if err == nil {
 		_, err = conn.Read(request[:1]) // after a refusal, the handshake fails
 	}
 	config := creds.ClientTLS(transport.RoleHost)

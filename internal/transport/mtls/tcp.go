@@ -145,6 +145,12 @@ func ListenTCP(ctx context.Context, addr string) (net.Listener, error) {
 	}
 }
 
+// IsOwnFailure reports whether a dial failed because this machine has run out of something, which says nothing of the other end.
+func IsOwnFailure(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.EADDRNOTAVAIL}, errno)
+}
+
 // TryPort opens a connection, and drops it. Its error reads the same each time for the
 // same cause. It is transport.ErrNotTried if the cause lies with this process or its name servers.
 func (t *TCP) TryPort(ctx context.Context, addr string, timeout time.Duration) error {
@@ -159,7 +165,7 @@ func (t *TCP) TryPort(ctx context.Context, addr string, timeout time.Duration) e
 	defer cancel()
 	conn, err := t.dialAny(dialing, "tcp", targets)
 	if errno, ok := errors.AsType[syscall.Errno](err); ok {
-		if slices.Contains([]syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.EADDRNOTAVAIL}, errno) {
+		if IsOwnFailure(errno) {
 			return fmt.Errorf("%w: %w", transport.ErrNotTried, errno)
 		}
 		return errno
