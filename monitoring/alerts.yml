@@ -27,6 +27,19 @@ groups:
             {{ $value | humanizeDuration }}{{ with $labels.cause }}, since {{ . }}{{ end }}{{ with $labels.fault }} ({{ . }}){{ end }}.
           runbook: docs/runbook.md#shardhasnoprimary
 
+      # A replica reports this for 3 s after each such client, so it may come and go between scrapes. It counts if it is there for most of
+      # the last 30 s. The cause is left out, since one overload shows by turns as several.
+      - record: cellmend:keeps_clients_waiting
+        expr: |
+          max by (shard, replica) (cellmend_replica_keeps_clients_waiting)
+          or on () max(cellmend_replicas_keeping_clients_waiting) > 0
+      - alert: ClientsKeptWaiting
+        expr: topk(20, count_over_time(cellmend:keeps_clients_waiting[30s])) > 3
+        labels: {severity: page}
+        annotations:
+          summary: '{{ or $labels.replica "A replica" }} refuses new clients, or keeps them waiting.'
+          runbook: docs/runbook.md#clientskeptwaiting
+
       # The waits left out are those that stop the clock of the 30 s promise.
       - alert: ReplicaFaultNearing30s
         expr: |

@@ -192,6 +192,35 @@ tests:
           - {labels: '{alertname="CertificateExpiring"}', value: 1}
           - {labels: '{alertname="ShardsExposed"}', value: 1}
 
+  - name: a replica that refuses clients for most of the time pages, whatever the cause, and a short burst does not
+    interval: 5s
+    input_series:
+      - {series: 'cellmend_replica_keeps_clients_waiting{cell="a", shard="s0001", replica="s0001-a1", cause="full"}', values: 1 1 stale _ 1 stale}
+      - {series: 'cellmend_replica_keeps_clients_waiting{cell="a", shard="s0001", replica="s0001-a1", cause="late"}', values: _x3 1 stale 1 stale}
+      - {series: 'cellmend_replica_keeps_clients_waiting{cell="a", shard="s0002", replica="s0002-a1", cause="late"}', values: _x2 1 1 1 stale}
+      - {series: 'cellmend_replicas_keeping_clients_waiting{cell="a"}', values: 1 1 1 2 2 1 0x20}
+    promql_expr_test:
+      - expr: count by (alertname, replica) (ALERTS{alertstate="firing"})
+        eval_time: 25s
+        exp_samples:
+          - {labels: '{alertname="ClientsKeptWaiting", replica="s0001-a1"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+
+  - name: it pages also in a fleet that does not scrape the shards' own series
+    interval: 5s
+    input_series:
+      - {series: 'cellmend_replicas_keeping_clients_waiting{cell="a"}', values: 0x10 2x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 50s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80s
+        exp_samples:
+          - {labels: '{alertname="ClientsKeptWaiting"}', value: 1}
+
   - name: backups name their shard, and a failover does not restart the wait
     interval: 1m
     input_series:

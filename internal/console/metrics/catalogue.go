@@ -17,6 +17,7 @@ const (
 	machines       = "machines"
 	gatewayUp      = "gateway_up"
 	replicas       = "replicas"
+	clientsWaitAt  = "replicas_keeping_clients_waiting"
 	farLagBytes    = "far_lag_bytes"
 	farLagSeconds  = "far_lag_seconds"
 	openFaults     = "open_faults"
@@ -53,6 +54,7 @@ func Catalogue() []Metric {
 		of(machines, "gauge", "Machines of the agent's cell, by its verdict on them: well, full, sick or silent.", "state"),
 		of(gatewayUp, "gauge", "1 if a gateway answers this agent, or keeps announcing itself to it.", "gateway", "engine"),
 		of(replicas, "gauge", "Replicas that the agent watches. Two agents watch each.", "condition"),
+		of(clientsWaitAt, "gauge", "Replicas that the agent watches which refuse new clients, for lack of connections or for overload, or keep them waiting."),
 		of(farLagBytes, "gauge", "Log that the far sites' replicas which the agent watches are known to lack, in all. Absent if none of those answers."),
 		of(farLagSeconds, "gauge", "How long ago the furthest behind of those replicas was last known to have all of its primary's log."),
 		of(openFaults, "gauge", "Open faults that the agent sees, by what they wait for.", "scope", "fault", "wait"),

@@ -134,8 +134,10 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	}
 	var conditions [api.Condition_CONDITION_UNREACHABLE + 1]int
 	var far *api.FarLag
+	waitedAt := gauge(clientsWaitAt)
 	for _, r := range digest.GetReplicas() {
 		conditions[r.GetCondition()]++
+		waitedAt.Add(truth(r.GetStatus().GetClientsWait() != ""))
 		far = console.AddFarLag(far, r.GetFarLag())
 	}
 	if far != nil {

@@ -14,6 +14,7 @@ import (
 const (
 	replicaWorking = "replica_working"
 	replicaLag     = "replica_lag_seconds"
+	clientsWait    = "replica_keeps_clients_waiting"
 	copyLeft       = "copy_left_bytes"
 	copyTimeLeft   = "copy_left_seconds"
 	shardOutage    = "shard_outage_seconds"
@@ -34,6 +35,8 @@ func ShardCatalogue() []Metric {
 			"shard", "replica", "host", "role", "version"),
 		of(replicaLag, "Age of the oldest entry that a follower or an observer is known to have yet to apply. Absent while it does not answer, or has applied all that it knows of and does not hear its primary.",
 			"shard", "replica"),
+		of(clientsWait, "1 for a replica that refuses new clients, for lack of connections or for overload, or keeps them waiting. Otherwise absent.",
+			"shard", "replica", "cause"),
 		of(copyLeft, "Bytes still to do of the whole copy that a replica takes.", "shard", "replica"),
 		of(copyTimeLeft, "Time left of that copy, at its recent speed. It is 0 while that is unknown.", "shard", "replica"),
 		of(shardOutage, "How long a shard has taken no writes. The fault is its shard-wide one, if it has any.", "shard", "fault", "cause"),
@@ -68,6 +71,11 @@ func (g shardGauges) Collect(out chan<- prometheus.Metric) {
 		if c := r.GetStatus().GetCopy(); c != nil && r.GetUnreachable() == "" {
 			s.gauge(copyLeft, r.GetShard(), m.GetId()).Set(float64(max(c.GetTotalBytes(), c.GetDoneBytes()) - c.GetDoneBytes()))
 			s.gauge(copyTimeLeft, r.GetShard(), m.GetId()).Set(float64(c.GetLeftMs()) / 1000)
+		}
+	}
+	for _, r := range reading.Digest.GetReplicas() {
+		if why := r.GetStatus().GetClientsWait(); why != "" {
+			s.gauge(clientsWait, r.GetShard(), r.GetReplica(), label(why)).Set(1)
 		}
 	}
 	g.collectFaults(s, reading)
