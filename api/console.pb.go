@@ -2131,6 +2131,8 @@ type Overview struct {
 	UnseenCells []string `protobuf:"bytes,14,rep,name=unseen_cells,json=unseenCells,proto3" json:"unseen_cells,omitempty"`
 	// The replicas with a declared setting that takes effect at their next start.
 	AwaitingRestart uint32 `protobuf:"varint,20,opt,name=awaiting_restart,json=awaitingRestart,proto3" json:"awaiting_restart,omitempty"`
+	// The replicas that refuse new clients, or keep them waiting.
+	KeepingClientsWaiting []string `protobuf:"bytes,21,rep,name=keeping_clients_waiting,json=keepingClientsWaiting,proto3" json:"keeping_clients_waiting,omitempty"`
 	// By the newest word that any agent has of each.
 	Gateways      []*GatewayLine `protobuf:"bytes,50,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2270,6 +2272,13 @@ func (x *Overview) GetAwaitingRestart() uint32 {
 		return x.AwaitingRestart
 	}
 	return 0
+}
+
+func (x *Overview) GetKeepingClientsWaiting() []string {
+	if x != nil {
+		return x.KeepingClientsWaiting
+	}
+	return nil
 }
 
 func (x *Overview) GetGateways() []*GatewayLine {
@@ -4242,7 +4251,7 @@ const file_console_proto_rawDesc = "" +
 	"\x06remedy\x18\x02 \x01(\tR\x06remedy\x12\x12\n" +
 	"\x04lock\x18\x03 \x01(\tR\x04lock\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\tR\x04next\x12\x16\n" +
-	"\x06advice\x18\x05 \x01(\tR\x06advice\"\xa2\x05\n" +
+	"\x06advice\x18\x05 \x01(\tR\x06advice\"\xda\x05\n" +
 	"\bOverview\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x14\n" +
 	"\x05agent\x18\x02 \x01(\tR\x05agent\x12\x1e\n" +
@@ -4259,7 +4268,8 @@ const file_console_proto_rawDesc = "" +
 	"\tfailovers\x18\f \x01(\v2\x16.cellmend.v1.FailoversR\tfailovers\x12.\n" +
 	"\x06builds\x18\r \x03(\v2\x16.cellmend.v1.BuildLineR\x06builds\x12!\n" +
 	"\funseen_cells\x18\x0e \x03(\tR\vunseenCells\x12)\n" +
-	"\x10awaiting_restart\x18\x14 \x01(\rR\x0fawaitingRestart\x124\n" +
+	"\x10awaiting_restart\x18\x14 \x01(\rR\x0fawaitingRestart\x126\n" +
+	"\x17keeping_clients_waiting\x18\x15 \x03(\tR\x15keepingClientsWaiting\x124\n" +
 	"\bgateways\x182 \x03(\v2\x18.cellmend.v1.GatewayLineR\bgateways\"\xc9\x01\n" +
 	"\vGatewayLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

@@ -689,6 +689,11 @@ func (m *Overview) CloneVT() *Overview {
 		copy(tmpContainer, rhs)
 		r.UnseenCells = tmpContainer
 	}
+	if rhs := m.KeepingClientsWaiting; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.KeepingClientsWaiting = tmpContainer
+	}
 	if rhs := m.Gateways; rhs != nil {
 		tmpContainer := make([]*GatewayLine, len(rhs))
 		for k, v := range rhs {
@@ -2435,6 +2440,15 @@ func (this *Overview) EqualVT(that *Overview) bool {
 	}
 	if this.AwaitingRestart != that.AwaitingRestart {
 		return false
+	}
+	if len(this.KeepingClientsWaiting) != len(that.KeepingClientsWaiting) {
+		return false
+	}
+	for i, vx := range this.KeepingClientsWaiting {
+		vy := that.KeepingClientsWaiting[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if len(this.Gateways) != len(that.Gateways) {
 		return false
@@ -5175,6 +5189,17 @@ func (m *Overview) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if len(m.KeepingClientsWaiting) > 0 {
+		for iNdEx := len(m.KeepingClientsWaiting) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.KeepingClientsWaiting[iNdEx])
+			copy(dAtA[i:], m.KeepingClientsWaiting[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeepingClientsWaiting[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
 	if m.AwaitingRestart != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitingRestart))
 		i--
@@ -7789,6 +7814,12 @@ func (m *Overview) SizeVT() (n int) {
 	}
 	if m.AwaitingRestart != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitingRestart))
+	}
+	if len(m.KeepingClientsWaiting) > 0 {
+		for _, s := range m.KeepingClientsWaiting {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.Gateways) > 0 {
 		for _, e := range m.Gateways {
@@ -13537,6 +13568,38 @@ func (m *Overview) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepingClientsWaiting", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeepingClientsWaiting = append(m.KeepingClientsWaiting, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Gateways", wireType)

@@ -47,6 +47,9 @@ func (c *Console) overview(request *api.OverviewRequest) (*api.Overview, error) 
 				if len(r.declared.GetAwaitsRestart()) > 0 {
 					overview.AwaitingRestart++
 				}
+				if r.fresh && r.status.GetClientsWait() != "" {
+					overview.KeepingClientsWaiting = append(overview.KeepingClientsWaiting, r.id)
+				}
 			}
 			if line.GetExposed() {
 				overview.Exposed = append(overview.Exposed, s.name)

@@ -28,6 +28,9 @@ func Overview(o *api.Overview) string {
 	if exposed := o.GetExposed(); len(exposed) > 0 {
 		p.line("EXPOSED: %s (%s). The global store was reopened, so until a shard's term is renewed its failover needs every cell.", counted(len(exposed), "shard"), some(exposed))
 	}
+	if busy := o.GetKeepingClientsWaiting(); len(busy) > 0 {
+		p.line("New clients are REFUSED or kept waiting at %s (%s). `cellmend status SHARD` says why.", counted(len(busy), "replica"), some(busy))
+	}
 	if n := o.GetAwaitingRestart(); n > 0 {
 		p.line("On %s, a declared setting waits for a restart: run `cellmend roll`.", counted(n, "replica"))
 	}
