@@ -22,7 +22,8 @@ Only the last option was built. The others fail by their design.
 All the sessions on a follower share one probe. Misses are counted and not timed, so a gateway that was paused blames nobody. A session is ended between 0.76 and 0.95 of the
 bound after the silence began. It is not moved: a standby's session has no ticket or survey, and MySQL's are encrypted from end to end.
 
-The probe can't see the loss of one connection alone, as when a firewall forgets it. That is left to TCP.
+The probe can't see the loss of one connection alone, as when a firewall forgets it. That is left to TCP. And a MySQL port may greet a probe before it sees
+the hang-up, which added 3 to `Aborted_connects` in 12 s.
 
 ## The queue
 
