@@ -56,9 +56,15 @@ func (r Repository) copying() []string {
 	return []string{"--log-level-console=detail", fmt.Sprint("--process-max=", r.Plan.Processes)}
 }
 
+// leaveChecksums has pgBackRest only note a wrong page checksum. From 2.60 on it would refuse to restore such a backup, or to expire older
+// ones, even if the file is an extension's and has no pages. BadFiles tells those apart, and only a Sound backup is ever restored.
+// It is a variable because earlier releases pass over one that they do not know, but fail on an unknown argument.
+// They do print a warning, so a command whose output is read must not get it.
+const leaveChecksums = "PGBACKREST_CHECKSUM_PAGE_ERROR=n"
+
 // do runs a command, and follows its progress.
 func (r Repository) do(ctx context.Context, command string, env []string, args ...[]string) error {
-	return r.run(ctx, command, env, slices.Concat(args...), func(line string) {
+	return r.run(ctx, command, append(env, leaveChecksums), slices.Concat(args...), func(line string) {
 		if match := percentDone.FindStringSubmatch(line); match != nil {
 			percent, _ := strconv.Atoi(match[1]) // digits
 			r.Progress.Reach(percent)
