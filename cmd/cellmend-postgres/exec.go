@@ -67,6 +67,8 @@ To finish a run that failed or was cut short, run the same command again.`,
 	flags.BoolVar(&f.KeepGoing, "keep-going", false, "go on to the other shards after a failure")
 	flags.IntVar(&f.AtOnce, "at-once", 8, "the most shards at a time")
 	flags.DurationVar(&f.Patience, "timeout", 30*time.Second, "how long a shard may take no session")
+	flags.DurationVar(&f.LockTimeout, "lock-timeout", time.Second, "how long it waits for a lock, before it lets the statements behind it pass; 0 is no limit")
+	flags.DurationVar(&f.LockPatience, "lock-retry", 10*time.Minute, "how long it then keeps trying on that shard")
 	flags.BoolVar(&f.asJSON, "json", false, "print JSON")
 	cmd.MarkFlagsOneRequired("command", "file")
 	cmd.MarkFlagsMutuallyExclusive("command", "file")
@@ -95,6 +97,8 @@ func (f *execFlags) prepare(input io.Reader) error {
 	switch {
 	case f.AtOnce < 1 || f.Patience <= 0:
 		return errors.New("--at-once and --timeout must be above zero")
+	case f.LockTimeout < 0 || f.LockTimeout > 24*time.Hour || f.LockPatience < 0:
+		return errors.New("--lock-timeout must be from 0 to 24h, and --lock-retry can't be below zero")
 	case f.Name == "" && (f.NoTransaction || f.Again):
 		return errors.New("--no-transaction and --again need --name")
 	case f.file == "":
@@ -141,6 +145,9 @@ func (f *execFlags) run(cmd *cobra.Command, agents *operator.Client, cfg *config
 		lines = cmd.ErrOrStderr()
 	}
 	f.Progress = func(r script.Result) { f.print(lines, r) }
+	f.Waiting = func(shard string) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "%s: another transaction has a lock that this needs, so it is tried again for up to %v.\n", shard, f.LockPatience)
+	}
 	results := f.Run(cmd.Context(), &f.Script)
 	if f.asJSON {
 		err = program.PrintJSON(cmd.OutOrStdout(), results)
@@ -222,7 +229,7 @@ func (f *execFlags) print(w io.Writer, r script.Result) {
 		}
 		fmt.Fprintln(w, strings.Join(fields, "\t"))
 	}
-	if len(r.Rows) == script.MaxRows {
+	if r.RowsLeftOut > 0 {
 		fmt.Fprintf(w, "%s\t(at most %d rows are shown: %s)\n", r.Shard, script.MaxRows, r.Tag)
 	}
 }

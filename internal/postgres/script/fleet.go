@@ -3,6 +3,7 @@ package script
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/sched"
+	"cellmend/internal/timing"
 )
 
 const (
@@ -30,7 +32,10 @@ type Fleet struct {
 	Connect func(context.Context, *api.Record) (*pgconn.PgConn, error)
 	// Patience is how long a shard may take no session.
 	Patience time.Duration
-	AtOnce   int
+	// LockPatience is how long a script is tried again on a shard where it meets a lock. Waiting is told the first time that it does.
+	LockPatience time.Duration
+	Waiting      func(shard string)
+	AtOnce       int
 	// KeepGoing has a named script go on to other shards after one has failed.
 	KeepGoing bool
 	// Progress is given each result as it comes, one at a time.
@@ -73,7 +78,8 @@ func (f *Fleet) Run(ctx context.Context, s *Script) []Result {
 // runOnShard follows the shard's primary through a move or a failover.
 func (f *Fleet) runOnShard(ctx context.Context, s *Script, shard string) (result Result) {
 	run := &shardRun{Script: s, shard: shard}
-	for sessions, reached := 0, time.Now(); ; {
+	var firstLock time.Time
+	for sessions, locks, reached := 0, 0, time.Now(); ; {
 		var conn *pgconn.PgConn
 		record, err := f.Record(ctx, shard)
 		if err == nil {
@@ -85,6 +91,18 @@ func (f *Fleet) runOnShard(ctx context.Context, s *Script, shard string) (result
 		}
 		if result.Shard = shard; err == nil {
 			return result
+		}
+		if lockedOut(err) && run.repeatable && conn != nil {
+			if locks == 0 {
+				firstLock = time.Now()
+				f.Waiting(shard)
+			}
+			limit := max(s.LockTimeout, retryEvery)
+			if time.Since(firstLock) < f.LockPatience && sched.Rest(ctx, timing.Backoff(limit, locks, longestPause*limit)) {
+				sessions, locks, reached = sessions-1, locks+1, time.Now()
+				continue
+			}
+			err = fmt.Errorf("%w, at each of %d tries: end the transaction that has the lock, which pg_locks shows", err, locks+1)
 		}
 		if spent := sessions >= maxSessions || time.Since(reached) > f.Patience; spent || lasting(err) || !sched.Rest(ctx, retryEvery) {
 			return Result{Shard: shard, Outcome: Failed, Error: err.Error() + run.caveat}

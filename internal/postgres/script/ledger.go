@@ -32,7 +32,7 @@ const (
 	findEntry = "select digest, finished is not null, xmin from cellmend.scripts where name = $1"
 	// beginEntry replaces only the version of the entry that was found, since a script that is running may have given up the lock.
 	beginEntry = `insert into cellmend.scripts values ($1, $2) on conflict (name)
-		do update set digest = excluded.digest where scripts.xmin::pg_catalog.text = $3 returning name`
+		do update set digest = excluded.digest where scripts.xmin::pg_catalog.text = $3 returning xmin`
 	finishEntry = `insert into cellmend.scripts values ($1, $2, pg_catalog.now())
 		on conflict (name) do update set digest = excluded.digest, finished = excluded.finished`
 	dropEntry = "delete from cellmend.scripts where name = $1"
@@ -71,6 +71,8 @@ type shardRun struct {
 	earlier string
 	// caveat is what to add to an error, about what may have taken effect in spite of it.
 	caveat string
+	// repeatable says that if the server has failed the latest try, no part of that is left which a second would do again.
+	repeatable bool
 }
 
 func (r *shardRun) runOnce(in *session) (Result, error) {
@@ -118,7 +120,8 @@ func (r *shardRun) runRecorded(in *session, version string) (Result, error) {
 	if !apart {
 		in.do("begin")
 	}
-	if begun := in.ask(beginEntry, r.key, r.digest(), version); in.err != nil {
+	begun := in.ask(beginEntry, r.key, r.digest(), version)
+	if in.err != nil {
 		return Result{}, in.err
 	} else if len(begun) == 0 {
 		return Result{}, errors.New("another command has run it meanwhile")
@@ -135,9 +138,14 @@ func (r *shardRun) runRecorded(in *session, version string) (Result, error) {
 		in.ask(takeRoles, string(was[0][0]), string(was[0][1]))
 		in.do("commit")
 	}
+	// If it has failed in its first transaction, none of it has taken effect.
+	undone := !r.NoTransaction && in.conn.TxStatus() == 'E' || r.NoTransaction && lockedOut(in.err) && maintenance.MatchString(r.SQL)
+	r.repeatable = !in.left && (!apart || undone)
 	switch {
-	case apart && !r.NoTransaction && !in.left && in.conn.TxStatus() == 'E' && version == "":
-		// It has failed in its first transaction, so none of it has taken effect. An entry that can't be dropped only asks for --again.
+	case apart && r.repeatable && version != "":
+		r.earlier, r.caveat = string(begun[0][0]), "; "+partly // Again covers the next try as it did this one.
+	case apart && r.repeatable:
+		// An entry that can't be dropped only asks for --again.
 		tidy := &session{ctx: in.ctx, conn: in.conn}
 		tidy.do("rollback; reset role")
 		tidy.ask(dropEntry, r.key)

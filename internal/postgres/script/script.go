@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -30,6 +31,8 @@ type Script struct {
 	NoTransaction bool
 	// Again runs it once more where an earlier run was cut short, and only a part may have taken effect.
 	Again bool
+	// LockTimeout is how long it may wait for one lock, while the application's statements may be queued behind it. Zero is no limit.
+	LockTimeout time.Duration
 }
 
 // Outcome is how a script went on one shard.
@@ -51,6 +54,8 @@ type Result struct {
 	Tag     string      `json:"tag,omitempty"`
 	Columns []string    `json:"columns,omitempty"`
 	Rows    [][]*string `json:"rows,omitempty"`
+	// RowsLeftOut counts those after the first MaxRows.
+	RowsLeftOut int `json:"rows_left_out,omitempty"`
 }
 
 // refusal is a failure that another try would only repeat.
@@ -92,11 +97,13 @@ func (s *session) ask(statement string, parameters ...string) [][][]byte {
 // runOn leaves any transaction that has failed to the caller, who closes the connection.
 func (r *shardRun) runOn(ctx context.Context, conn *pgconn.PgConn) (Result, error) {
 	in := &session{ctx: ctx, conn: conn}
-	if r.Name != "" {
+	r.repeatable = true
+	if r.limitLockWaits(in); r.Name != "" {
 		return r.runOnce(in)
 	}
 	in.do("set default_transaction_read_only = on")
 	result := r.execute(in)
+	r.repeatable = !in.left
 	return result, in.err
 }
 
@@ -131,6 +138,9 @@ func read(answer *pgconn.ResultReader) Result {
 			}
 		}
 		result.Rows = append(result.Rows, row)
+	}
+	for len(result.Rows) == MaxRows && answer.NextRow() {
+		result.RowsLeftOut++
 	}
 	tag, _ := answer.Close() // the end of all the answers gives the error
 	result.Tag = tag.String()
