@@ -14,13 +14,15 @@ import (
 )
 
 // loginsPatience bounds the wait for a standby that may never take sessions, as when its WAL lists too many subtransactions.
-const loginsPatience = time.Minute
+// The standby first replays so many bytes, which a busy shard has gigabytes of. To give up on it brings revoked logins back.
+func loginsPatience(walBytes wal.LSN) time.Duration {
+	const slowestReplay = 2 << 20 // bytes a second
+	return time.Minute + time.Duration(walBytes/slowestReplay)*time.Second
+}
 
 // readLogins asks a standby on the recovered data, once that has replayed the log. It returns nil if it can't.
 func (r *recovery) readLogins(ctx context.Context, log *wal.Log, to *wal.Moment) (logins server.Logins) {
 	r.repo.Progress.Begin("reading the restored roles")
-	ctx, cancel := context.WithTimeout(ctx, loginsPatience)
-	defer cancel()
 	ask := func(ctx context.Context, session *server.Session) error {
 		row, err := session.Row(ctx, fmt.Sprintf("select 1 where pg_last_wal_replay_lsn() > '%s'", to.Begin))
 		if row == nil {
@@ -31,8 +33,10 @@ func (r *recovery) readLogins(ctx context.Context, log *wal.Log, to *wal.Moment)
 	}
 	err := r.putWAL(ctx, log)
 	if err == nil {
+		limited, cancel := context.WithTimeout(ctx, loginsPatience(log.End()-log.Start()))
+		defer cancel()
 		r.home.UseSecret(r.cluster.Secret)
-		err = r.home.Inspect(ctx, resultData, r.opts.Replica.Settings(), ask)
+		err = r.home.Inspect(limited, resultData, r.opts.Replica.Settings(), ask)
 	}
 	if err != nil {
 		r.opts.Log.Warn("the roles of the restored data can't be read", "error", err)
