@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"cellmend/internal/postgres/integrity"
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/stream"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
@@ -17,7 +18,7 @@ import (
 const feedBytes = 1 << 20
 
 // feed serves the server's WAL receivers, one after another, and closes the listener.
-func (r runner) feed(ctx context.Context, listener net.Listener, clones *wal.Clones) {
+func (r runner) feed(ctx context.Context, listener net.Listener, log *source) {
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	var receiver task
 	defer listener.Close()
@@ -34,7 +35,7 @@ func (r runner) feed(ctx context.Context, listener net.Listener, clones *wal.Clo
 		receiver.stop()
 		r.e.get(func() { r.e.server.feed = feedPace{hurried: time.Now()} })
 		receiver.start(ctx, func(ctx context.Context) {
-			if err := stream.Feed(ctx, conn, &source{e: r.e, clones: clones}); err != nil {
+			if err := stream.Feed(ctx, conn, log); err != nil {
 				r.e.opts.Log.Debug("the stream to the server ended", "error", err)
 			}
 		})
@@ -47,7 +48,13 @@ type source struct {
 	e *Engine
 	// clones passes from one WAL receiver to the next.
 	clones *wal.Clones
+	// process is the server that is fed, and restart has it shut down and started again.
+	process *server.Process
+	restart context.CancelCauseFunc
 }
+
+// errOutgrown ends the run of a standby's server that is about to be fed a primary's higher limits. It would exit at that record.
+var errOutgrown = errors.New("its primary has a higher max_connections, or another such limit")
 
 func (s *source) Identify(ctx context.Context) (system uint64, timeline uint32, end wal.LSN, err error) {
 	e := s.e
@@ -100,6 +107,11 @@ func (s *source) Next(ctx context.Context, timeline uint32, at wal.LSN) (stream.
 	to, err := e.rebuilder.Feedable(ctx, v.log, s.clones, at, min(until, (at+feedBytes)&^(wal.PageSize-1)), until)
 	if errors.Is(err, wal.ErrInvalid) && e.unchanged(v) == nil {
 		_, err = e.giveUpData(fmt.Errorf("the server needs WAL that the log can't give: %w", err))
+	}
+	if err == nil && !s.process.Allows(s.clones.Limits) {
+		e.home.RequireLimits(s.clones.Limits)
+		s.restart(errOutgrown)
+		err = errOutgrown
 	}
 	if err == nil {
 		err = templates.Reserve(ctx, s.clones)

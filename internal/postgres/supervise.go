@@ -175,6 +175,7 @@ func (r runner) run(ctx context.Context, fallback *settings.Fallback) (fault sup
 	if err != nil {
 		return supervisor.Exited, err
 	}
+	e.home.RequireLimits(clones.Limits)
 	process, err := e.settings.Start(ctx, fallback, e.opts.ServerLog, e.clearOutward)
 	if err != nil {
 		return supervisor.Exited, errors.Join(err, listener.Close())
@@ -200,17 +201,23 @@ func (r runner) run(ctx context.Context, fallback *settings.Fallback) (fault sup
 		e.server.watcher, e.server.templates, e.server.lockStuck = watcher, files.Templates, clones.Locks.Stuck
 		e.server.process, e.server.subscriptions, e.server.resumeAt = process, subscriptions.NewGuard(e.home, e.session, e.opts.Log), e.replayLimit
 	})
-	helpers.start(ctx, func(ctx context.Context) { r.feed(ctx, listener, clones) }, watcher.TryLogins,
+	watching, restart := context.WithCancelCause(ctx)
+	defer restart(nil)
+	helpers.start(ctx, func(ctx context.Context) { r.feed(ctx, listener, &source{e, clones, process, restart}) }, watcher.TryLogins,
 		func(ctx context.Context) { files.Run(ctx, process) }, process.Crowd.Run,
 		func(ctx context.Context) {
 			e.spills.Run(ctx, spiller{e, process}, e.home.Lull.Rounds(server.SpillLoop, 0))
 		})
 
-	fault, err = watcher.Watch(ctx)
+	fault, err = watcher.Watch(watching)
 	var parting bool
 	switch e.get(func() { parting = e.server.parting }); {
 	case parting && fault == "":
 		return "", process.Shutdown(e.life)
+	case fault == "" && errors.Is(context.Cause(watching), errOutgrown):
+		e.opts.Log.Info("the server is restarted", "why", errOutgrown)
+		defer r.keepAdvancing()()
+		return "", process.Shutdown(ctx)
 	case fault == supervisor.PromotedByHand:
 		_, err = e.giveUpData(err)
 		return fault, err
@@ -284,17 +291,21 @@ func (r watchedReplica) MarkLost() error {
 
 // shutDown stops the server cleanly, so that its next start has no files to sync, and the least WAL to replay.
 func (r runner) shutDown() {
+	defer r.keepAdvancing()()
+	r.e.get(func() { r.e.server.parting = true })
+	r.e.supervision.stop()
+}
+
+// keepAdvancing counts a shutdown as progress until the result is called. One that hangs gives up by itself.
+func (r runner) keepAdvancing() (stop func()) {
 	e := r.e
-	// The shutdown gives up by itself if it hangs, so until it ends it counts as progress.
 	var ticker task
 	ticker.start(e.life, func(ctx context.Context) {
 		for sched.Rest(ctx, supervisor.ProbeEvery) {
 			e.advance()
 		}
 	})
-	defer ticker.stop()
-	e.get(func() { e.server.parting = true })
-	e.supervision.stop()
+	return ticker.stop
 }
 
 // signalStandby writes the file that closeTerm could not.

@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"cellmend/internal/postgres/enclosure"
+	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 
 	"golang.org/x/sys/unix"
@@ -26,6 +27,8 @@ type Launcher struct {
 	Hooks
 	programs programs
 	control  atomic.Pointer[controlReading]
+	// required is the most that RequireLimits has been given, or nil.
+	required atomic.Pointer[wal.Limits]
 	// connector is told of each server that starts, and has the password for the programs that log in.
 	connector *Connector
 	// walls is nil unless Confine has succeeded.

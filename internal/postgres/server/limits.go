@@ -8,11 +8,14 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strconv"
+
+	"cellmend/internal/archivecmd"
+	"cellmend/internal/postgres/wal"
 )
 
 // sharedLimits are the settings that a standby must have at least as high as its
-// primary, each with its name in the control file.
-var sharedLimits = [...]struct{ setting, field string }{
+// primary, each with its name in the control file. They are in the order of wal.Limits.
+var sharedLimits = [len(wal.Limits{})]struct{ setting, field string }{
 	{"max_connections", "max_connections setting"},
 	{"max_worker_processes", "max_worker_processes setting"},
 	{"max_wal_senders", "max_wal_senders setting"},
@@ -22,6 +25,23 @@ var sharedLimits = [...]struct{ setting, field string }{
 
 // The guard takes a WAL sender for its relay, one to try a login, and two for each copy that it gives. The relay and the hold on the catalog also take a slot each.
 const leastSenders, spareSlots = 6, 3
+
+// RequireLimits has every later server start with limits that are at least this high.
+func (l *Launcher) RequireLimits(least wal.Limits) {
+	l.required.Store(new(least.Max(*cmp.Or(l.required.Load(), new(wal.Limits)))))
+}
+
+// Allows reports whether the server could replay the WAL of a primary with those limits.
+func (p *Process) Allows(primary wal.Limits) bool { return p.limits.Max(primary) == p.limits }
+
+// limitsOf returns those that a server has, given what raisedLimits returned for its configuration.
+func limitsOf(configured map[string]string, raised []string) (limits wal.Limits) {
+	pinned := archivecmd.ByName(raised)
+	for i, limit := range sharedLimits {
+		limits[i], _ = strconv.Atoi(cmp.Or(pinned[limit.setting], configured[limit.setting])) // the server's program gives plain numbers
+	}
+	return limits
+}
 
 // raisedLimits returns, as name=value, the settings that the configuration has too low for a standby to start on data, or for its guard to lead.
 func (l *Launcher) raisedLimits(ctx context.Context, data string, configured map[string]string) (raised []string, err error) {
@@ -36,9 +56,10 @@ func (l *Launcher) raisedLimits(ctx context.Context, data string, configured map
 		return nil, err
 	}
 	needs := map[string]int{"max_replication_slots": len(slots) + spareSlots, "max_wal_senders": leastSenders}
-	for _, limit := range sharedLimits {
+	required := cmp.Or(l.required.Load(), new(wal.Limits))
+	for i, limit := range sharedLimits {
 		recorded, _ := strconv.Atoi(control[limit.field]) // the server says what is wrong with a file of another version
-		needs[limit.setting] = max(needs[limit.setting], recorded)
+		needs[limit.setting] = max(needs[limit.setting], recorded, required[i])
 	}
 	for _, name := range names {
 		value := configured[name]

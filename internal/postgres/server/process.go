@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"cellmend/internal/child"
+	"cellmend/internal/postgres/wal"
 )
 
 const (
@@ -39,6 +40,7 @@ type Process struct {
 	gate    *syscallGate
 	data    string
 	version int
+	limits  wal.Limits
 	cmd     *exec.Cmd
 	exited  chan struct{}
 	alarm   *alarm
@@ -88,12 +90,14 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 	// The system call gate depends on the library, so that is pinned for this run.
 	library := configured["archive_library"]
 	relay := "cellmend_relay_" + rand.Text()
-	cmd := l.command(context.WithoutCancel(ctx), "postgres", l.arguments(data, slices.Concat(raised, []string{"synchronous_standby_names=" + relay, "archive_library=" + library}))...)
+	pinned := []string{"synchronous_standby_names=" + relay, "archive_library=" + library}
+	cmd := l.command(context.WithoutCancel(ctx), "postgres", l.arguments(data, slices.Concat(raised, pinned))...)
 	cmd.ExtraFiles = []*os.File{marked}
 	if l.PasswordFile != "" {
 		cmd.Env = append(cmd.Env, "PGPASSFILE="+l.PasswordFile)
 	}
 	p := &Process{Raised: raised, RelayName: relay, home: l, data: data, version: l.Version(data), cmd: cmd, exited: make(chan struct{})}
+	p.limits = limitsOf(configured, raised)
 	p.Crowd, p.logins = child.NewCrowd(p), &ownLogins{output: output, ended: map[int]uint64{}}
 	p.words.onAccusal = func() { l.Lull.Stir(PageAccused) }
 	var log *os.File

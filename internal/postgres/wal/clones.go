@@ -21,9 +21,10 @@ const (
 type Clones struct {
 	// At is the boundary up to which it has read.
 	At LSN
-	// Created and Locks take the same records, so that the log is read only once ahead of its replay.
+	// Created, Locks and Limits take the same records, so that the log is read only once ahead of its replay.
 	Created Creations
 	Locks   Locks
+	Limits  Limits
 	clones  []clone
 }
 
@@ -56,6 +57,7 @@ func (c *Clones) Read(s SegmentSize, records []byte) (made LSN) {
 		here := cursor{size: s, data: data, at: c.At}
 		c.Created.note(&r, here)
 		c.Locks.note(&r, here)
+		c.Limits.note(&r, here)
 		c.At = r.end
 	}
 }
