@@ -89,6 +89,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Major upgrades](major-upgrades.md)
 - [Adopting PostgreSQL](adoption.md)
 - [Declared settings](declared-settings.md)
+- [The default locale](default-locale.md)
 - [Access rules that follow the primary](access-rules.md)
 - [Clients' certificates](client-certificates.md)
 - [Naming shards in monitoring, and keeping them alike](shards-alike.md)

@@ -60,7 +60,7 @@ func TestDeclaredSettings(t *testing.T) {
 		"settings: {work_mem: 6MB, fsync: off}":                                  "the guard decides fsync",
 		"settings: {jit: off}":                                                   "ALTER SYSTEM has set work_mem",
 		`access: ["host all all 10.0.0.0/99 scram-sha-256"]`:                     "line 1",
-		"locale: C.UTF-8": "its locale is C",
+		"locale: C": "its locale is C.UTF-8",
 	} {
 		if said, err := d.apply(t, 2, section, "--dry-run"); err == nil || !strings.Contains(said, "would fail") || !strings.Contains(said, want) {
 			t.Errorf("a dry run of %s: got %v: %s", section, err, said)

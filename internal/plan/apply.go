@@ -111,6 +111,12 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 	}
 	plan, err := Make(cfg, file, state)
 	if err == nil {
+		// Only a plan shows which groups grow.
+		if state.Locales, err = a.inheritedLocales(file, plan, state); len(state.Locales) > 0 {
+			plan, err = Make(cfg, file, state)
+		}
+	}
+	if err == nil {
 		err = a.checkKeyShards(plan, state)
 	}
 	if err != nil {

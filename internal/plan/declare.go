@@ -88,6 +88,12 @@ func (d *draft) declare() (same bool) {
 		wanted = block.Declaration(d.Spec.GetShard())
 	}
 	stored := d.stored.GetDeclaration()
+	// A shard keeps its locale for good, even one that it has from its group's older shards.
+	if d.record != nil {
+		wanted.Locale = cmp.Or(wanted.GetLocale(), stored.GetLocale())
+	} else {
+		wanted.Locale = cmp.Or(wanted.GetLocale(), d.locales[string(d.group.Name)])
+	}
 	same = wanted.Same(stored) && wanted.GetObjects().EqualVT(stored.GetObjects())
 	same = same && wanted.GetClientAuthority().EqualVT(stored.GetClientAuthority())
 	if same = same && d.stored.GetTrial() == nil; same {
@@ -118,6 +124,8 @@ type Vetter interface {
 	// Vet asks one of some shards about the declaration that is given for it, and returns what a trial would be refused for.
 	// With forNewShard, those shards only stand in for one that does not exist yet.
 	Vet(declarations map[string]*api.Declaration, forNewShard bool) error
+	// Objections asks likewise, also a shard that is held, and returns the answer as it is. It fails if none answers.
+	Objections(declarations map[string]*api.Declaration) ([]string, error)
 }
 
 // needTrials returns the shards whose settings change. Those of a group that change alike are together, and share one trial.

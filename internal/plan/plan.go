@@ -32,9 +32,15 @@ type State struct {
 	Outdated []string
 	// Uncertified names those that run a release which knows nothing of clients' certificates.
 	Uncertified []string
+	// PlainLocale says that some agent or host runs a release whose new shards have kind.PlainLocale.
+	PlainLocale bool
+	// Locales are those that some groups' new shards take from the older ones, by group.
+	Locales map[string]string
 	// Lost names the members that must be replaced for their shard to get its first record.
 	Lost []string
 	Told Recollection
+	// Held says that some hold is in force, so that a new shard may be meant for an adoption.
+	Held bool
 	// NewID is a random id, for a fleet that has none yet.
 	NewID uint64
 }
@@ -113,6 +119,7 @@ type planner struct {
 	// recovering is set if the stores have lost a spec.
 	recovering bool
 	removals   []string
+	locales    map[string]string
 }
 
 // Make plans the changes from a state to a checked file. It leaves where they
@@ -123,6 +130,7 @@ func Make(cfg *config.Config, file File, state State) (*Plan, error) {
 		replicas: map[string][]*api.Registration{}, load: newLoad(cfg, file, state), lost: map[string]bool{}, foreign: map[string]bool{}, epoch: state.Epoch,
 	}
 	p.checksHosts, p.outdated = state.checksHosts(), state.Outdated
+	p.locales = state.Locales
 	for _, id := range state.Lost {
 		p.lost[id] = true
 	}

@@ -10,6 +10,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/config"
+	"cellmend/internal/repair"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 	"cellmend/internal/store"
@@ -64,7 +65,8 @@ func (a *applier) readCells(state *State) (err error) {
 		part := parts[cell.Name]
 		state.Replicas, state.Gone = append(state.Replicas, part.Replicas...), append(state.Gone, part.Gone...)
 		state.Unheard, state.Unlisted = append(state.Unheard, part.Unheard...), append(state.Unlisted, part.Unlisted...)
-		state.Uncertified = append(state.Uncertified, part.Uncertified...)
+		state.Uncertified, state.Held = append(state.Uncertified, part.Uncertified...), state.Held || part.Held
+		state.PlainLocale = state.PlainLocale || part.PlainLocale
 		state.Outdated, err = append(state.Outdated, part.Outdated...), cmp.Or(err, failures[cell.Name])
 	}
 	return err
@@ -94,6 +96,10 @@ func (a *applier) readCell(cell config.Cell, state *State) error {
 	state.Replicas = append(state.Replicas, listing.Replicas...)
 	state.Outdated = append(state.Outdated, below(placementsLevel, listing)...)
 	state.Uncertified = append(state.Uncertified, below(version.ClientCertificates, listing)...)
+	state.PlainLocale = len(below(version.UnicodeLocale, listing)) > 0
+	state.Held = slices.ContainsFunc(listing.Holds, func(h *api.Hold) bool {
+		return h.GetKind() != api.HoldKind_HOLD_KIND_PRIMARIES && repair.InForce(h, a.sched.Wall())
+	})
 	accounted := map[string]bool{}
 	for _, h := range listing.Hosts {
 		name := h.Host.GetName()

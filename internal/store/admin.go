@@ -324,13 +324,15 @@ type CellListing struct {
 	Replicas []*api.Registration
 	// Agents are the live ones.
 	Agents []*api.Agent
+	// Holds has the released ones too.
+	Holds []*api.Hold
 	// Current has the hosts that have registered since the store was last restored or emptied. Another's replicas may be listed wrongly.
 	Current map[string]bool
 }
 
 // Cell lists a cell's store. One that nobody has used yet is empty.
 func (a *Admin) Cell(name string) (*CellListing, error) {
-	lists, err := a.list(name, hostPrefix, alivePrefix, replicaPrefix, peerPrefix, markKey)
+	lists, err := a.list(name, hostPrefix, alivePrefix, replicaPrefix, peerPrefix, markKey, holdPrefix)
 	if errors.Is(err, ErrUninitialised) {
 		return &CellListing{}, nil
 	} else if err != nil {
@@ -339,7 +341,8 @@ func (a *Admin) Cell(name string) (*CellListing, error) {
 	hosts, hostsErr := decodeAll[api.Host](lists[0])
 	replicas, replicasErr := decodeAll[api.Registration](lists[2])
 	agents, agentsErr := decodeAll[api.Agent](lists[3])
-	if err := errors.Join(hostsErr, replicasErr, agentsErr); err != nil {
+	holds, holdsErr := decodeAll[api.Hold](lists[5])
+	if err := errors.Join(hostsErr, replicasErr, agentsErr, holdsErr); err != nil {
 		return nil, inStore(name, err)
 	}
 	alive, count := map[string]bool{}, map[string]int{}
@@ -349,7 +352,7 @@ func (a *Admin) Cell(name string) (*CellListing, error) {
 	for _, r := range replicas {
 		count[r.GetMember().GetHost()]++
 	}
-	listing := &CellListing{Replicas: replicas, Agents: agents, Current: map[string]bool{}}
+	listing := &CellListing{Replicas: replicas, Agents: agents, Holds: holds, Current: map[string]bool{}}
 	for i, h := range hosts {
 		// A host writes its own key after its replicas', under each new mark. A restore writes the mark last.
 		listing.Current[h.GetName()] = slices.ContainsFunc(lists[4], func(mark Pair) bool { return lists[0][i].Revision > mark.Revision })

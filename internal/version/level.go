@@ -13,15 +13,18 @@ import (
 //	3  0.3: a replica reports and carries over what its log does not hold, and an agent asks for that before a move
 //	4  0.4: a part states its level, and a primary that has not objected to a move has no cause to by its fence
 //	5  0.4: a part knows the authority of clients' certificates in a declaration
+//	6  0.4: a new PostgreSQL shard with no declared locale folds the case of all of Unicode
 const (
 	// Level is the protocol level of this build.
-	Level = 5
+	Level = 6
 	// ObjectionsLast is the lowest level at which a primary need not be asked again once it is fenced.
 	ObjectionsLast = 4
 	// Regions is the lowest level that knows regions, and the terms of later eras.
 	Regions = 4
 	// ClientCertificates is the lowest level that keeps and obeys such an authority.
 	ClientCertificates = 5
+	// UnicodeLocale is the lowest level that has that default.
+	UnicodeLocale = 6
 	// MinLevel is the lowest level that this build runs beside, and minRelease the first release that has it.
 	MinLevel   = 3
 	minRelease = "0.3"

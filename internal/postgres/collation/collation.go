@@ -3,11 +3,14 @@
 // An index of text is in the order that its primary's C library or ICU gives. A server with another version may miss rows in it
 // and let duplicates in. The versions in the catalog can't settle that, since every replica may have outgrown them alike. So a
 // standby compares its libraries with those that its primary has noted, and where they differ asks each database whether it matters.
+//
+// The default locale sorts by code, but takes the case and the class of letters from the C library, and each version of that knows more
+// of Unicode. So there it matters only for an index or a partition key that folds or classifies text, such as one of lower(name).
 package collation
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -32,8 +35,21 @@ const (
 			select pg_database_collation_actual_version(oid) from pg_database
 				where datlocprovider = 'c' and datcollate !~* ` + unversioned + ` union all
 			select pg_collation_actual_version(oid) from pg_collation
-				where collprovider = 'c' and collcollate !~* ` + unversioned + `) v (version) limit 1),
+				where collprovider = 'c' and collcollate !~* ` + unversioned + ` union all
+			select current_setting('` + server.CLibrarySetting + `', true)) v (version) limit 1),
 		(select max(coalesce(pg_collation_actual_version(oid), 'none')) from pg_collation where collname = 'sv-x-icu' and collprovider = 'i')`
+
+	// classifying matches the built-in functions, and those behind operators, that ask the C library for a letter's case or class.
+	classifying = `'^(lower|upper|initcap|casefold|substring|to_date|to_timestamp)$|regex|icn?like|tsvector|tsquery|^ts_'`
+
+	// classifies is true of a database with a stored key that rests on the C library's classes. An extension's
+	// function or operator class, such as those of citext and pg_trgm, is taken to. The lowest ID of such objects is 16384.
+	classifies = `(select datctype not in ('C', 'POSIX') from pg_database where datname = current_database()) and exists (select from (
+			select concat(indexprs, indpred), indclass, indcollation from pg_index union all
+			select partexprs::text, partclass, partcollation from pg_partitioned_table) keys (expressions, classes, collations)
+		where exists (select from unnest(classes::oid[], collations::oid[]) c (class, collated) where class >= 16384 and collated <> 0)
+			or exists (select from regexp_matches(expressions, 'funcid ([0-9]+)', 'g') id, pg_proc p where p.oid = id[1]::oid
+				and (p.oid >= 16384 or proname ~ ` + classifying + ` and proargtypes[0] <> 'anyrange'::regtype)))`
 
 	// sortsQuery takes providers' letters. It gives cellmend.expendable, and whether its database has any use for their collations.
 	sortsQuery = `set local lock_timeout = 1000; select current_setting('` + server.ExpendableSetting + `', true), exists (select from (
@@ -41,7 +57,8 @@ const (
 			select collprovider, collcollate::text from pg_collation
 				where oid in (select attcollation from pg_attribute
 					union select refobjid from pg_depend where refclassid = 'pg_collation'::regclass)
-		) used (provider, locale) where strpos('%s', provider::text) > 0 and (provider <> 'c' or locale !~* ` + unversioned + `))`
+		) used (provider, locale) where strpos('%[1]s', provider::text) > 0 and (provider <> 'c' or locale !~* ` + unversioned + `))
+		or strpos('%[1]s', 'c') > 0 and ` + classifies
 
 	// closedQuery gives the cellmend.expendable that a session would have in a database. A database's own setting outranks that of all.
 	closedQuery = server.Briefly + `select coalesce(
@@ -103,11 +120,12 @@ func (c *Checker) Judge(ctx context.Context, primary, own Libraries, step func()
 		database, err := c.findSorted(ctx, providers, step)
 		switch {
 		case database != "":
-			now.Mismatch = fmt.Sprintf("its %s may sort text otherwise than the primary's did in the indexes of the database %s: "+
+			now.Mismatch = fmt.Sprintf("its %s may sort or fold text otherwise than the primary's did in the indexes of the database %s: "+
 				"match the machines, or accept that with ALTER ROLE ALL SET %s = '%s', and REINDEX once it leads",
 				difference, strings.ToValidUTF8(database, "?"), server.ExpendableSetting, expendableOrder)
-		case err != nil && c.Verdict().Difference == difference:
-			return false // the last answer about the same libraries stands
+		case err != nil && !errors.Is(err, context.DeadlineExceeded) && c.Verdict().Difference == difference:
+			// The last answer about the same libraries stands, unless the catalog may have grown too large ever to give another in time.
+			return false
 		case err != nil:
 			now.Mismatch = fmt.Sprintf("its %s may sort text otherwise than the primary's, and a database can't be asked whether that matters",
 				difference)
@@ -125,7 +143,7 @@ func (c *Checker) findSorted(ctx context.Context, providers string, step func())
 	for _, d := range databases {
 		step()
 		expendable, sorts, failed := c.askSorts(ctx, d, providers)
-		if err = cmp.Or(err, failed); !sorts || slices.Contains(expendable, expendableOrder) {
+		if err = errors.Join(err, failed); !sorts || slices.Contains(expendable, expendableOrder) {
 			continue
 		}
 		if !d.Open {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"cellmend/internal/engine/kind"
 	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/wal"
 )
@@ -28,7 +29,12 @@ func (l *Launcher) Init(ctx context.Context, data, password string, guard Secret
 	return l.InitIn(ctx, data, "", password, guard)
 }
 
-// InitIn is Init, in a locale other than C unless that is empty.
+// LocaleColumn is SQL for the name of the cluster's locale. The default one goes by the name of its character classes.
+const LocaleColumn = `(select case when datcollate = 'C' and datctype = '` + kind.UnicodeLocale + `' then datctype else datcollate end
+	from pg_database where datname = 'template1')`
+
+// InitIn is Init, in a locale other than the default unless that is empty. The default sorts by code, which is alike on
+// every machine, and knows the case and the class of all of Unicode's letters.
 func (l *Launcher) InitIn(ctx context.Context, data, locale, password string, guard Secret) error {
 	const secret = "run/password"
 	version, err := l.ProgramsVersion(ctx)
@@ -43,7 +49,8 @@ func (l *Launcher) InitIn(ctx context.Context, data, locale, password string, gu
 		return err
 	}
 	err = l.Run(ctx, nil, "initdb", "--pgdata", l.Arg(data), "--username", Superuser, "--pwfile", l.Arg(secret),
-		"--auth", "scram-sha-256", "--encoding", "UTF8", "--locale", cmp.Or(locale, "C"), "--data-checksums", "--no-sync")
+		"--auth", "scram-sha-256", "--encoding", "UTF8", "--locale", cmp.Or(locale, kind.PlainLocale), "--lc-ctype", cmp.Or(locale, kind.UnicodeLocale),
+		"--data-checksums", "--no-sync")
 	if err == nil {
 		err = errors.Join(l.Prepare(ctx, data, guard.RoleStatements(false)), l.Put(filepath.Join(data, RulesFile), []byte(hba.Default)))
 	}

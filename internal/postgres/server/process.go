@@ -90,7 +90,7 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 	// The system call gate depends on the library, so that is pinned for this run.
 	library := configured["archive_library"]
 	relay := "cellmend_relay_" + rand.Text()
-	pinned := []string{"synchronous_standby_names=" + relay, "archive_library=" + library}
+	pinned := []string{"synchronous_standby_names=" + relay, "archive_library=" + library, CLibrarySetting + "=" + cLibrary(ctx)}
 	cmd := l.command(context.WithoutCancel(ctx), "postgres", l.arguments(data, slices.Concat(raised, pinned))...)
 	cmd.ExtraFiles = []*os.File{marked}
 	if l.PasswordFile != "" {

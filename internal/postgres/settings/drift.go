@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/engine/kind"
 	"cellmend/internal/postgres/server"
 )
 
@@ -24,7 +25,7 @@ const (
 	declaredQuery = server.Briefly + `select
 		(select string_agg(name, ' ' order by name) from pg_settings where pending_restart or name = 'archive_library' and setting <>
 			coalesce((select f.setting from pg_file_settings f where lower(f.name) = 'archive_library' order by seqno desc limit 1), '')),
-		(select datcollate from pg_database where datname = 'template1'),
+		` + server.LocaleColumn + `,
 		(select string_agg(concat(name, ': ', error), '; ' order by name) from pg_file_settings f
 			where error is not null and not exists (select from pg_settings s
 				where s.pending_restart and coalesce(f.name, split_part(f.error, '"', 2)) = s.name))`
@@ -194,7 +195,7 @@ func (d *declaration) conflicts(unloggedTable, locale string) (objections []stri
 	}
 	spelt := func(locale string) string { return strings.ReplaceAll(strings.ToLower(locale), "-", "") }
 	if d.Locale != "" && spelt(locale) != spelt(d.Locale) {
-		objections = append(objections, fmt.Sprintf("its locale is %s, not %s, and can't be changed", locale, d.Locale))
+		objections = append(objections, fmt.Sprintf(kind.OtherLocale+"%s, not %s, and can't be changed", locale, d.Locale))
 	}
 	return objections
 }

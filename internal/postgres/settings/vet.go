@@ -15,7 +15,7 @@ import (
 )
 
 // vetQuery gives the cluster's locale, and where the server looks for libraries.
-const vetQuery = server.Briefly + `select (select datcollate from pg_database where datname = 'template1'),
+const vetQuery = server.Briefly + `select ` + server.LocaleColumn + `,
 	(select setting from pg_config() where name = 'PKGLIBDIR'), current_setting('dynamic_library_path')`
 
 // Vet returns what a trial of a declaration would object to, as far as that shows with no change and no restart.
