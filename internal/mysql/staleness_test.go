@@ -37,3 +37,19 @@ func TestAStaleFollowerLetsATransactionFinishAndBeginsNone(t *testing.T) {
 		t.Errorf("a login ended with %v", err)
 	}
 }
+
+func TestNoIdleReaderKeepsAFollowerStale(t *testing.T) {
+	p := newPair(t, func(o *Options) { o.MaxStaleness = 100 * time.Millisecond })
+	for read, write := range map[string]string{
+		"begin; table d.t":                   "alter table d.t add w int",
+		"lock tables d.t read":               "update d.t set v = v + 1",
+		"begin; select * from d.t for share": "update d.t set v = v + 1",
+	} {
+		conn, end := p.follower.session()
+		runIn(t, conn, read)
+		p.primary.write(write)
+		p.settle()
+		end()
+	}
+	p.follower.expect("select v from d.t", "3")
+}

@@ -28,6 +28,8 @@ const (
 	maxStuckProbes = 100
 	// maxStandstill is how long a primary's binlog may lie unread.
 	maxStandstill = 5 * time.Second
+	// readersPatience is for how many times its bound on staleness a follower lets readers hold its applier up.
+	readersPatience = 6
 )
 
 // reading is what the latest probe has shown.
@@ -184,8 +186,23 @@ func (w *watcher) step() error {
 		} else {
 			w.wake.ring()
 		}
+	case now.applierBusy && e.opts.MaxStaleness > 0 && now.asked.Sub(w.advanced) > readersPatience*e.opts.MaxStaleness:
+		return w.timed(w.endReaders)
 	}
 	return nil
+}
+
+// endReaders frees a follower that takes no new reader, since an earlier one keeps it stale. The server may not say which has the lock.
+func (w *watcher) endReaders(ctx context.Context) error {
+	var clients int
+	if w.e.get(func() { clients = w.service.Clients() }); clients == 0 {
+		return nil
+	}
+	if waits, err := w.process.AwaitsLock(ctx); !waits {
+		return err
+	}
+	w.e.opts.Log.Warn("its sessions are ended, since one of them has long kept it from applying the log")
+	return w.process.EndClients(ctx)
 }
 
 // probe asks the server how it stands, and publishes that. The first probe makes this the engine's run.

@@ -1,6 +1,22 @@
 package server
 
-import "context"
+import (
+	"context"
+	"slices"
+	"strings"
+)
+
+// AwaitsLock reports whether an applier waits for a lock on a definition or a row.
+func (s *Session) AwaitsLock(ctx context.Context) (bool, error) {
+	forRows, err := s.column(ctx, "select trx_mysql_thread_id from information_schema.innodb_trx where trx_state = 'LOCK WAIT'")
+	if err != nil {
+		return false, err
+	}
+	_, threads, err := Table(ctx, s.db, "show processlist")
+	return slices.ContainsFunc(threads, func(thread []string) bool {
+		return thread[threadUser] == systemUser && (strings.HasSuffix(thread[threadState], "metadata lock") || slices.Contains(forRows, thread[threadID]))
+	}), err
+}
 
 // AwaitsBranch reports whether the applier waits for a lock of a prepared XA transaction. Such a transaction has no session.
 func (s *Session) AwaitsBranch(ctx context.Context) (waits bool, err error) {

@@ -82,7 +82,9 @@ func (p Program) Start(ctx context.Context, opts StartOptions, patience time.Dur
 		if err = process.awaitAnswer(ctx, patience, advanced); err == nil {
 			limited, cancel := context.WithTimeout(ctx, patience)
 			outdated, err = process.relearnKept(limited)
-			cancel()
+			if cancel(); err != nil {
+				err = cmp.Or(process.Damage(), err)
+			}
 		}
 		// A server that was killed as it moved a table to another database calls the file missing, and only then moves it back.
 		// So a file counts as missing only if a second start says so too.
