@@ -79,12 +79,17 @@ func (f founder) origin(v view) (*api.Chunk, error) {
 	}
 	backlog, unlisted := f.e.archive.Aside.Backlog()
 	slotWAL, unread := adopt.ReadSlotWAL(v.log, first.Begin)
-	if err := errors.Join(unlisted, unread); errors.Is(err, archive.ErrLongBacklog) || errors.Is(err, adopt.ErrLongSlotWAL) {
+	plan, unplanned := adopt.ReadPlan(f.e.home, adopt.Current)
+	if err := errors.Join(unlisted, unread, unplanned); errors.Is(err, archive.ErrLongBacklog) || errors.Is(err, adopt.ErrLongSlotWAL) {
 		return nil, engine.ErrNeedsCopy
 	} else if err != nil {
 		return nil, err
 	}
-	return &api.Chunk{Data: preface{System: v.System, Secret: v.Secret, Eras: []era{first}, Backlog: backlog, SlotWAL: slotWAL}.encode()}, nil
+	head := preface{System: v.System, Secret: v.Secret, Eras: []era{first}, Backlog: backlog, SlotWAL: slotWAL}
+	if plan != nil {
+		head.Meaning = plan.Meaning
+	}
+	return &api.Chunk{Data: head.encode()}, nil
 }
 
 func (f founder) join(origin preface) error {
@@ -98,7 +103,7 @@ func (f founder) join(origin preface) error {
 		_, _ = adopt.Ask(e.life, e.home, adopt.Request{Declined: true}) // it may have gone
 		return engine.ErrNeedsCopy
 	}
-	if _, err := adopt.Ask(e.life, e.home, adopt.Request{Checkpoint: first.Begin}); err != nil {
+	if _, err := adopt.Ask(e.life, e.home, adopt.Request{Checkpoint: first.Begin, Meaning: origin.Meaning}); err != nil {
 		return err
 	}
 	control, err := e.home.ReadControl(e.life, adoptedData)

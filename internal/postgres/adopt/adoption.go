@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -118,6 +119,7 @@ func (a *Adoption) record(ctx context.Context, conn *pgconn.PgConn, s *survey.Se
 	a.plan = Plan{
 		PGData: a.PGData, System: s.System, Standby: s.Standby, Bytes: s.Bytes, Standbys: max(a.plan.Standbys, s.Streaming()),
 		Slots: s.PhysicalSlots, Rules: hba.Escape(string(s.RulesText)), Settings: s.Carried, Secret: secret, HadRole: s.GuardRole && !s.Standby,
+		Meaning: s.Meaning,
 	}
 	if a.plan.RulesInside = s.RulesInside; !s.RulesInside {
 		a.plan.RulesPath = s.RulesPath
@@ -237,10 +239,13 @@ func (a *Adoption) HandOver(ctx context.Context, request Request) error {
 	if err := a.checkRulesUnchanged(a.home.Path(adoptedData)); err != nil {
 		return fmt.Errorf("%w: undo that until the shard runs, or give up with cellmend-postgres release, and start the server again", err)
 	}
+	// A standby with a time zone of its own, or the like, would change what the data means at the first failover.
+	lacked := a.plan.Meaning.Lacks(request.Meaning)
 	errs := []error{
 		wal.SyncPath(filepath.Dir(a.PGData)), a.home.Sync(Adopted), a.home.Give(adoptedData),
 		a.home.Put(filepath.Join(adoptedData, server.RulesFile), []byte(withoutRejection(hba.Unescape(a.plan.Rules)))),
-		a.home.Carry(adoptedData, a.plan.Settings),
+		a.home.Carry(adoptedData, slices.Concat(a.plan.Settings, lacked.List())),
+		a.home.DropOverrides(adoptedData, lacked),
 		a.home.Put(outsideRulesFile, sealed.Encode(outsideRules{Path: a.plan.RulesPath, Text: a.plan.Rules})),
 	}
 	for _, slot := range a.plan.Slots {
@@ -250,7 +255,9 @@ func (a *Adoption) HandOver(ctx context.Context, request Request) error {
 		return err
 	}
 	handed := a.plan
-	handed.Handed = true
+	if handed.Handed = true; handed.Standby {
+		handed.Meaning = request.Meaning
+	}
 	if err := handed.save(a.home); err != nil {
 		return err
 	}

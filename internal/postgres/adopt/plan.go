@@ -11,6 +11,7 @@ import (
 
 	"cellmend/internal/postgres/sealed"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/survey"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -43,6 +44,8 @@ type Plan struct {
 	Slots    []string `json:"slots"`
 	Rules    string   `json:"rules"`
 	Settings []string `json:"settings"`
+	// Meaning is the server's. Once a standby's data has been handed over, it is its primary's.
+	Meaning survey.Meaning `json:"meaning,omitempty"`
 	// RulesPath is where the server reads Rules, unless RulesInside says that this is in its data directory.
 	RulesPath   string `json:"rules_path,omitempty"`
 	RulesInside bool   `json:"rules_inside,omitempty"`
@@ -83,6 +86,8 @@ type Request struct {
 	Declined bool `json:"declined"`
 	// Settings are those, each name=value, that the replica will give the server.
 	Settings []string `json:"settings,omitempty"`
+	// Meaning is the old primary's, for a standby to take over.
+	Meaning survey.Meaning `json:"meaning,omitempty"`
 }
 
 // Expect returns the plan of an empty replica, if it has one. It fails if nobody is

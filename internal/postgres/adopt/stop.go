@@ -58,7 +58,8 @@ func (a *Adoption) Stop(ctx context.Context, request Request) error {
 			return err
 		}
 	} else {
-		if findings := (survey.Findings{Blocks: a.lastObstacles(ctx, s, request.Settings)}); findings.Err() != nil {
+		blocks := append(a.lastObstacles(ctx, s, request.Settings), s.ChangedBy(ctx, conn, request.Settings)...)
+		if findings := (survey.Findings{Blocks: blocks}); findings.Err() != nil {
 			return findings.Err()
 		}
 		// The role comes last, since the server's own pg_hba.conf might let others take it.

@@ -125,6 +125,18 @@ func (d *Dir) AddOverrides(data string, other []byte) error {
 	return d.Put(file, WithOverrides(content, other))
 }
 
+// DropOverrides durably undoes ALTER SYSTEM for some settings of a stopped server, whatever their values.
+func (d *Dir) DropOverrides(data string, settings map[string]string) error {
+	file := filepath.Join(data, OverridesFile)
+	content, err := d.ReadFile(file)
+	if len(settings) == 0 || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return d.Put(file, WithoutOverrides(content, settings))
+}
+
 // WithOverrides merges the texts of two OverridesFiles. Of the other, which outranks the first, it takes only lines as ALTER SYSTEM writes them.
 func WithOverrides(content, other []byte) []byte {
 	added := bytes.Join(writtenSetting.FindAll(other, -1), nil)

@@ -53,6 +53,8 @@ func (s *Server) Judge(consent Consent) Findings {
 	f.block(unknown != nil, "%v", unknown)
 	f.block(len(s.Mistakes) > 0, "its configuration files can't be loaded as they are, so correct them, or restart it: %s", list(s.Mistakes))
 	f.block(s.UnusedMain, "the %s in its data directory is not in use, and would come into force: rename it", server.MainFile)
+	f.block(len(s.Unsettled) > 0, "the cut-over restarts it, which could change what its data means, so reload it or undo the change: %s", list(s.Unsettled))
+	f.block(!s.Standby && strings.EqualFold(s.Meaning["timezone"], "localtime"), "its timezone is localtime, which may differ on each machine: name the zone")
 	unlogged := !s.Standby && len(s.Unlogged) > 0
 	f.block(unlogged && !consent.EmptyUnlogged, "the cut-over would empty the unlogged tables, and restart the unlogged sequences, in the databases %s: "+
 		"make them logged, or accept that with --empty-unlogged, and with `%s: unlogged` in the group's settings", list(s.Unlogged), server.ExpendableSetting)
@@ -128,6 +130,12 @@ func JudgeCluster(servers []*Server) Findings {
 			primaries++
 		}
 		followers += len(s.Followers)
+	}
+	if i := slices.IndexFunc(servers, func(s *Server) bool { return !s.Standby }); primaries == 1 {
+		for _, s := range servers {
+			lacked := s.Meaning.Lacks(servers[i].Meaning).List()
+			f.change(len(lacked) > 0, "the standby %s takes these settings from the primary: %s", s.Addr, strings.Join(lacked, "; "))
+		}
 	}
 	f.block(primaries != 1, "%d of these servers are primaries, and there must be one", primaries)
 	f.change(followers > standbys, "%d standbys or WAL receivers that are not listed here will lose their source", followers-standbys)

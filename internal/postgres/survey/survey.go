@@ -39,6 +39,11 @@ type Server struct {
 	Archive map[string]string
 	// Carried holds, as name=value, those that would not move with the data directory.
 	Carried []string
+	// Meaning is what must stay as it is, and Unsettled says what of it the server's next start would change.
+	Meaning   Meaning
+	Unsettled []string
+	// defaults has the built-in value of each setting that may be in Meaning, if it has one.
+	defaults map[string]*string
 	// ConfigFile is the first that it reads.
 	ConfigFile string
 	// UnusedMain says that the data directory has a postgresql.conf with settings, which the server does not read.
@@ -173,8 +178,14 @@ func Look(ctx context.Context, conn *pgconn.PgConn) (*Server, error) {
 	if err == nil {
 		row, err = Ask(ctx, conn, query)
 	}
+	if err == nil {
+		err = json.Unmarshal([]byte(row[0]), s)
+	}
+	if err == nil {
+		err = s.readMeaning(ctx, conn)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("asking %s about itself, which takes a superuser: %w", s.Addr, err)
 	}
-	return s, json.Unmarshal([]byte(row[0]), s)
+	return s, nil
 }
