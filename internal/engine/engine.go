@@ -100,6 +100,8 @@ type State struct {
 	Backlogged bool
 	// ApplyWaits says that applying is held up on purpose, as for a user's query, which is no stall.
 	ApplyWaits bool
+	// Awaited is an index that a client of the primary waits for this follower to apply, or 0. The primary then hears of that promptly.
+	Awaited uint64
 	// Slots names the readers' positions in the log, such as logical slots, that a primary has, or that a follower would keep if it led.
 	Slots []string
 	// Alerts are for a person. Their text changes only when their cause does.

@@ -27,13 +27,16 @@ type feedPace struct {
 	// Only those that left nothing to send count.
 	booked, fed time.Time
 	hurried     time.Time
+	// awaited is the end of the latest records with a commit that waits to be replayed.
+	awaited wal.LSN
 	// withholding says that WAL is being left for the next leisurely piece.
 	withholding bool
 }
 
 func (p *feedPace) caughtUp() {
 	p.fed = time.Now()
-	p.booked = p.fed.Add(max(p.booked.Sub(p.fed), 0) + feedEvery)
+	// Pieces that did not wait for their turn must not delay those that come long after them.
+	p.booked = p.fed.Add(min(max(p.booked.Sub(p.fed), 0), feedBurst*feedEvery) + feedEvery)
 }
 
 // feedPacer is the engine as it paces the feed. It is also the engine.LeisurelyApplier.
@@ -59,14 +62,12 @@ func (f feedPacer) Unhurried() (unhurried bool) {
 
 // inspect takes a follower's new records, which begin at the boundary at, and hurries for a commit that waits to be replayed.
 func (f feedPacer) inspect(size wal.SegmentSize, records []byte, at wal.LSN) {
-	var hurried time.Time
-	f.e.get(func() { hurried = f.e.server.feed.hurried })
-	if time.Since(hurried) > hurryLasts/2 && size.AwaitsReplay(records, at) {
-		f.Hurry()
+	if size.AwaitsReplay(records, at) {
+		f.e.set(func() { f.e.server.feed.hurried, f.e.server.feed.awaited = time.Now(), at+wal.LSN(len(records)) })
 	}
 }
 
-// rest waits until the next piece is due. A promotion does not wait for that.
+// rest waits until the next piece is due. Neither a promotion nor a commit with remote_apply waits for that.
 func (f feedPacer) rest(ctx context.Context) {
 	e := f.e
 	var pace feedPace
@@ -85,5 +86,5 @@ func (f feedPacer) rest(ctx context.Context) {
 		until(sched.BeatAfter(pace.fed, leisurelyFeedEvery), func() bool { return !f.leisurely() })
 		e.get(func() { e.server.feed.withholding = false })
 	}
-	until(pace.booked.Add(-feedBurst*feedEvery), func() bool { return e.leading })
+	until(pace.booked.Add(-feedBurst*feedEvery), func() bool { return e.leading || e.server.sent < e.server.feed.awaited })
 }

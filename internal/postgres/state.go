@@ -46,6 +46,7 @@ func (r reporter) reportLog(state *engine.State) {
 		state.Applied = uint64(e.commit)
 	default:
 		state.Applied = uint64(min(e.server.Replayed, e.end))
+		state.Awaited = uint64(min(e.server.feed.awaited, e.end))
 		state.Backlogged = e.server.HeldUp || e.end > e.server.Replayed+maxBacklog
 	}
 }

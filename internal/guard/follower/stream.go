@@ -43,9 +43,10 @@ type stream struct {
 	bulk, beating bool
 
 	// taker is nil unless the replica is at a far site.
-	taker *site.Taker
-	lone  fetcher
-	depth depthGauge
+	taker   *site.Taker
+	lone    fetcher
+	awaited awaitedReplay
+	depth   depthGauge
 }
 
 // fetcher makes one fetch after another.
@@ -157,7 +158,9 @@ func (s *stream) take(made transfer.Request, position shard.Position, batch *api
 	if err != nil || batch.GetDiverged() {
 		return err
 	}
-	return s.Settle(batch)
+	err = s.Settle(batch)
+	s.hastenAwaitedReplay()
+	return err
 }
 
 // Settle tells the engine of the commit index of a batch that has been taken, and proves the replica once it has caught up.
