@@ -84,6 +84,8 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 
 - [A gateway for PostgreSQL](postgres-gateway.md)
 - [One pump, and a policy each for the port and the gateway](port-and-gateway-sessions.md)
+- [The PostgreSQL front, split for a pool](front-split.md)
+- [One way to a shard's replicas for both SQL gateways](upstream.md)
 - [Planned moves that applications don't notice](planned-moves.md)
 - [Backups, and a restore under the same name](restores.md)
 - [Major upgrades](major-upgrades.md)
