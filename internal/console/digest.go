@@ -71,7 +71,10 @@ func (c *Console) Read() *Reading {
 	}
 	survey := c.surveyPresent()
 	reading.Digest = c.digestOf(survey, "")
-	c.Sched.Outside(func() { reading.Replicas = readReplicas(survey.GetReplicas()) })
+	c.Sched.Outside(func() {
+		reading.Replicas = readReplicas(survey.GetReplicas())
+		addOpenings(reading.Outages, survey.GetReplicas())
+	})
 	if epoch := reading.Digest.GetEpoch(); epoch > 0 {
 		fleet := c.Directory.Fleet()
 		c.Sched.Outside(func() {

@@ -32,6 +32,18 @@ func (o outages) certain() map[string]Outage {
 	return down
 }
 
+// addOpenings goes by the history's clock for the shards whose new primaries have yet to take writes. The agents
+// of such a primary's cell may have seen only the end of the outage.
+func addOpenings(down map[string]Outage, sightings []*api.Sighting) {
+	for _, s := range sightings {
+		if status := s.GetStatus(); answers(s) && status.GetLeading() && status.GetUnopenedMicros() > 0 {
+			paused := time.Duration(status.GetUnopenedMicros())*time.Microsecond + time.Duration(s.GetAgeMs())*time.Millisecond
+			o := down[s.GetShard()]
+			down[s.GetShard()] = Outage{max(o.Length, paused), cmp.Or(o.Cause, "its new primary has yet to take writes")}
+		}
+	}
+}
+
 // keepOutages asks the other agents only while some shard has been in doubt twice in a row, which most repairs don't outlast.
 func (c *Console) keepOutages() {
 	var doubted map[string]bool

@@ -78,6 +78,17 @@ func TestANoticeGivesAPauseOnlyOnceItIsTimed(t *testing.T) {
 	}
 }
 
+func TestTheOutageMetricCountsFromBeforeTheNewPrimarysTerm(t *testing.T) {
+	f := newFleet(t, 1)
+	f.breakReplica("s0001-a1", nil, func(s *api.Sighting) { s.AgeMs, s.Status.Unopened, s.Status.UnopenedMicros = 1000, true, 27e6 })
+	a := f.agents["a-agent1"]
+	var reading *console.Reading
+	f.world.Do(a.process, func() { reading = a.console.Read() })
+	if got := reading.Outages["s0001"].Length; got != 28*time.Second {
+		t.Errorf("it has been down for %v", got)
+	}
+}
+
 func TestAnOlderReleasesPauseIsOnlyTheLeastThatItWas(t *testing.T) {
 	entry := openFailover()
 	entry.Pause, entry.PausedMicros = api.Pause_PAUSE_UNSTATED, 23_000

@@ -6,6 +6,7 @@ import {clock, count, el, facts, few, line, link, links, number, shape, span, ta
 
 const MAX_REASONS = 5;
 const MAX_ON_HOST = 10;
+const LONG_STEP_MICROS = 250e3;
 
 // lagOf writes a lag that, unless it is known, is only the least that it can be.
 const lagOf = ({lag, lag_known: known}) => known ? number(BigInt(lag)) : lag === '0' ? 'unknown' : `${number(BigInt(lag))}+`;
@@ -61,10 +62,10 @@ function pause(entry) {
   return {timed: length, open: 'end unknown', untimed: 'start unknown'}[word(entry.pause)] ?? (entry.paused_micros > 0 ? `≥ ${length}` : 'unknown');
 }
 
-// mainSteps names the steps that each took a tenth of a pause or more, and so say why it was as long as it was.
+// mainSteps names the steps that made a pause long.
 function mainSteps(entry) {
-  const steps = entry.steps.filter(step => !step.serving), sum = steps.reduce((sum, step) => sum + Number(step.micros), 0);
-  return steps.length > 0 && line('faint', steps.filter(step => step.micros >= sum / 10).map(step => `${step.name} ${span(step.micros / 1e3)}`).join(', '));
+  const long = entry.steps.filter(step => !step.serving && step.micros >= LONG_STEP_MICROS);
+  return long.length > 0 && line('faint', long.map(step => `${step.name} ${span(step.micros / 1e3)}`).join(', '));
 }
 
 // historyPart lists new terms apart from the rest, so that no run of failures can hide one.
