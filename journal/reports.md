@@ -48,7 +48,7 @@ write quorum, the member whose probes had been luckier took over. Where the prim
 | healthy | it takes writes, every replica is vouched for and has nothing to report, the latest try at its database port got in, and it has no open fault or report |
 | degraded | it takes writes, on the word of its primary or of a follower, but is not healthy |
 | down | its primary says that it takes no writes, too few followers acknowledge them, they can't connect to its database port, a library keeps every new client out of it, its logins have got nowhere for 2 s, it has just been promoted and the clients that wait are not yet in, or nobody hears from it. `status SHARD` says which |
-| unknown | too little is seen of it. An agent that has lost the global store also says this of a shard whose unseen members could be serving without it |
+| unknown | too little is seen of it. An agent that has lost the global store also says this of a shard whose unseen members could be serving without it, unless every agent that it can't hear has a closed port |
 
 A follower tries the primary's database port every 2 s, unless it has never reached any member's. Two failures in a row make the shard down, unless another follower gets in. A shortage of processors puts a failover off by up to 15 s, but hardly delays these reports. A follower that lacks an entry 10 s old is reported as `lagging`.
 
