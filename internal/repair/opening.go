@@ -47,7 +47,11 @@ func timed(open *api.Repair, openingMicros int64) *api.Repair {
 		if step.GetServing() {
 			continue
 		}
-		if step.GetMicros() > rest { // the announcement went on with the followers
+		if step.GetMicros() > rest {
+			// The change went on after that, as when the primary's own cell told it first, or a follower was slow to answer.
+			for _, later := range entry.GetSteps()[i+1:] {
+				later.Serving = true
+			}
 			after := &api.Step{Name: step.GetName(), Micros: step.GetMicros() - rest, Serving: true}
 			step.Micros, entry.Steps = rest, slices.Insert(entry.GetSteps(), i+1, after)
 			return entry

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,10 +39,11 @@ func (p *pauseClock) begin(now time.Time, record *api.Record, answers Answers) {
 }
 
 // see takes answers that have just been given. Those to the fence can only move back a start that was known before it.
+// A follower that was cut off may date the last primary's failure before a pause that an announcement has dated.
 func (p *pauseClock) see(now time.Time, record *api.Record, answers Answers) {
 	halted := answers.haltedFor(record)
 	if at := now.Add(-halted); !p.planned && halted > 0 && (p.failed.IsZero() || at.Before(p.failed)) {
-		if p.failed = at; at.Before(p.since) {
+		if p.failed = at; !p.unopened && at.Before(p.since) {
 			p.since = at
 		}
 	}
@@ -89,11 +91,9 @@ func (c *termChange) notePause(entry *api.Repair) {
 		unseen = StepOperator
 	}
 	if !p.since.IsZero() {
-		failed := c.began
-		if !p.failed.IsZero() && p.failed.Before(failed) {
-			failed = p.failed
-		}
-		waits = slices.Concat(Waits{{StepEarlierTerm, failed.Sub(p.since)}}, waits.last(c.began.Sub(failed), unseen))
+		before := c.began.Sub(p.since)
+		sinceFailure := min(max(c.began.Sub(cmp.Or(p.failed, c.began)), 0), before)
+		waits = slices.Concat(Waits{{StepEarlierTerm, before - sinceFailure}}, waits.last(sinceFailure, unseen))
 	}
 	entry.Steps = append(waits.steps(), entry.GetSteps()...)
 }

@@ -150,6 +150,16 @@ func TestAnotherAgentCanTimeAPauseWhoseAgentDied(t *testing.T) {
 	})
 }
 
+func TestTheHistoryNamesAWaitForTheLockOfAnAgentThatHangs(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.run(time.Second)
+		s.schedule(Event{Aim: Reserved, Action: PauseAgent, Target: Involved, For: time.Minute})
+		s.hit(Kill, "a1", 0)
+		paused := s.until(time.Minute, "a new term", s.servesAfter(1))
+		s.expectPause(s.entryOf(s.term()), paused, repair.StepLock, paused/4)
+	})
+}
+
 func TestAnAgentMeasuresItsPrimarysWriteRate(t *testing.T) {
 	tell(t, spread("abc"), func(s story) {
 		rate := func() (rate *api.WriteRate) {
