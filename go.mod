@@ -43,10 +43,14 @@ require (
 
 require (
 	github.com/go-sql-driver/mysql v1.11.0
+	github.com/landlock-lsm/go-landlock v0.11.3
 	github.com/xdg-go/stringprep v1.0.5
 )
 
-require filippo.io/edwards25519 v1.2.0 // indirect
+require (
+	filippo.io/edwards25519 v1.2.0 // indirect
+	kernel.org/pub/linux/libs/security/libcap/psx v1.2.78 // indirect
+)
 
 require (
 	codeberg.org/go-fonts/liberation v0.5.0 // indirect

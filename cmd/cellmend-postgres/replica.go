@@ -18,7 +18,6 @@ import (
 	"cellmend/internal/engine"
 	"cellmend/internal/lab/inject"
 	"cellmend/internal/postgres"
-	"cellmend/internal/postgres/enclosure"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/serverlog"
 	"cellmend/internal/replica"
@@ -28,6 +27,7 @@ import (
 func replicaCommand(programs *programsFlag) *cobra.Command {
 	var keepMiB uint32
 	var audit auditLog
+	var unconfined bool
 	var options postgres.Options
 	cmd := program.ReplicaCommand("cellmend-postgres replica --set shared_buffers=8GB", func() (_ replica.Engine, err error) {
 		for _, setting := range options.Settings {
@@ -48,13 +48,14 @@ func replicaCommand(programs *programsFlag) *cobra.Command {
 		options.KeepLog = uint64(keepMiB) << 20
 		options.Keeper = []string{fmt.Sprintf("/proc/%d/exe", os.Getpid()), keeperName}
 		options.Programs, err = programs.find()
-		return opener(options, audit), err
+		return opener(options, audit, unconfined), err
 	})
 	cmd.Flags().StringArrayVar(&options.Settings, "set", nil, "a server setting, as name=value; may be repeated")
 	cmd.Flags().Uint32Var(&keepMiB, "keep-log-mib", postgres.DefaultKeepLog>>20, "how much WAL to keep for followers that fall behind")
 	// The audit log is off by default since it takes the data's disk. Turn it on where logins must be accounted for. See journal/declared-settings.md.
 	cmd.Flags().Uint32Var(&audit.mib, "audit-log-mib", 0, "keep this much of the server's log, with every login and refusal, in a log of its own")
 	cmd.Flags().Uint32Var(&audit.days, "audit-log-days", 0, "delete the audit log's full files after this many days (default: only by size)")
+	cmd.Flags().BoolVar(&unconfined, "allow-unconfined", false, "run even on a machine that can't keep one shard's superuser from the other shards' files")
 	return cmd
 }
 
@@ -68,13 +69,13 @@ func forgetClientVariables() (err error) {
 	return err
 }
 
-func opener(options postgres.Options, audit auditLog) replica.Engine {
+func opener(options postgres.Options, audit auditLog, unconfined bool) replica.Engine {
 	return func(env *replica.Env, gate engine.Gate) (engine.Engine, error) {
 		options.Sched, options.Dir, options.Password = env.Real, env.Launch.DataDir, string(env.Password.Verifier())
 		options.Shard = env.Launch.Identity.GetFleet() + "/" + env.Launch.Identity.GetShard()
 		options.AbandonedDir = env.Launch.AbandonedDir
 		options.HostDir = filepath.Dir(filepath.Dir(env.Launch.Dir))
-		options.Walls = func() enclosure.Walls { return wallsOf(env.Launch, options.HostDir) }
+		options.Walls = new(plannerOf(env.Launch, options.HostDir, options.Settings, unconfined))
 		options.Creds, options.Log = env.Creds, env.Log
 		options.Disk, options.FreeSpace = env.Data, disk.FreeSpace
 		if err := audit.logServer(env, &options); err != nil {

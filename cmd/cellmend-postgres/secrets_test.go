@@ -80,3 +80,15 @@ func TestExecDoesNotGiveThePasswordToAHostThatAsksForIt(t *testing.T) {
 		t.Errorf("the login ended with %v", err)
 	}
 }
+
+func TestASuperuserReadsNoOtherShardsBackups(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t)
+	conn := b.connect(t, "s0001")
+	for _, name := range []string{"s0001", "s0002"} {
+		_, err := conn.Exec(t.Context(), "select pg_read_binary_file($1)", filepath.Join(b.repository, name, "backup", name, "backup.info"))
+		if (err == nil) != (name == "s0001") {
+			t.Errorf("a read of the backups of %s gives %v", name, err)
+		}
+	}
+}

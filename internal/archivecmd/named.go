@@ -30,6 +30,9 @@ func (m Method) NamedFolders() (folders []string) {
 	return folders
 }
 
+// NamedPaths returns the whole paths in a command's own text.
+func (m Method) NamedPaths() []string { return shellPaths(m.Text) }
+
 // shellPaths returns the whole paths among the words of a command or a script, also by way of its own variables. Any other variable becomes a $.
 func shellPaths(text string) (paths []string) {
 	unquoted := strings.NewReplacer(`"`, "", `'`, "").Replace(text)

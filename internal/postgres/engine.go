@@ -88,7 +88,7 @@ type Options struct {
 	// Keeper is as in server.Hooks.
 	Keeper []string
 	// Walls, if set, confine the server. This program must then call enclosure.Enter as it starts.
-	Walls func() enclosure.Walls
+	Walls *enclosure.Planner
 	// PasswordFile is as in server.Hooks.
 	PasswordFile string
 	// Password is given to a new cluster's superuser.
@@ -205,7 +205,9 @@ func Open(opts Options, gate engine.Gate) (*Engine, error) {
 			return
 		}
 		e.home.Lull.Stepper = opts.Stepper
-		e.confine()
+		if err = e.confine(); err != nil {
+			return
+		}
 		e.home.DiskStalled, e.home.PasswordFile = e.pulse.Overdue, opts.PasswordFile
 		e.session, e.home.AllowsPolls = e.home.NewSession(), e.allowsPolls
 		e.files, e.access, e.slots = newChecker(e), newAccessKeeper(e), newSlotKeeper(e)

@@ -116,6 +116,7 @@ func quote(complaint string) string {
 
 // Create readies the repository for the running primary's cluster. It fails if the repository is another cluster's.
 func (r Repository) Create(ctx context.Context) error {
+	r.Home.MakeRepository(r.Plan)
 	return r.do(ctx, "stanza-create", r.Home.GuardEnv(r.Data), r.onServer())
 }
 

@@ -4,41 +4,158 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
+	"time"
 
+	"cellmend/internal/backupplan"
 	"cellmend/internal/postgres/enclosure"
 )
 
-// Confine puts walls round each later server and Tool. It fails, and they run with none, if this machine does not allow that.
+const (
+	// sharedPatience is how long a start waits for the folders of archives. No server can read one that hangs, and tendWalls covers it once it answers.
+	sharedPatience = 2 * time.Second
+	tendEvery      = time.Second
+)
+
+// walls are those of a replica, for all of its homes.
+type walls struct {
+	enclosure.Planner
+	byLandlock bool
+	log        *slog.Logger
+	// silent counts the looks at the shared folders that have outlasted sharedPatience, and have yet to end.
+	silent atomic.Int32
+}
+
+// Confine puts walls round each later server and Tool, in namespaces or else by Landlock. It fails if this machine allows neither.
 // It must come before the first Start.
-func (l *Launcher) Confine(ctx context.Context, walls func() enclosure.Walls) error {
-	trial := l.commandIn(ctx, "/bin", "sh", "-c", ":")
-	walls().Enclose(trial, enclosure.Home{Path: l.Name()})
-	err := run(trial)
-	if err == nil {
-		l.walls = walls
+func (l *Launcher) Confine(ctx context.Context, planner enclosure.Planner, log *slog.Logger) error {
+	try := func(byLandlock bool) error {
+		w, trial := &walls{Planner: planner, byLandlock: byLandlock, log: log}, l.commandIn(ctx, "/bin", "sh", "-c", ":")
+		w.local().Enclose(trial, enclosure.Home{Path: l.Name()})
+		err := run(trial)
+		if err == nil {
+			l.walls, l.exposed = w, byLandlock
+		}
+		return err
 	}
-	return err
+	noNamespaces := try(false)
+	if noNamespaces == nil {
+		return nil
+	}
+	if err := try(true); err != nil {
+		return fmt.Errorf("in namespaces: %w; by Landlock: %w", noNamespaces, err)
+	}
+	log.Warn("the server is confined by Landlock, which hides less and needs more restarts: allow user namespaces", "error", noNamespaces)
+	return nil
 }
 
 // ConfineLike gives a home the walls of another, if that has any.
-func (l *Launcher) ConfineLike(other *Launcher) { l.walls = other.walls }
+func (l *Launcher) ConfineLike(other *Launcher) { l.walls, l.exposed = other.walls, other.exposed }
+
+func (w *walls) local() enclosure.Survey {
+	local := w.Local()
+	local.ByLandlock = w.byLandlock
+	return local.Survey()
+}
+
+// survey leaves the shared folders out if they do not answer, since a replica must start without its archive. It calls first before it looks at them.
+func (w *walls) survey(first func()) (_ enclosure.Survey, whole bool) {
+	if w.silent.Load() > 0 {
+		return w.local(), false
+	}
+	answer, late := make(chan enclosure.Survey), make(chan struct{})
+	go func() {
+		first()
+		select {
+		case answer <- w.Shared().Survey():
+		case <-late:
+			w.silent.Add(-1)
+		}
+	}()
+	select {
+	case shared := <-answer:
+		return w.local().Join(shared), true
+	case <-time.After(sharedPatience):
+		w.silent.Add(1)
+		close(late)
+		return w.local(), false
+	}
+}
 
 // enclose is the last step before a start. A server holds the lock of openMarked.
 func (l *Launcher) enclose(cmd *exec.Cmd, server bool) *exec.Cmd {
 	if l.walls != nil {
-		l.walls().Enclose(cmd, enclosure.Home{Path: l.Name(), Locked: server})
+		built, _ := l.walls.survey(func() {})
+		built.Enclose(cmd, enclosure.Home{Path: l.Name(), Locked: server})
 	}
 	return cmd
 }
 
-// CheckSeen fails if the running server has another folder at a path than this process has. Where the machine's mounts are private,
-// a confined server misses those that were changed after its start.
+// MakeRepository makes a shard's folder in a repository. pgBackRest can't, since it sees the repository through a read-only cover.
+func (l *Launcher) MakeRepository(plan *backupplan.Shard) {
+	if l.walls != nil && plan != nil && plan.InFolder() {
+		_ = l.AsServer(func() error { return os.Mkdir(plan.Repository["path"], 0o750) }) // it usually exists, and pgBackRest reports any other cause
+	}
+}
+
+// encloseServer is enclose for the replica's own server. Once that has started, the caller runs tend until it ends.
+func (l *Launcher) encloseServer(p *Process, settings []string) (tend func()) {
+	if l.walls == nil {
+		return func() {}
+	}
+	built, _ := l.walls.survey(func() {
+		// Landlock can't allow a folder that is made later. The backups report a plan that can't be read.
+		if plan, _ := backupplan.In(settings); l.walls.byLandlock {
+			l.MakeRepository(plan)
+		}
+	})
+	built.Enclose(p.cmd, enclosure.Home{Path: l.Name(), Locked: true})
+	p.wallsWanted = make(chan chan<- enclosure.Survey)
+	return func() { l.tendWalls(p, built) }
+}
+
+// tendWalls keeps a server's walls up to date, as other shards declare archives, and as files and mounts are replaced.
+func (l *Launcher) tendWalls(p *Process, built enclosure.Survey) {
+	tick := time.NewTicker(tendEvery)
+	defer tick.Stop()
+	for failing := false; ; {
+		var asker chan<- enclosure.Survey
+		select {
+		case <-p.exited:
+			return
+		case <-tick.C:
+		case asker = <-p.wallsWanted:
+		}
+		var err error
+		next, whole := l.walls.survey(func() {})
+		switch changed := built.Changed(next); {
+		case !whole: // another group's mount may hang, which must not stop this shard's archive
+		case len(changed) == 0 || isCommand(p.PID()): // it has ended, or has yet to finish its first walls
+		case built.ByLandlock:
+			err = fmt.Errorf("Landlock's rules can't be changed, and those for %q are out of date", changed) //nolint:staticcheck // a name
+		default:
+			if err = built.Rebuild(p.PID(), next, enclosure.Home{Path: l.Name()}); err == nil {
+				built = next
+			}
+		}
+		if err != nil && !failing {
+			l.walls.log.Warn("the server may see other shards' files, or miss its own, until `cellmend roll` restarts it", "error", err)
+		}
+		if failing = err != nil; asker != nil {
+			asker <- built
+		}
+	}
+}
+
+// CheckSeen brings the running server's walls up to date, and fails if it then lacks the folder that this process has at a path.
+// Where the machine's mounts are private, a confined server misses those that were changed after its start.
 func (l *Launcher) CheckSeen(folder string) error {
 	running := l.connector.running.Load()
-	if l.walls == nil || l.switched || running == nil {
+	if l.walls == nil || running == nil {
 		return nil
 	}
 	folder, err := filepath.EvalSymlinks(folder)
@@ -46,9 +163,29 @@ func (l *Launcher) CheckSeen(folder string) error {
 		return err
 	}
 	own, err := os.Stat(folder)
-	seen, unseen := os.Stat(fmt.Sprintf("/proc/%d/root%s", running.PID(), folder))
-	if err != nil || os.SameFile(own, seen) {
+	if err != nil {
 		return err
 	}
-	return errors.Join(fmt.Errorf("the server does not see the folder that is now at %s: run `cellmend roll`, which restarts it", folder), unseen)
+	built := running.currentWalls()
+	if built.Covers(folder) {
+		return nil // nothing can be written there, so no WAL can go astray
+	}
+	seen, unseen := os.Stat(fmt.Sprintf("/proc/%d/root%s", running.PID(), folder))
+	if os.SameFile(own, seen) && !built.Refuses(folder) {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("the server does not see the folder that is now at %s. If that is the shard's own, run `cellmend roll`, which restarts it", folder), unseen)
+}
+
+// currentWalls has tendWalls look now.
+func (p *Process) currentWalls() enclosure.Survey {
+	answer := make(chan enclosure.Survey, 1)
+	if p.wallsWanted != nil {
+		select {
+		case p.wallsWanted <- answer:
+			return <-answer
+		case <-p.exited:
+		}
+	}
+	return enclosure.Survey{}
 }

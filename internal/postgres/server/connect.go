@@ -140,6 +140,9 @@ func (c *Connector) Listen(port int) (net.Listener, error) {
 			return nil, errors.Join(err, listener.Close())
 		}
 	}
+	if sockets, made := listener.(*net.UnixListener); made && c.home.exposed {
+		return ownPeers{sockets}, nil
+	}
 	return listener, err
 }
 

@@ -39,6 +39,8 @@ type Dir struct {
 	switched, nests bool
 	// visiting says that root has opened the home of a replica that runs as uid.
 	visiting bool
+	// exposed says that other replicas' servers may be able to connect to its sockets, as under Landlock.
+	exposed bool
 }
 
 func openDir(path string) (*Dir, error) {

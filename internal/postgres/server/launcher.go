@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"cellmend/internal/postgres/enclosure"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 
@@ -32,7 +31,7 @@ type Launcher struct {
 	// connector is told of each server that starts, and has the password for the programs that log in.
 	connector *Connector
 	// walls is nil unless Confine has succeeded.
-	walls func() enclosure.Walls
+	walls *walls
 }
 
 // Hooks are how a server depends on its guard. All are set before the first Start.

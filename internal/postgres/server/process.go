@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"cellmend/internal/child"
+	"cellmend/internal/postgres/enclosure"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -60,6 +61,8 @@ type Process struct {
 	bar            bar
 	// addresses has those of the variables that have been looked up, by name.
 	addresses sync.Map
+	// wallsWanted asks tendWalls to look now. It is nil if the server has no walls.
+	wallsWanted chan chan<- enclosure.Survey
 }
 
 // Start starts a server on data, and returns before it takes connections. Its
@@ -128,10 +131,12 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 		go l.keep(running, out, p.exited, cleared)
 		return nil
 	}
+	tendWalls := l.encloseServer(p, settings)
 	// The server's log has the cause of its end.
-	if err := child.Start(l.enclose(p.cmd, true), filter, func(error) { shut(); close(p.exited) }); err != nil {
+	if err := child.Start(p.cmd, filter, func(error) { shut(); close(p.exited) }); err != nil {
 		return nil, err
 	}
+	go tendWalls()
 	p.alarm.postmaster.Store(int64(p.PID()))
 	if err := p.checkReadable(); err != nil {
 		return nil, errors.Join(err, p.Kill())
