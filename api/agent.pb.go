@@ -750,8 +750,10 @@ type Route struct {
 	Record *Record `protobuf:"bytes,4,opt,name=record,proto3" json:"record,omitempty"`
 	// The spec's, so 0 means the default.
 	FailoverAfterMs uint32 `protobuf:"varint,5,opt,name=failover_after_ms,json=failoverAfterMs,proto3" json:"failover_after_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The spec's.
+	ProofOnly     bool `protobuf:"varint,6,opt,name=proof_only,json=proofOnly,proto3" json:"proof_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -817,6 +819,13 @@ func (x *Route) GetFailoverAfterMs() uint32 {
 		return x.FailoverAfterMs
 	}
 	return 0
+}
+
+func (x *Route) GetProofOnly() bool {
+	if x != nil {
+		return x.ProofOnly
+	}
+	return false
 }
 
 // Routes lists shards by name.
@@ -1094,13 +1103,15 @@ const file_agent_proto_rawDesc = "" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05paged\x18\x03 \x01(\bR\x05paged\x12\x14\n" +
-	"\x05after\x18\x04 \x01(\tR\x05after\"\xa0\x01\n" +
+	"\x05after\x18\x04 \x01(\tR\x05after\"\xbf\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12+\n" +
 	"\x06record\x18\x04 \x01(\v2\x13.cellmend.v1.RecordR\x06record\x12*\n" +
-	"\x11failover_after_ms\x18\x05 \x01(\rR\x0ffailoverAfterMs\"^\n" +
+	"\x11failover_after_ms\x18\x05 \x01(\rR\x0ffailoverAfterMs\x12\x1d\n" +
+	"\n" +
+	"proof_only\x18\x06 \x01(\bR\tproofOnly\"^\n" +
 	"\x06Routes\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.cellmend.v1.RouteR\x06routes\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12\x12\n" +

@@ -215,6 +215,7 @@ func (m *Route) CloneVT() *Route {
 	r.Slots = m.Slots
 	r.Record = m.Record.CloneVT()
 	r.FailoverAfterMs = m.FailoverAfterMs
+	r.ProofOnly = m.ProofOnly
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -633,6 +634,9 @@ func (this *Route) EqualVT(that *Route) bool {
 		return false
 	}
 	if this.FailoverAfterMs != that.FailoverAfterMs {
+		return false
+	}
+	if this.ProofOnly != that.ProofOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1416,6 +1420,16 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProofOnly {
+		i--
+		if m.ProofOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.FailoverAfterMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverAfterMs))
 		i--
@@ -1926,6 +1940,9 @@ func (m *Route) SizeVT() (n int) {
 	}
 	if m.FailoverAfterMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailoverAfterMs))
+	}
+	if m.ProofOnly {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3769,6 +3786,26 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProofOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProofOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

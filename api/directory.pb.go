@@ -33,6 +33,7 @@ type PackedShard struct {
 	Slot            uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
 	Slots           uint32 `protobuf:"varint,5,opt,name=slots,proto3" json:"slots,omitempty"`
 	FailoverAfterMs uint32 `protobuf:"varint,6,opt,name=failover_after_ms,json=failoverAfterMs,proto3" json:"failover_after_ms,omitempty"`
+	ProofOnly       bool   `protobuf:"varint,7,opt,name=proof_only,json=proofOnly,proto3" json:"proof_only,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -107,6 +108,13 @@ func (x *PackedShard) GetFailoverAfterMs() uint32 {
 		return x.FailoverAfterMs
 	}
 	return 0
+}
+
+func (x *PackedShard) GetProofOnly() bool {
+	if x != nil {
+		return x.ProofOnly
+	}
+	return false
 }
 
 // PackedFact is an encoded message, with its rank and those that the stores have.
@@ -186,6 +194,7 @@ type PackedRoute struct {
 	Slots           uint32                 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
 	Record          []byte                 `protobuf:"bytes,4,opt,name=record,proto3" json:"record,omitempty"`
 	FailoverAfterMs uint32                 `protobuf:"varint,5,opt,name=failover_after_ms,json=failoverAfterMs,proto3" json:"failover_after_ms,omitempty"`
+	ProofOnly       bool                   `protobuf:"varint,6,opt,name=proof_only,json=proofOnly,proto3" json:"proof_only,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -255,6 +264,13 @@ func (x *PackedRoute) GetFailoverAfterMs() uint32 {
 	return 0
 }
 
+func (x *PackedRoute) GetProofOnly() bool {
+	if x != nil {
+		return x.ProofOnly
+	}
+	return false
+}
+
 // PackedRoutes is Routes on the wire.
 type PackedRoutes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -320,26 +336,30 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\vcellmend.v1\"\xdd\x01\n" +
+	"\x0fdirectory.proto\x12\vcellmend.v1\"\xfc\x01\n" +
 	"\vPackedShard\x12/\n" +
 	"\x06record\x18\x01 \x01(\v2\x17.cellmend.v1.PackedFactR\x06record\x12+\n" +
 	"\x04spec\x18\x02 \x01(\v2\x17.cellmend.v1.PackedFactR\x04spec\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\fR\breplicas\x12\x12\n" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05slots\x18\x05 \x01(\rR\x05slots\x12*\n" +
-	"\x11failover_after_ms\x18\x06 \x01(\rR\x0ffailoverAfterMs\"l\n" +
+	"\x11failover_after_ms\x18\x06 \x01(\rR\x0ffailoverAfterMs\x12\x1d\n" +
+	"\n" +
+	"proof_only\x18\a \x01(\bR\tproofOnly\"l\n" +
 	"\n" +
 	"PackedFact\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12\x17\n" +
 	"\ain_cell\x18\x03 \x01(\x04R\x06inCell\x12\x1b\n" +
-	"\tin_global\x18\x04 \x01(\x04R\binGlobal\"\x91\x01\n" +
+	"\tin_global\x18\x04 \x01(\x04R\binGlobal\"\xb0\x01\n" +
 	"\vPackedRoute\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\x16\n" +
 	"\x06record\x18\x04 \x01(\fR\x06record\x12*\n" +
-	"\x11failover_after_ms\x18\x05 \x01(\rR\x0ffailoverAfterMs\"j\n" +
+	"\x11failover_after_ms\x18\x05 \x01(\rR\x0ffailoverAfterMs\x12\x1d\n" +
+	"\n" +
+	"proof_only\x18\x06 \x01(\bR\tproofOnly\"j\n" +
 	"\fPackedRoutes\x120\n" +
 	"\x06routes\x18\x01 \x03(\v2\x18.cellmend.v1.PackedRouteR\x06routes\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12\x12\n" +

@@ -29,6 +29,7 @@ func (m *PackedShard) CloneVT() *PackedShard {
 	r.Slot = m.Slot
 	r.Slots = m.Slots
 	r.FailoverAfterMs = m.FailoverAfterMs
+	r.ProofOnly = m.ProofOnly
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -82,6 +83,7 @@ func (m *PackedRoute) CloneVT() *PackedRoute {
 	r.Slot = m.Slot
 	r.Slots = m.Slots
 	r.FailoverAfterMs = m.FailoverAfterMs
+	r.ProofOnly = m.ProofOnly
 	if rhs := m.Record; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -153,6 +155,9 @@ func (this *PackedShard) EqualVT(that *PackedShard) bool {
 	if this.FailoverAfterMs != that.FailoverAfterMs {
 		return false
 	}
+	if this.ProofOnly != that.ProofOnly {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -210,6 +215,9 @@ func (this *PackedRoute) EqualVT(that *PackedRoute) bool {
 		return false
 	}
 	if this.FailoverAfterMs != that.FailoverAfterMs {
+		return false
+	}
+	if this.ProofOnly != that.ProofOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -290,6 +298,16 @@ func (m *PackedShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProofOnly {
+		i--
+		if m.ProofOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.FailoverAfterMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverAfterMs))
@@ -423,6 +441,16 @@ func (m *PackedRoute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProofOnly {
+		i--
+		if m.ProofOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.FailoverAfterMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverAfterMs))
 		i--
@@ -549,6 +577,9 @@ func (m *PackedShard) SizeVT() (n int) {
 	if m.FailoverAfterMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailoverAfterMs))
 	}
+	if m.ProofOnly {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -598,6 +629,9 @@ func (m *PackedRoute) SizeVT() (n int) {
 	}
 	if m.FailoverAfterMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailoverAfterMs))
+	}
+	if m.ProofOnly {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -815,6 +849,26 @@ func (m *PackedShard) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProofOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProofOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1131,6 +1185,26 @@ func (m *PackedRoute) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProofOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProofOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -270,8 +270,10 @@ type Spec struct {
 	Outsiders []*Member `protobuf:"bytes,86,rep,name=outsiders,proto3" json:"outsiders,omitempty"`
 	// The latest observers that an apply has retired, oldest first.
 	RetiredObservers []*RetiredObserver `protobuf:"bytes,90,rep,name=retired_observers,json=retiredObservers,proto3" json:"retired_observers,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Every replica of the fleet takes a proof of the password, so no client is to send the password itself.
+	ProofOnly     bool `protobuf:"varint,95,opt,name=proof_only,json=proofOnly,proto3" json:"proof_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -456,6 +458,13 @@ func (x *Spec) GetRetiredObservers() []*RetiredObserver {
 		return x.RetiredObservers
 	}
 	return nil
+}
+
+func (x *Spec) GetProofOnly() bool {
+	if x != nil {
+		return x.ProofOnly
+	}
+	return false
 }
 
 // Registration is a replica as its host lists it in the cell store.
@@ -1272,7 +1281,7 @@ var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\vfleet.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\x1a\fsigned.proto\"\xcd\x06\n" +
+	"\vfleet.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\x1a\fsigned.proto\"\xec\x06\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1a\n" +
@@ -1298,7 +1307,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\rhosts_checked\x182 \x01(\bR\fhostsChecked\x12%\n" +
 	"\x0efirst_verifier\x18U \x01(\tR\rfirstVerifier\x121\n" +
 	"\toutsiders\x18V \x03(\v2\x13.cellmend.v1.MemberR\toutsiders\x12I\n" +
-	"\x11retired_observers\x18Z \x03(\v2\x1c.cellmend.v1.RetiredObserverR\x10retiredObservers\"\x92\x02\n" +
+	"\x11retired_observers\x18Z \x03(\v2\x1c.cellmend.v1.RetiredObserverR\x10retiredObservers\x12\x1d\n" +
+	"\n" +
+	"proof_only\x18_ \x01(\bR\tproofOnly\"\x92\x02\n" +
 	"\fRegistration\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x16\n" +

@@ -42,6 +42,7 @@ func (m *Spec) CloneVT() *Spec {
 	r.OriginId = m.OriginId
 	r.HostsChecked = m.HostsChecked
 	r.FirstVerifier = m.FirstVerifier
+	r.ProofOnly = m.ProofOnly
 	if rhs := m.Cohort; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -407,6 +408,9 @@ func (this *Spec) EqualVT(that *Spec) bool {
 				return false
 			}
 		}
+	}
+	if this.ProofOnly != that.ProofOnly {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -775,6 +779,18 @@ func (m *Spec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProofOnly {
+		i--
+		if m.ProofOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.RetiredObservers) > 0 {
 		for iNdEx := len(m.RetiredObservers) - 1; iNdEx >= 0; iNdEx-- {
@@ -1771,6 +1787,9 @@ func (m *Spec) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ProofOnly {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2700,6 +2719,26 @@ func (m *Spec) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProofOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProofOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

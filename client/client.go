@@ -19,11 +19,13 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cellmend/api"
 	"cellmend/internal/command"
 	"cellmend/internal/config"
+	"cellmend/internal/password"
 	"cellmend/internal/sched"
 )
 
@@ -33,6 +35,9 @@ const refreshEvery = 200 * time.Millisecond
 // Client is a connection to a fleet.
 type Client struct {
 	*finder
+	prover *password.Prover
+	// proofOnly is set for good once an agent has said that every replica takes a proof of the password.
+	proofOnly atomic.Bool
 
 	mu     sync.RWMutex
 	routes map[string]*route
@@ -73,7 +78,7 @@ func New(ctx context.Context, options Options) (*Client, error) {
 
 // newClient returns a Client that has asked nobody anything yet.
 func newClient(options Options) (*Client, error) {
-	c := &Client{routes: map[string]*route{}}
+	c := &Client{routes: map[string]*route{}, prover: &password.Prover{Password: options.Password}}
 	var err error
 	c.finder, err = newFinder(options, c.learn)
 	return c, err
@@ -81,6 +86,7 @@ func newClient(options Options) (*Client, error) {
 
 // learn takes news of a shard, if the client has a route to it.
 func (c *Client) learn(news *api.Route) {
+	c.noteProofOnly(news)
 	c.mu.RLock()
 	r := c.routes[news.GetShard()]
 	c.mu.RUnlock()
@@ -91,6 +97,12 @@ func (c *Client) learn(news *api.Route) {
 		r.failoverAfterMs.Store(after)
 	}
 	r.learn(news.GetRecord())
+}
+
+func (c *Client) noteProofOnly(route *api.Route) {
+	if route.GetProofOnly() {
+		c.proofOnly.Store(true)
+	}
 }
 
 // Close fails the calls that are running, and returns once all have been told.

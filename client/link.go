@@ -114,7 +114,10 @@ func (r *route) attach(ctx context.Context, l *link, primary *api.Member) error 
 	if err := raw.SetDeadline(time.Now().Add(attachTimeout)); err != nil {
 		return err
 	}
-	reply, err := l.exchange([]string{"AUTH", c.options.Password}, first)
+	if err := l.prepareLogin(c); err != nil {
+		return err
+	}
+	reply, err := l.exchange(l.login, first)
 	// It is about to serve, or another replica is: wait for either. That can take
 	// minutes on thousands of shards, so it must not cost a handshake each time.
 	for err == nil && reply.Outcome == command.Retry && r.keepWaiting(l, reply.Reason) {

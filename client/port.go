@@ -21,6 +21,8 @@ type port struct {
 	in        *command.Reader
 	roundTrip time.Duration
 	socket    *socket
+	// login is the command that logs in on this connection, once prepareLogin has made it.
+	login []string
 }
 
 // leastProgress is how many bytes show that a long value is on its way. A primary that
@@ -71,13 +73,10 @@ func (c *Client) connect(ctx context.Context, member *api.Member) (*port, error)
 	return p, nil
 }
 
-// handshake does now what the first command would otherwise wait for.
-func (p *port) handshake(ctx context.Context) error {
-	secured, ok := p.conn.(*tls.Conn)
-	if !ok {
-		return nil
+// prepareLogin does the handshake and gets the replica's challenge, unless that has been done. The caller sets the deadline.
+func (p *port) prepareLogin(c *Client) (err error) {
+	if p.login == nil {
+		p.login, err = command.Login(p.conn, p.in, c.prover, c.proofOnly.Load())
 	}
-	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
-	defer cancel()
-	return secured.HandshakeContext(ctx)
+	return err
 }

@@ -142,6 +142,7 @@ func (f *finder) askReplica(ctx context.Context, member *api.Member, s search) {
 
 // take takes an agent's word on the shard.
 func (r *route) take(listed *api.Route) {
+	r.client.noteProofOnly(listed)
 	r.listed.Store(true)
 	r.failoverAfterMs.Store(listed.GetFailoverAfterMs())
 	r.learn(listed.GetRecord())

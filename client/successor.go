@@ -11,7 +11,7 @@ import (
 const successorLasts = 2 * time.Second
 
 // successor is a connection to the replica that a term change means to promote, made while
-// that change goes on. Nothing is sent on it until a record names that replica.
+// that change goes on. It does not log in until a record names that replica.
 type successor struct {
 	addr string
 	// ready is closed once port is set, or the dial has failed.
@@ -44,7 +44,7 @@ func (r *route) expect(member *api.Member) {
 	c.running.Go(func() {
 		defer close(s.ready)
 		s.port, _ = c.connect(ctx, member) // an ordinary attempt follows one that failed
-		if s.port != nil && s.port.handshake(ctx) != nil {
+		if s.port != nil && (s.port.raw.SetDeadline(time.Now().Add(attachTimeout)) != nil || s.port.prepareLogin(c) != nil) {
 			s.port = nil
 		}
 	})

@@ -6,14 +6,21 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/redcon"
+
+	"cellmend/internal/password"
 )
 
 // SlotOf is the slot, of so many, that a key's tag places it in.
 func SlotOf(tag []byte, slots int) int { return int(xxhash.Sum64(tag) % uint64(slots)) }
 
 // SampleKeys logs in at a replica's own port, and returns the first page of its keys.
-func SampleKeys(conn io.ReadWriter, password string) ([]string, error) {
-	request := AppendWords(AppendWords(AppendWords(nil, "AUTH", password), "LOCALSCAN", "0", "200"), "QUIT")
+func SampleKeys(conn io.ReadWriter, prover *password.Prover) ([]string, error) {
+	// The stores have been lost, and with them the word that every replica takes a proof.
+	login, err := Login(conn, NewReader(conn), prover, false)
+	if err != nil {
+		return nil, err
+	}
+	request := AppendWords(AppendWords(AppendWords(nil, login...), "LOCALSCAN", "0", "200"), "QUIT")
 	if _, err := conn.Write(request); err != nil {
 		return nil, err
 	}

@@ -77,6 +77,7 @@ func (c *Console) routeChanges(request *api.RouteChangesRequest) (*api.RouteChan
 			packed := s.Route()
 			answer.Routes = append(answer.Routes, &api.Route{
 				Shard: s.Name, Slot: packed.GetSlot(), Slots: packed.GetSlots(), Record: s.Record(), FailoverAfterMs: packed.GetFailoverAfterMs(),
+				ProofOnly: packed.GetProofOnly(),
 			})
 		}
 	})

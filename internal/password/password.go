@@ -14,6 +14,8 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/xdg-go/stringprep"
@@ -27,25 +29,37 @@ type Verifier string
 
 // Derive returns a password's verifier. The same salt and rounds give the same one.
 func Derive(password string, salt []byte, rounds int) Verifier {
+	secret := salted(password, salt, rounds)
+	stored, encode := sha256.Sum256(sign(secret, []byte("Client Key"))), base64.StdEncoding.EncodeToString
+	return Verifier(fmt.Sprintf("SCRAM-SHA-256$%d:%s$%s:%s", rounds, encode(salt), encode(stored[:]), encode(sign(secret, []byte("Server Key")))))
+}
+
+func salted(password string, salt []byte, rounds int) []byte {
 	if prepared, err := stringprep.SASLprep.Prepare(password); err == nil { // clients take any other password as it is
 		password = prepared
 	}
-	salted, _ := pbkdf2.Key(sha256.New, password, salt, rounds, sha256.Size) // it refuses only a key length that is out of range
-	sum := func(text string) []byte {
-		mac := hmac.New(sha256.New, salted)
-		mac.Write([]byte(text))
-		return mac.Sum(nil)
-	}
-	stored, encode := sha256.Sum256(sum("Client Key")), base64.StdEncoding.EncodeToString
-	return Verifier(fmt.Sprintf("SCRAM-SHA-256$%d:%s$%s:%s", rounds, encode(salt), encode(stored[:]), encode(sum("Server Key"))))
+	secret, _ := pbkdf2.Key(sha256.New, password, salt, rounds, sha256.Size) // it refuses only a key length that is out of range
+	return secret
+}
+
+func sign(key, text []byte) []byte {
+	mac := hmac.New(sha256.New, key)
+	mac.Write(text)
+	return mac.Sum(nil)
+}
+
+// storedKey is the digest of the client's key.
+func (v Verifier) storedKey() []byte {
+	encoded, _, _ := strings.Cut(string(v[strings.LastIndex(string(v), "$")+1:]), ":")
+	key, _ := base64.StdEncoding.DecodeString(encoded) // Parse has checked it
+	return key
 }
 
 // For returns the verifier for one holder. Each has a salt of its own, since
 // a server learns enough from a login to log in wherever the salt is the same.
-func For(password, holder string) Verifier {
-	salt := sha256.Sum256([]byte(holder))
-	return Derive(password, salt[:16], rounds)
-}
+func For(password, holder string) Verifier { return Derive(password, saltOf(holder), rounds) }
+
+func saltOf(holder string) []byte { return sum([]byte(holder))[:16] }
 
 // Checker tells the password from others. It is safe for concurrent use.
 type Checker struct {
@@ -58,7 +72,8 @@ type Checker struct {
 
 // Known returns the Checker of a holder that has the password itself.
 func Known(password, holder string) *Checker {
-	c, digest := &Checker{verifier: func() Verifier { return For(password, holder) }}, sha256.Sum256([]byte(password))
+	c := &Checker{verifier: sync.OnceValue(func() Verifier { return For(password, holder) }), salt: saltOf(holder), rounds: rounds}
+	digest := sha256.Sum256([]byte(password))
 	c.digest.Store(&digest)
 	return c
 }

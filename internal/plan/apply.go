@@ -141,6 +141,7 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 		return plan, a.undoTrials(err)
 	}
 	a.saltPassword(plan)
+	a.requireProofs(plan, state)
 	endorse := func(plan *Plan) error { return a.endorse(plan, state) }
 	placeBefore := func(plan *Plan) error { return a.place(plan, (*Shard).beforeSpec) }
 	placeAfter := func(plan *Plan) error { return a.place(plan, (*Shard).afterSpec) }

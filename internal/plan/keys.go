@@ -13,6 +13,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/command"
 	"cellmend/internal/config"
+	"cellmend/internal/password"
 	"cellmend/internal/pki"
 )
 
@@ -27,7 +28,7 @@ type KeySampler func(*api.Member) ([]string, error)
 // portSampler asks replicas at their database ports.
 func portSampler(ctx context.Context, cfg *config.Config, creds *pki.Credentials) KeySampler {
 	return func(m *api.Member) ([]string, error) {
-		password, err := cfg.Password()
+		secret, err := cfg.Password()
 		if err != nil {
 			return nil, err
 		}
@@ -38,7 +39,7 @@ func portSampler(ctx context.Context, cfg *config.Config, creds *pki.Credentials
 			return nil, err
 		}
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
-		return command.SampleKeys(conn, password)
+		return command.SampleKeys(conn, &password.Prover{Password: secret})
 	}
 }
 

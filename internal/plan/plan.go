@@ -36,6 +36,8 @@ type State struct {
 	PlainLocale bool
 	// Locales are those that some groups' new shards take from the older ones, by group.
 	Locales map[string]string
+	// Proofless names those that run a release which knows no proof of the password.
+	Proofless []string
 	// Lost names the members that must be replaced for their shard to get its first record.
 	Lost []string
 	Told Recollection

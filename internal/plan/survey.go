@@ -67,6 +67,7 @@ func (a *applier) readCells(state *State) (err error) {
 		state.Unheard, state.Unlisted = append(state.Unheard, part.Unheard...), append(state.Unlisted, part.Unlisted...)
 		state.Uncertified, state.Held = append(state.Uncertified, part.Uncertified...), state.Held || part.Held
 		state.PlainLocale = state.PlainLocale || part.PlainLocale
+		state.Proofless = append(state.Proofless, part.Proofless...)
 		state.Outdated, err = append(state.Outdated, part.Outdated...), cmp.Or(err, failures[cell.Name])
 	}
 	return err
@@ -100,6 +101,7 @@ func (a *applier) readCell(cell config.Cell, state *State) error {
 	state.Held = slices.ContainsFunc(listing.Holds, func(h *api.Hold) bool {
 		return h.GetKind() != api.HoldKind_HOLD_KIND_PRIMARIES && repair.InForce(h, a.sched.Wall())
 	})
+	state.Proofless = append(state.Proofless, below(version.PasswordProofs, listing)...)
 	accounted := map[string]bool{}
 	for _, h := range listing.Hosts {
 		name := h.Host.GetName()

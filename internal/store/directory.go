@@ -145,7 +145,7 @@ func (d *directory) raise(f *fact, rank uint64, value message) {
 func (d *directory) shardChanged(e *shardEntry) {
 	d.settleKeptSpec(e)
 	if spec, ok := e.spec.value.(*api.Spec); ok {
-		e.routing = routing{spec.GetSlot(), spec.GetSlots(), spec.GetFailoverAfterMs()}
+		e.routing = routing{spec.GetSlot(), spec.GetSlots(), spec.GetFailoverAfterMs(), spec.GetProofOnly()}
 		d.fleetID = cmp.Or(d.fleetID, spec.GetOriginId())
 	}
 	// A record's origin never changes, so no key moves if a spec is lost, or written wrongly by 0.2.

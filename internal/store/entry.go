@@ -29,7 +29,10 @@ type shardEntry struct {
 }
 
 // routing is the part of a spec that goes into a route.
-type routing struct{ slot, slots, failoverAfterMs uint32 }
+type routing struct {
+	slot, slots, failoverAfterMs uint32
+	proofOnly                    bool
+}
 
 // encoded is a message that has not been decoded since it was decompressed.
 type encoded struct{ body []byte }
@@ -83,7 +86,7 @@ func unpackFact(key string, p *api.PackedFact) fact {
 }
 
 func (e *shardEntry) pack() []byte {
-	p := &api.PackedShard{Record: e.record.pack(), Spec: e.spec.pack(), Slot: e.slot, Slots: e.slots, FailoverAfterMs: e.failoverAfterMs}
+	p := &api.PackedShard{Record: e.record.pack(), Spec: e.spec.pack(), Slot: e.slot, Slots: e.slots, FailoverAfterMs: e.failoverAfterMs, ProofOnly: e.proofOnly}
 	for _, r := range e.replicas {
 		p.Replicas = append(p.Replicas, bytesOf(r))
 	}
@@ -93,7 +96,7 @@ func (e *shardEntry) pack() []byte {
 func unpackEntry(name string, body []byte) *shardEntry {
 	p := decoded[api.PackedShard](&encoded{body})
 	e := &shardEntry{
-		name: strings.Clone(name), routing: routing{p.GetSlot(), p.GetSlots(), p.GetFailoverAfterMs()},
+		name: strings.Clone(name), routing: routing{p.GetSlot(), p.GetSlots(), p.GetFailoverAfterMs(), p.GetProofOnly()},
 		record: unpackFact(recordPrefix+name, p.GetRecord()), spec: unpackFact(specPrefix+name, p.GetSpec()),
 	}
 	for _, r := range p.GetReplicas() {
@@ -121,7 +124,7 @@ func (s Shard) Spec() *api.Spec { return decoded[api.Spec](s.spec) }
 
 // Route decodes nothing.
 func (s Shard) Route() *api.PackedRoute {
-	return &api.PackedRoute{Shard: s.Name, Slot: s.slot, Slots: s.slots, Record: bytesOf(s.record), FailoverAfterMs: s.failoverAfterMs}
+	return &api.PackedRoute{Shard: s.Name, Slot: s.slot, Slots: s.slots, Record: bytesOf(s.record), FailoverAfterMs: s.failoverAfterMs, ProofOnly: s.proofOnly}
 }
 
 func (s Shard) known() bool { return s.record != nil || s.spec != nil }

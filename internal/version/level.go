@@ -14,9 +14,10 @@ import (
 //	4  0.4: a part states its level, and a primary that has not objected to a move has no cause to by its fence
 //	5  0.4: a part knows the authority of clients' certificates in a declaration
 //	6  0.4: a new PostgreSQL shard with no declared locale folds the case of all of Unicode
+//	7  0.4: a simdb replica takes a proof of the password, and an agent tells clients when all do
 const (
 	// Level is the protocol level of this build.
-	Level = 6
+	Level = 7
 	// ObjectionsLast is the lowest level at which a primary need not be asked again once it is fenced.
 	ObjectionsLast = 4
 	// Regions is the lowest level that knows regions, and the terms of later eras.
@@ -25,6 +26,8 @@ const (
 	ClientCertificates = 5
 	// UnicodeLocale is the lowest level that has that default.
 	UnicodeLocale = 6
+	// PasswordProofs is the lowest level that knows those proofs.
+	PasswordProofs = 7
 	// MinLevel is the lowest level that this build runs beside, and minRelease the first release that has it.
 	MinLevel   = 3
 	minRelease = "0.3"

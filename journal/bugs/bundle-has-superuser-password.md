@@ -20,19 +20,12 @@ Both uses need only a SCRAM verifier. `initdb` stores one as it is, and simdb de
 
 A session that shows a host's certificate passes `pg_hba.conf`, so it may now log in only as the guard's role, whose password is the shard's own.
 
-simdb's protocol sends the password itself, so a simdb replica still sees it at a login. docs/security.md says so.
-
 It added about 150 lines, and removed 15.
 
 ## Tests
 
 `TestABundleHoldsOnlyItsMachinesKeys`, `TestAVerifierAdmitsOnlyItsPassword`, and the runbook's scripts, which run from bundles.
 
-## What is left: a host sees the password at a login
+## What was left
 
-`cases/open/host-learns-the-password` is expected to fail. No fix was made, for these reasons:
-
-- A Redis client sends `AUTH` with the password itself, and may connect to a replica's port. MySQL's and PostgreSQL's servers choose the method, and a stock client sends the password to one that asks.
-  So a host that is broken into gets whatever those clients hold, and no change to cellmend prevents it.
-- The simdb gateway and Go client could answer a challenge instead. But released replicas know only `AUTH`, and any host can claim to be one, so that needs a last step in an upgrade, as placements did.
-- A password for each shard would bound the harm. But the documented login at every port is the fleet's, and would stop working.
+[A host saw the password at a login](host-learns-the-password.md).

@@ -144,7 +144,10 @@ func (s *carriedSession) Answer(answer []byte) error {
 	if !s.requests.Hear(answer) {
 		return nil
 	}
-	s.answers.Take(answer)
+	// Some drivers answer a demand for the password at any time.
+	if s.answers.Take(answer); s.answers.Demanded {
+		return errWantsPassword
+	}
 	return s.pump.ToClient(answer)
 }
 

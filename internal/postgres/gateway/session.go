@@ -213,6 +213,12 @@ func (s *session) carryLogin() (ready []byte, _ error) {
 		if err != nil && !refused && out.Flush() == nil {
 			_, _ = s.greeting.Conn.Write(errLoginCut.encode()) // the session ends either way
 		}
+		if err == nil && kind == 'R' {
+			if err = s.link.checkDemand(size); errors.Is(err, errWantsPassword) && out.Flush() == nil {
+				log.Warn("a replica asks for a password in a form that no release uses, so its host may have been broken into")
+				s.refuse(err)
+			}
+		}
 		refused = kind == 'E'
 		if err == nil && kind == 'Z' {
 			ready = make([]byte, pgwire.HeaderBytes+1)

@@ -12,11 +12,14 @@ type Answers struct {
 	Outside bool
 	// Idle says so too, and that only unasked messages have come since. Whoever passes on a request clears it.
 	Idle bool
+	// Demanded says that a step of a login has come.
+	Demanded bool
 }
 
 // Next is that of Frames, and follows the part of a message that it returns.
 func (a *Answers) Next(p []byte) (body, rest []byte, known bool) {
 	if body, rest, known = a.Frames.Next(p); known && !Unasked(a.Kind()) {
+		a.Demanded = a.Demanded || a.Kind() == 'R'
 		ready := a.Kind() == 'Z' && len(body) > 0
 		if a.Idle = ready && body[0] == 'I'; ready {
 			a.Readies, a.Outside = a.Readies+1, a.Idle

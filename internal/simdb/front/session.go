@@ -186,6 +186,11 @@ func (c *session) other(words [][]byte) {
 	switch {
 	case name == "AUTH":
 		c.authenticate(args)
+	case name == command.AuthChallenge:
+		c.out = redcon.AppendBulkString(c.out, c.Password.Challenge())
+	case name == command.AuthProof:
+		binding, err := command.Binding(c.conn)
+		c.logIn(err == nil && len(args) == 1 && c.Password.AdmitsProof(args[0], binding))
 	case name == "HELLO":
 		c.out = redcon.AppendError(c.out, "NOPROTO this server speaks RESP2 only, and takes AUTH in place of HELLO")
 	case name == "QUIT":
@@ -221,7 +226,11 @@ func (c *session) authenticate(args []string) {
 	if len(args) == 2 && args[0] == "default" {
 		args = args[1:]
 	}
-	if len(args) != 1 || !c.Password.Admits([]byte(args[0])) {
+	c.logIn(len(args) == 1 && c.Password.Admits([]byte(args[0])))
+}
+
+func (c *session) logIn(admitted bool) {
+	if !admitted {
 		c.out = redcon.AppendError(c.out, "WRONGPASS invalid username-password pair")
 		return
 	}
