@@ -8,9 +8,13 @@ import (
 	"cellmend/internal/password"
 )
 
-// These commands log a client in without its sending the password. AuthChallenge is answered with a password.Checker's
-// challenge, and AuthProof has the answer to that as its argument.
-const AuthChallenge, AuthProof = "AUTHCHALLENGE", "AUTHPROOF"
+// These commands log a client in without its sending the password.
+const (
+	// AuthChallenge is answered with a password.Checker's challenge.
+	AuthChallenge = "AUTHCHALLENGE"
+	// AuthProof has the answer to that as its argument.
+	AuthProof = "AUTHPROOF"
+)
 
 // ErrWantsPassword is the refusal to send the password itself to a replica.
 var ErrWantsPassword = errors.New("it asks for the password itself, which would open every shard: its host runs an older release, or has been broken into")
