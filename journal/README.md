@@ -121,6 +121,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [MySQL bugs that were looked at and left](mysql-what-stays-open.md)
 - [Settings that MySQL's rows read](mysql-settings-that-rows-read.md)
 - [How MySQL replicas compare their tables](mysql-claims.md)
+- [Which settings adopted MySQL data keeps](mysql-adopted-settings.md)
 
 ## simdb
 
