@@ -43,6 +43,15 @@ Each is one run of a lab on two cores, which other work shared. The writer rests
 | PostgreSQL | frozen primary | 2.4 s | 1.4 s; the writer's own timeouts were 2 and 3 s |
 | simdb | frozen primary | 1.08 s | 1.1 s |
 
+The cost to a failover could not be told from the noise. The change adds nothing under the lock, and asks the primary only after the release.
+These are a writer's median waits on simdb, in runs made in turn on crowded cores. The later build had other changes too.
+
+| Primaries killed | Before | After |
+| --- | --- | --- |
+| one, ten times a run | 44, 46, 54 ms | 42, 61, 57 ms |
+| 8 at once | 0.44, 0.89, 0.61, 0.56 s | 0.54, 0.49, 1.23, 0.71 s |
+| 15 at once | 3.86, 1.52, 1.34 s | 1.52, 2.24, 1.97 s |
+
 ## The write rate
 
 The dashboard's rate is the growth of the primary's index between two answers to its watcher, so no write does anything more.
