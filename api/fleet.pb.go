@@ -268,6 +268,12 @@ type Spec struct {
 	FirstVerifier string `protobuf:"bytes,85,opt,name=first_verifier,json=firstVerifier,proto3" json:"first_verifier,omitempty"`
 	// The replicas that left the cohort before the shard had a record. Any may have adopted data, so the first term change asks them.
 	Outsiders []*Member `protobuf:"bytes,86,rep,name=outsiders,proto3" json:"outsiders,omitempty"`
+	// Those that an apply has retired before the shard had a record. The first term change asks their hosts.
+	Dropped []*Member `protobuf:"bytes,87,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	// The replicas, past or present members, of which an operator has said that the shard may start without what they have adopted.
+	GivenUp []string `protobuf:"bytes,88,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// The shard was made with no hold, so none of its replicas takes adopted data, and it waits for no host to say so.
+	NoAdoption bool `protobuf:"varint,89,opt,name=no_adoption,json=noAdoption,proto3" json:"no_adoption,omitempty"`
 	// The latest observers that an apply has retired, oldest first.
 	RetiredObservers []*RetiredObserver `protobuf:"bytes,90,rep,name=retired_observers,json=retiredObservers,proto3" json:"retired_observers,omitempty"`
 	// Every replica of the fleet takes a proof of the password, so no client is to send the password itself.
@@ -453,6 +459,27 @@ func (x *Spec) GetOutsiders() []*Member {
 	return nil
 }
 
+func (x *Spec) GetDropped() []*Member {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+func (x *Spec) GetGivenUp() []string {
+	if x != nil {
+		return x.GivenUp
+	}
+	return nil
+}
+
+func (x *Spec) GetNoAdoption() bool {
+	if x != nil {
+		return x.NoAdoption
+	}
+	return false
+}
+
 func (x *Spec) GetRetiredObservers() []*RetiredObserver {
 	if x != nil {
 		return x.RetiredObservers
@@ -481,6 +508,8 @@ type Registration struct {
 	Requested bool `protobuf:"varint,6,opt,name=requested,proto3" json:"requested,omitempty"`
 	// The generation of the spec that it was placed for.
 	Generation uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	// As in its shard's Spec.
+	NoAdoption bool `protobuf:"varint,8,opt,name=no_adoption,json=noAdoption,proto3" json:"no_adoption,omitempty"`
 	// A ReplicaPlacement. It is absent if 0.3 placed the replica, until an apply has endorsed that.
 	Placement     *Signed `protobuf:"bytes,20,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -564,6 +593,13 @@ func (x *Registration) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Registration) GetNoAdoption() bool {
+	if x != nil {
+		return x.NoAdoption
+	}
+	return false
 }
 
 func (x *Registration) GetPlacement() *Signed {
@@ -1281,7 +1317,7 @@ var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\vfleet.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\x1a\fsigned.proto\"\xec\x06\n" +
+	"\vfleet.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\x1a\fsigned.proto\"\xd7\a\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1a\n" +
@@ -1306,10 +1342,14 @@ const file_fleet_proto_rawDesc = "" +
 	"\torigin_id\x18( \x01(\x06R\boriginId\x12#\n" +
 	"\rhosts_checked\x182 \x01(\bR\fhostsChecked\x12%\n" +
 	"\x0efirst_verifier\x18U \x01(\tR\rfirstVerifier\x121\n" +
-	"\toutsiders\x18V \x03(\v2\x13.cellmend.v1.MemberR\toutsiders\x12I\n" +
+	"\toutsiders\x18V \x03(\v2\x13.cellmend.v1.MemberR\toutsiders\x12-\n" +
+	"\adropped\x18W \x03(\v2\x13.cellmend.v1.MemberR\adropped\x12\x19\n" +
+	"\bgiven_up\x18X \x03(\tR\agivenUp\x12\x1f\n" +
+	"\vno_adoption\x18Y \x01(\bR\n" +
+	"noAdoption\x12I\n" +
 	"\x11retired_observers\x18Z \x03(\v2\x1c.cellmend.v1.RetiredObserverR\x10retiredObservers\x12\x1d\n" +
 	"\n" +
-	"proof_only\x18_ \x01(\bR\tproofOnly\"\x92\x02\n" +
+	"proof_only\x18_ \x01(\bR\tproofOnly\"\xb3\x02\n" +
 	"\fRegistration\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x16\n" +
@@ -1319,7 +1359,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\trequested\x18\x06 \x01(\bR\trequested\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
-	"generation\x121\n" +
+	"generation\x12\x1f\n" +
+	"\vno_adoption\x18\b \x01(\bR\n" +
+	"noAdoption\x121\n" +
 	"\tplacement\x18\x14 \x01(\v2\x13.cellmend.v1.SignedR\tplacement\"\x96\x01\n" +
 	"\x10ReplicaPlacement\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x123\n" +
@@ -1443,21 +1485,22 @@ var file_fleet_proto_depIdxs = []int32{
 	15, // 3: cellmend.v1.Spec.declaration:type_name -> cellmend.v1.Declaration
 	15, // 4: cellmend.v1.Spec.trial:type_name -> cellmend.v1.Declaration
 	13, // 5: cellmend.v1.Spec.outsiders:type_name -> cellmend.v1.Member
-	16, // 6: cellmend.v1.Spec.retired_observers:type_name -> cellmend.v1.RetiredObserver
-	13, // 7: cellmend.v1.Registration.member:type_name -> cellmend.v1.Member
-	17, // 8: cellmend.v1.Registration.placement:type_name -> cellmend.v1.Signed
-	5,  // 9: cellmend.v1.ReplicaPlacement.replica:type_name -> cellmend.v1.Registration
-	17, // 10: cellmend.v1.ShowPlacementRequest.placement:type_name -> cellmend.v1.Signed
-	1,  // 11: cellmend.v1.Hold.kind:type_name -> cellmend.v1.HoldKind
-	2,  // 12: cellmend.v1.Repair.scope:type_name -> cellmend.v1.Scope
-	18, // 13: cellmend.v1.Repair.token:type_name -> cellmend.v1.Token
-	11, // 14: cellmend.v1.Repair.steps:type_name -> cellmend.v1.Step
-	3,  // 15: cellmend.v1.Repair.pause:type_name -> cellmend.v1.Pause
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 6: cellmend.v1.Spec.dropped:type_name -> cellmend.v1.Member
+	16, // 7: cellmend.v1.Spec.retired_observers:type_name -> cellmend.v1.RetiredObserver
+	13, // 8: cellmend.v1.Registration.member:type_name -> cellmend.v1.Member
+	17, // 9: cellmend.v1.Registration.placement:type_name -> cellmend.v1.Signed
+	5,  // 10: cellmend.v1.ReplicaPlacement.replica:type_name -> cellmend.v1.Registration
+	17, // 11: cellmend.v1.ShowPlacementRequest.placement:type_name -> cellmend.v1.Signed
+	1,  // 12: cellmend.v1.Hold.kind:type_name -> cellmend.v1.HoldKind
+	2,  // 13: cellmend.v1.Repair.scope:type_name -> cellmend.v1.Scope
+	18, // 14: cellmend.v1.Repair.token:type_name -> cellmend.v1.Token
+	11, // 15: cellmend.v1.Repair.steps:type_name -> cellmend.v1.Step
+	3,  // 16: cellmend.v1.Repair.pause:type_name -> cellmend.v1.Pause
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }

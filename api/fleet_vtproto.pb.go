@@ -42,6 +42,7 @@ func (m *Spec) CloneVT() *Spec {
 	r.OriginId = m.OriginId
 	r.HostsChecked = m.HostsChecked
 	r.FirstVerifier = m.FirstVerifier
+	r.NoAdoption = m.NoAdoption
 	r.ProofOnly = m.ProofOnly
 	if rhs := m.Cohort; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
@@ -66,6 +67,18 @@ func (m *Spec) CloneVT() *Spec {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Outsiders = tmpContainer
+	}
+	if rhs := m.Dropped; rhs != nil {
+		tmpContainer := make([]*Member, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Dropped = tmpContainer
+	}
+	if rhs := m.GivenUp; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.GivenUp = tmpContainer
 	}
 	if rhs := m.RetiredObservers; rhs != nil {
 		tmpContainer := make([]*RetiredObserver, len(rhs))
@@ -97,6 +110,7 @@ func (m *Registration) CloneVT() *Registration {
 	r.Replaces = m.Replaces
 	r.Requested = m.Requested
 	r.Generation = m.Generation
+	r.NoAdoption = m.NoAdoption
 	r.Placement = m.Placement.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -392,6 +406,35 @@ func (this *Spec) EqualVT(that *Spec) bool {
 			}
 		}
 	}
+	if len(this.Dropped) != len(that.Dropped) {
+		return false
+	}
+	for i, vx := range this.Dropped {
+		vy := that.Dropped[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Member{}
+			}
+			if q == nil {
+				q = &Member{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.GivenUp) != len(that.GivenUp) {
+		return false
+	}
+	for i, vx := range this.GivenUp {
+		vy := that.GivenUp[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.NoAdoption != that.NoAdoption {
+		return false
+	}
 	if len(this.RetiredObservers) != len(that.RetiredObservers) {
 		return false
 	}
@@ -447,6 +490,9 @@ func (this *Registration) EqualVT(that *Registration) bool {
 		return false
 	}
 	if this.Generation != that.Generation {
+		return false
+	}
+	if this.NoAdoption != that.NoAdoption {
 		return false
 	}
 	if !this.Placement.EqualVT(that.Placement) {
@@ -806,6 +852,43 @@ func (m *Spec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xd2
 		}
 	}
+	if m.NoAdoption {
+		i--
+		if m.NoAdoption {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xc8
+	}
+	if len(m.GivenUp) > 0 {
+		for iNdEx := len(m.GivenUp) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.GivenUp[iNdEx])
+			copy(dAtA[i:], m.GivenUp[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GivenUp[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
+	if len(m.Dropped) > 0 {
+		for iNdEx := len(m.Dropped) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Dropped[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xba
+		}
+	}
 	if len(m.Outsiders) > 0 {
 		for iNdEx := len(m.Outsiders) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Outsiders[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1022,6 +1105,16 @@ func (m *Registration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.NoAdoption {
+		i--
+		if m.NoAdoption {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
@@ -1781,6 +1874,21 @@ func (m *Spec) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Dropped) > 0 {
+		for _, e := range m.Dropped {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.GivenUp) > 0 {
+		for _, s := range m.GivenUp {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.NoAdoption {
+		n += 3
+	}
 	if len(m.RetiredObservers) > 0 {
 		for _, e := range m.RetiredObservers {
 			l = e.SizeVT()
@@ -1824,6 +1932,9 @@ func (m *Registration) SizeVT() (n int) {
 	}
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
+	if m.NoAdoption {
+		n += 2
 	}
 	if m.Placement != nil {
 		l = m.Placement.SizeVT()
@@ -2685,6 +2796,92 @@ func (m *Spec) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 87:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dropped", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Dropped = append(m.Dropped, &Member{})
+			if err := m.Dropped[len(m.Dropped)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 88:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenUp", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GivenUp = append(m.GivenUp, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 89:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoAdoption", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoAdoption = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetiredObservers", wireType)
@@ -2981,6 +3178,26 @@ func (m *Registration) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoAdoption", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoAdoption = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Placement", wireType)

@@ -324,8 +324,8 @@ type Process struct {
 	ProcessorUse *ProcessorUse `protobuf:"bytes,7,opt,name=processor_use,json=processorUse,proto3" json:"processor_use,omitempty"`
 	// A start of it is in the host's queue, or under way. In the answer to a StartRequest, it says that nothing has been changed yet.
 	Queued bool `protobuf:"varint,10,opt,name=queued,proto3" json:"queued,omitempty"`
-	// The directory in which `adopt` has left data or its plan for the replica, if there is one and the request wants it.
-	Adoption      string `protobuf:"bytes,11,opt,name=adoption,proto3" json:"adoption,omitempty"`
+	// The directory in which `adopt` has left data or its plan for the replica, or nothing. It is absent unless the host has looked.
+	Adoption      *string `protobuf:"bytes,11,opt,name=adoption,proto3,oneof" json:"adoption,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,8 +417,8 @@ func (x *Process) GetQueued() bool {
 }
 
 func (x *Process) GetAdoption() string {
-	if x != nil {
-		return x.Adoption
+	if x != nil && x.Adoption != nil {
+		return *x.Adoption
 	}
 	return ""
 }
@@ -770,7 +770,7 @@ const file_host_proto_rawDesc = "" +
 	"\torigin_id\x18\x02 \x01(\x06R\boriginId\"l\n" +
 	"\x0eProcessRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12%\n" +
-	"\x0ewants_adoption\x18\x03 \x01(\bR\rwantsAdoptionJ\x04\b\x02\x10\x03\"\xb4\x02\n" +
+	"\x0ewants_adoption\x18\x03 \x01(\bR\rwantsAdoptionJ\x04\b\x02\x10\x03\"\xc6\x02\n" +
 	"\aProcess\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\bR\arunning\x12.\n" +
 	"\apromise\x18\x02 \x01(\v2\x14.cellmend.v1.PromiseR\apromise\x12\x1b\n" +
@@ -780,8 +780,9 @@ const file_host_proto_rawDesc = "" +
 	"\x04exit\x18\x06 \x01(\tR\x04exit\x12>\n" +
 	"\rprocessor_use\x18\a \x01(\v2\x19.cellmend.v1.ProcessorUseR\fprocessorUse\x12\x16\n" +
 	"\x06queued\x18\n" +
-	" \x01(\bR\x06queued\x12\x1a\n" +
-	"\badoption\x18\v \x01(\tR\badoptionJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	" \x01(\bR\x06queued\x12\x1f\n" +
+	"\badoption\x18\v \x01(\tH\x00R\badoption\x88\x01\x01B\v\n" +
+	"\t_adoptionJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\x84\x01\n" +
 	"\fProcessorUse\x12\x1b\n" +
 	"\tran_nanos\x18\x01 \x01(\x04R\branNanos\x12!\n" +
@@ -866,6 +867,7 @@ func file_host_proto_init() {
 	file_fleet_proto_init()
 	file_shard_proto_init()
 	file_signed_proto_init()
+	file_host_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

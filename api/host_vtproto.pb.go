@@ -107,7 +107,10 @@ func (m *Process) CloneVT() *Process {
 	r.Exit = m.Exit
 	r.ProcessorUse = m.ProcessorUse.CloneVT()
 	r.Queued = m.Queued
-	r.Adoption = m.Adoption
+	if rhs := m.Adoption; rhs != nil {
+		tmpVal := *rhs
+		r.Adoption = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -339,7 +342,7 @@ func (this *Process) EqualVT(that *Process) bool {
 	if this.Queued != that.Queued {
 		return false
 	}
-	if this.Adoption != that.Adoption {
+	if p, q := this.Adoption, that.Adoption; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -730,10 +733,10 @@ func (m *Process) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Adoption) > 0 {
-		i -= len(m.Adoption)
-		copy(dAtA[i:], m.Adoption)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Adoption)))
+	if m.Adoption != nil {
+		i -= len(*m.Adoption)
+		copy(dAtA[i:], *m.Adoption)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Adoption)))
 		i--
 		dAtA[i] = 0x5a
 	}
@@ -1206,8 +1209,8 @@ func (m *Process) SizeVT() (n int) {
 	if m.Queued {
 		n += 2
 	}
-	l = len(m.Adoption)
-	if l > 0 {
+	if m.Adoption != nil {
+		l = len(*m.Adoption)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2073,7 +2076,8 @@ func (m *Process) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Adoption = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.Adoption = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

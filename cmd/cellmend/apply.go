@@ -47,6 +47,7 @@ can't tell it something, it changes nothing, and asks for --key-shards, --group 
 	flags := command.Flags()
 	flags.BoolVar(&opts.DryRun, "dry-run", false, "show the plan, fail if a real run would refuse it, and change nothing")
 	flags.StringSliceVar(&opts.Retire, "retire", nil, "let the plan retire this replica, or those of this shard or group (`name`s)")
+	flags.StringSliceVar(&opts.GiveUp, "give-up", nil, "if apply or explain asks: let a new shard start without what these `replicas` may have adopted")
 	flags.DurationVar(&opts.Wait, "wait", 5*time.Minute, "how long to wait for the agents; 0 returns once the plan is stored")
 	flags.DurationVar(&opts.Patience, "timeout", 30*time.Second, "how long a store or host may fail to answer")
 	flags.IntVar(&opts.Told.KeyShards, "key-shards", 0, "if apply asks: the `number` of shards that the fleet's first apply made")
@@ -65,7 +66,7 @@ can't tell it something, it changes nothing, and asks for --key-shards, --group 
 		if opts.Told.Groups, err = plan.ParseGroups(groups); err != nil {
 			return fmt.Errorf("--group: %w", err)
 		}
-		for _, names := range [][]string{opts.Retire, opts.Told.Removed} {
+		for _, names := range [][]string{opts.Retire, opts.GiveUp, opts.Told.Removed} {
 			for i, name := range names {
 				names[i] = strings.ToLower(name)
 			}

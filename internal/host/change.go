@@ -25,9 +25,11 @@ func (h *Host) process(_ transport.Peer, request *api.ProcessRequest) (*api.Proc
 	}
 	process.Queued = queued
 	if request.GetWantsAdoption() {
-		if process.Adoption, err = findAdoption(h.opts.FS, h.opts.Layout.DataDir(request.GetTarget().GetReplica())); err != nil {
+		found, err := findAdoption(h.opts.FS, h.opts.Layout.DataDir(request.GetTarget().GetReplica()))
+		if err != nil {
 			return nil, err
 		}
+		process.Adoption = &found
 	}
 	if process.GetRunning() {
 		use := h.opts.Machine.ProcessorUse(request.GetTarget().GetReplica())

@@ -32,6 +32,8 @@ type Options struct {
 	DryRun bool
 	// Retire names the replicas, shards or groups whose replicas may be retired.
 	Retire []string
+	// GiveUp names the replicas without which a new shard may start, though they may have adopted data.
+	GiveUp []string
 	// Told is needed only after the stores have lost specs.
 	Told Recollection
 	// Sampler is needed only with Told.KeyShards. Apply sets it.
@@ -128,7 +130,7 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 	if err := plan.CheckRetirements(a.Retire); err != nil {
 		return plan, err
 	}
-	if err := a.checkAdoptionsKept(plan, state); err != nil {
+	if err := a.checkAdoptionsKept(plan); err != nil {
 		return plan, err
 	}
 	if err := a.checkCertificatesKnown(plan, state); err != nil {

@@ -43,6 +43,8 @@ type State struct {
 	Told Recollection
 	// Held says that some hold is in force, so that a new shard may be meant for an adoption.
 	Held bool
+	// GiveUp is as in Options.
+	GiveUp []string
 	// NewID is a random id, for a fleet that has none yet.
 	NewID uint64
 }
@@ -121,6 +123,8 @@ type planner struct {
 	// recovering is set if the stores have lost a spec.
 	recovering bool
 	removals   []string
+	held       bool
+	giveUp     []string
 	locales    map[string]string
 }
 
@@ -132,7 +136,7 @@ func Make(cfg *config.Config, file File, state State) (*Plan, error) {
 		replicas: map[string][]*api.Registration{}, load: newLoad(cfg, file, state), lost: map[string]bool{}, foreign: map[string]bool{}, epoch: state.Epoch,
 	}
 	p.checksHosts, p.outdated = state.checksHosts(), state.Outdated
-	p.locales = state.Locales
+	p.locales, p.held, p.giveUp = state.Locales, state.Held, state.GiveUp
 	for _, id := range state.Lost {
 		p.lost[id] = true
 	}

@@ -65,7 +65,7 @@ func (p *planner) shard(g Group, number int) (Shard, error) {
 	if err := d.choosePrimary(); err != nil {
 		return Shard{}, err
 	}
-	d.listOutsiders()
+	d.trackAdoptions()
 	d.compare()
 	d.register()
 	return d.Shard, nil
@@ -208,20 +208,6 @@ func (d *draft) take(cell string, observer bool) (*api.Member, error) {
 	return member, nil
 }
 
-// listOutsiders remembers who has left the cohort of a shard that has yet to start, and may start from adopted data.
-// One that the file leaves out is not among them, since the operator must consent to retiring it, and it may never answer.
-func (d *draft) listOutsiders() {
-	if d.record != nil || !d.cfg.Kind(d.group.engine()).Adopts {
-		return
-	}
-	for _, m := range slices.Concat(d.stored.GetOutsiders(), d.stored.GetCohort()) {
-		i := slices.IndexFunc(d.Replicas, func(r *api.Registration) bool { return r.GetMember().GetId() == m.GetId() })
-		if i >= 0 && d.Replicas[i].GetObserver() {
-			d.Spec.Outsiders = append(d.Spec.Outsiders, m)
-		}
-	}
-}
-
 // candidates lists the members that may lead a shard and can have a write quorum.
 func candidates(spec *api.Spec) []*api.Member {
 	return slices.DeleteFunc(slices.Clone(spec.GetCohort()), func(m *api.Member) bool {
@@ -292,7 +278,7 @@ func (d *draft) compare() {
 	} else {
 		note(Recovered, !behind)
 	}
-	note("former members", d.record != nil || len(d.Changes) > 0 || len(was.GetOutsiders()) == len(now.GetOutsiders()))
+	note("former members", d.record != nil || len(d.Changes) > 0 || len(was.GetOutsiders()) == len(now.GetOutsiders()) && len(was.GetGivenUp()) == len(now.GetGivenUp()))
 	note("prefer-cells", slices.Equal(was.GetPreferredCells(), now.GetPreferredCells()))
 	note("never-promote", slices.Equal(was.GetNeverPromote(), now.GetNeverPromote()))
 	note("mode", was.GetMode() == now.GetMode())
@@ -335,7 +321,7 @@ const Created = "created"
 // register lists what hosts must be told, and what is left over.
 func (d *draft) register() {
 	for _, r := range d.Replicas {
-		r.Generation = d.Spec.GetGeneration()
+		r.Generation, r.NoAdoption = d.Spec.GetGeneration(), d.Spec.GetNoAdoption()
 		old := d.registered(r.GetMember().GetId())
 		joins := !r.GetObserver() && shard.Member(d.current, r.GetMember().GetId()) == nil
 		yetToJoin := d.record.GetSite() == nil && shard.Member(d.record, r.GetMember().GetId()) == nil

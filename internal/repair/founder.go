@@ -9,6 +9,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
+	"cellmend/internal/transport"
 )
 
 // founder names the replica that has an adopted primary's data, while no other may lead. Its slots, settings and access rules
@@ -72,28 +73,55 @@ func (c *termChange) askOutsiders(timeout time.Duration) *Blocked {
 }
 
 // askHostsOfOthers looks for an adoption on every replica outside the first cohort. `adopt` can't tell that its replica has been retired or
-// replaced. The hosts are asked since those replicas may not run yet. A silent one is not waited for: an operator has given its replica up.
+// replaced. The hosts are asked since those replicas may not run yet.
 func (c *termChange) askHostsOfOthers(timeout time.Duration) *Blocked {
 	spec := c.Directory.Spec(c.plan.Shard)
 	if c.Adopts == nil || !c.Adopts(spec.GetEngine()) || len(c.plan.Options) == 0 {
 		return nil
 	}
-	registered, _ := c.Global.Registered(c.plan.Shard) // a cell that was given up may have no store
-	others := Union(spec.GetCohort(), Members(registered))
+	// The spec names every replica that has been a member, and `adopt` accepts no other. So a cell's store may be down.
+	others := Union(spec.GetCohort(), spec.GetOutsiders(), spec.GetDropped())
 	for _, m := range c.plan.Options[0].Team.Cohort {
 		others = Without(others, m.GetId())
 	}
 	var first *Blocked
 	sched.Each(c.Sched, others, func(m *api.Member) {
-		host, process := c.FindHost(m.GetHost()), new(api.Process)
+		host, process, err := c.FindHost(m.GetHost()), new(api.Process), transport.ErrDown
 		if host == nil {
 			host, _ = c.Global.Host(m.GetCell(), m.GetHost()) // it may have joined another cell since this agent started
 		}
-		request := &api.ProcessRequest{Target: shard.Identity(c.Fleet, c.plan.Shard, m), WantsAdoption: true}
-		if host != nil && c.Net.Call(HostEndpoint(host), request, process, timeout) == nil && process.GetAdoption() != "" {
-			first = cmp.Or(first, &Blocked{Why: fmt.Sprintf("%s is adopting data, but has been retired or replaced: adopt into a member of a new shard. "+
-				"To let this one start empty, stop `adopt`, and move %s away on %s", m.GetId(), process.GetAdoption(), m.GetHost())})
+		if host != nil {
+			request := &api.ProcessRequest{Target: shard.Identity(c.Fleet, c.plan.Shard, m), WantsAdoption: true}
+			err = c.Net.Call(HostEndpoint(host), request, process, timeout)
+		}
+		if why := AdoptionAtRisk(spec, m, process, err); why != "" {
+			first = cmp.Or(first, &Blocked{Why: "it would start without " + m.GetId() + ", which has been retired or replaced: " + why})
 		}
 	})
 	return first
+}
+
+// AdoptionAtRisk says why a new shard must not start without one of its past or present members, and what to do. It returns nothing
+// if it may. The process and the error are what the member's host answered when it was asked for an adoption.
+func AdoptionAtRisk(spec *api.Spec, m *api.Member, process *api.Process, err error) string {
+	id := m.GetId()
+	var doubt string
+	switch {
+	case err == nil && process.GetAdoption() != "":
+		return fmt.Sprintf("%s is adopting data: keep it a member until the shard runs, or adopt into a new shard. "+
+			"To give the adoption up, stop `adopt`, and move %s away on %s", id, process.GetAdoption(), m.GetHost())
+	case spec.GetNoAdoption(), slices.Contains(spec.GetGivenUp(), id),
+		api.Refused(err, api.Code_CODE_NOT_FOUND), api.Refused(err, api.Code_CODE_WRONG_IDENTITY):
+		return ""
+	case err != nil:
+		doubt = m.GetHost() + " does not answer"
+	case process.Adoption == nil:
+		doubt = m.GetHost() + " runs a release that can't tell"
+	case process.GetPromise().GetToken().GetTerm() > 0:
+		// A replica moves adopted data to its usual place just before the shard's first record is written.
+		doubt = "it has taken part in an attempt to start the shard"
+	default:
+		return ""
+	}
+	return fmt.Sprintf("%s may have adopted data, and %s. If it has none that you need, run `cellmend apply` with `--give-up %[1]s`", id, doubt)
 }

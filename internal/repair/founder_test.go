@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"cellmend/api"
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
@@ -34,47 +36,63 @@ func TestAnAdoptedPrimaryLeadsBeforeAnyOtherReplica(t *testing.T) {
 	s.expect(t, "it dies afterwards", s.Elect(), "b1 of")
 }
 
-// adoptingFleet has a replica outside the spec, d1. The host of one replica shows an adoption.
-type adoptingFleet struct {
+// hostAnswer is what every host says when it is asked for an adoption.
+type hostAnswer struct {
 	store.Global
-	adopting string
-	silent   bool
+	process *api.Process
+	err     error
 }
 
-func (adoptingFleet) Epoch() uint64 { return 0 }
+func (hostAnswer) Epoch() uint64 { return 0 }
 
-func (adoptingFleet) Registered(string) ([]*api.Registration, error) {
-	return []*api.Registration{{Member: &api.Member{Id: "a1"}}, {Member: &api.Member{Id: "d1"}}}, nil
+func (h hostAnswer) Call(_ transport.Endpoint, _, answer transport.Message, _ time.Duration) error {
+	proto.Merge(answer.(*api.Process), h.process)
+	return h.err
 }
 
-func (f adoptingFleet) Call(_ transport.Endpoint, question, answer transport.Message, _ time.Duration) error {
-	if f.silent {
-		return errors.New("no answer")
-	}
-	if request := question.(*api.ProcessRequest); request.GetWantsAdoption() && request.GetTarget().GetReplica() == f.adopting {
-		answer.(*api.Process).Adoption = "/data/adopted"
-	}
-	return nil
+type oneSpec struct {
+	noSpecs
+	spec *api.Spec
 }
 
-func TestANewShardWaitsWhileAReplicaOutsideItsCohortIsAdopting(t *testing.T) {
+func (d oneSpec) Spec(string) *api.Spec { return d.spec }
+
+func TestANewShardWaitsWhileAReplicaOutsideItsCohortMayBeAdopting(t *testing.T) {
 	s := serving("a1 b1 c1", "a1 b1 c1")
 	s.Spec = &api.Spec{Shard: "s", Cohort: s.Record.GetCohort(), Policy: s.Record.GetPolicy()}
 	s.Record = nil
 	for _, answer := range s.Answers {
 		answer.Leading, answer.HasClientData = false, false
 	}
-	for fleet, waits := range map[adoptingFleet]bool{{}: false, {adopting: "a1"}: false, {adopting: "d1"}: true, {adopting: "d1", silent: true}: false} {
+	adopting, silent := hostAnswer{process: &api.Process{Adoption: new("/data/adopted")}}, hostAnswer{err: errors.New("no answer")}
+	fenced := &api.Promise{Token: &api.Token{Term: 1}}
+	dropped := []*api.Member{{Id: "d1"}}
+	for name, c := range map[string]struct {
+		spec *api.Spec
+		host hostAnswer
+		want string
+	}{
+		"only members adopt":   {&api.Spec{}, adopting, ""},
+		"it has nothing":       {&api.Spec{Dropped: dropped}, hostAnswer{process: &api.Process{Adoption: new("")}}, ""},
+		"its disk is lost":     {&api.Spec{Dropped: dropped}, hostAnswer{err: api.Refuse(api.Code_CODE_NOT_FOUND, "no")}, ""},
+		"it adopts":            {&api.Spec{Dropped: dropped, GivenUp: []string{"d1"}}, adopting, "d1 is adopting data"},
+		"its host is down":     {&api.Spec{Dropped: dropped}, silent, "--give-up d1"},
+		"its host is older":    {&api.Spec{Dropped: dropped}, hostAnswer{}, "can't tell"},
+		"it has been fenced":   {&api.Spec{Dropped: dropped}, hostAnswer{process: &api.Process{Adoption: new(""), Promise: fenced}}, "an attempt"},
+		"it has been given up": {&api.Spec{Dropped: dropped, GivenUp: []string{"d1"}}, silent, ""},
+		"it was never held":    {&api.Spec{Dropped: dropped, NoAdoption: true}, silent, ""},
+	} {
+		c.spec.Cohort = s.Spec.GetCohort()
 		world := sched.NewWorld(1)
 		process := world.NewProcess()
 		tools := &repair.Tools{
-			Sched: process, Net: fleet, Directory: noSpecs{}, Global: fleet, Timing: s.Timing,
+			Sched: process, Net: c.host, Directory: oneSpec{spec: c.spec}, Global: c.host, Timing: s.Timing,
 			Adopts: func(string) bool { return true }, FindHost: func(name string) *api.Host { return &api.Host{Name: name} },
 		}
 		var blocked *repair.Blocked
 		world.Do(process, func() { blocked = tools.Blocker(s.remedy("no-primary"), s.Answers, time.Second) })
-		if world.Close(); (blocked != nil) != waits || waits && !strings.Contains(blocked.Why, "d1 is adopting data") {
-			t.Errorf("with %+v, it waits for: %v", fleet, blocked)
+		if world.Close(); (blocked == nil) != (c.want == "") || blocked != nil && !strings.Contains(blocked.Why, c.want) {
+			t.Errorf("if %s, it waits for: %v", name, blocked)
 		}
 	}
 }

@@ -105,6 +105,9 @@ func cannotFound(replica *api.Registration) error {
 		return fmt.Errorf("%s is an observer, and %s", id, remedy)
 	case replica.GetReplaces() != "":
 		return fmt.Errorf("%s is a replacement for %s, and %s", id, replica.GetReplaces(), remedy)
+	case replica.GetNoAdoption():
+		return fmt.Errorf("%s was placed with no hold, so it starts empty as soon as it can: "+
+			"run `cellmend hold fleet`, add a new shard to the fleet file, and adopt into that", replica.GetShard())
 	}
 	return nil
 }

@@ -31,7 +31,9 @@ func place(layout host.Layout, replica *api.Registration) error {
 }
 
 func TestOnlyAMemberCanFoundItsShard(t *testing.T) {
-	for kind, replica := range map[string]*api.Registration{"member": {}, "observer": {Observer: true}, "replacement": {Replaces: "s0001-a2"}} {
+	for kind, replica := range map[string]*api.Registration{
+		"member": {}, "observer": {Observer: true}, "replacement": {Replaces: "s0001-a2"}, "member that was placed with no hold": {NoAdoption: true},
+	} {
 		replica.Member = &api.Member{Id: "s0001-a1"}
 		layout := host.Layout{Data: t.TempDir()}
 		if err := place(layout, replica); err != nil {

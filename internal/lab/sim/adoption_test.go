@@ -8,7 +8,7 @@ import (
 	"cellmend/internal/agent"
 )
 
-func TestAMemberThatMayHaveAdoptedDataIsReplacedOnlyByAnOperator(t *testing.T) {
+func TestAMemberThatMayHaveAdoptedDataIsReplacedAndGivenUpOnlyByAnOperator(t *testing.T) {
 	t.Parallel()
 	shape := spread("abc")
 	shape.Spares, shape.Adopts = true, true
@@ -19,6 +19,11 @@ func TestAMemberThatMayHaveAdoptedDataIsReplacedOnlyByAnOperator(t *testing.T) {
 		s.run(time.Minute)
 		s.expect(s.term() == 0, "the shard was founded without a1")
 		s.cells[0].agents[0].command(func(a *agent.Agent) (*api.Repair, error) { return a.Replace("a1", operatorName) })
+		s.run(time.Minute)
+		s.expect(s.term() == 0, "the shard was founded while nobody could tell whether a1 had adopted data")
+		spec := s.spec.CloneVT()
+		spec.Revision, spec.GivenUp = spec.Revision+1, []string{"a1"}
+		s.applySpec(spec)
 		s.until(10*time.Second, "the shard serves", s.servesAfter(0))
 	}))
 }
