@@ -59,6 +59,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 
 - [The console: reports that work in an outage](console.md)
 - [Reports that say only what is known](reports.md)
+- [Timing a pause](timing-a-pause.md)
 - [Rolling, rebalancing and removing](upkeep.md)
 - [Testing an upgrade](upgrades.md)
 - [What one stolen key can do](security.md)
