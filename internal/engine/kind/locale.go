@@ -1,7 +1,10 @@
 package kind
 
-// A PostgreSQL shard that is given no locale has UnicodeLocale. Those of earlier releases have PlainLocale, which folds only the case of ASCII.
-const UnicodeLocale, PlainLocale = "C.UTF-8", "C"
+// UnicodeLocale is that of a PostgreSQL shard which is given none.
+const UnicodeLocale = "C.UTF-8"
+
+// PlainLocale was the default of earlier releases. It folds only the case of ASCII.
+const PlainLocale = "C"
 
 // OtherLocale begins a replica's objection to a declared locale that its data does not have.
 const OtherLocale = "its locale is "
