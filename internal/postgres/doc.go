@@ -10,7 +10,7 @@
 //
 // The [Engine] keeps the log, the replica's role, and the ledger: a small file beside the log that lists its terms and their timelines.
 //
-//   - A commit passes through relay.go and intake.go. Package commitgate follows one from the client to its quorum.
+//   - A commit passes through relay.go, intake.go and early.go. Package commitgate follows one from the client to its quorum.
 //   - A standby's server is fed by feed.go.
 //   - A promotion is the list of steps in promotion.go, and lead.go ends a term.
 //   - The server is started and stopped in supervise.go. Package supervisor says when a run must end, package integrity what its

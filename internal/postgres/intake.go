@@ -23,7 +23,7 @@ const (
 )
 
 // intake fills a primary's log, for as long as its server runs. The server streams WAL only once
-// it has synced it, so commits are also read early, from pg_wal, and followers
+// it has synced it, so commits may also be read early, from pg_wal, and followers
 // sync them while the server does. An early record is not durable, and so can't
 // be committed, until the stream has brought the same bytes.
 type intake struct {

@@ -9,8 +9,8 @@
 //  2. The replica's port (port.Port) takes a readgate.Ticket and passes the request on over a Unix socket, which is the
 //     server's only way in.
 //  3. The backend writes its commit record, and waits for its only synchronous standby, which is the guard's relay.
-//  4. The engine reads the record from pg_wal while the server still syncs it, and again from the relay's stream once it
-//     has (intake.go and relay.go in package postgres). The record is now in the replica's log, and durable on the primary.
+//  4. The engine reads the record from the relay's stream once the server has synced it. Unless the machine is busy, it has already read it
+//     from pg_wal during that sync (relay.go, intake.go and early.go in package postgres). The record is now in the replica's log, and durable on the primary.
 //  5. The guard answers the followers' fetches with it. Each follower syncs it in its own log, and its next fetch
 //     acknowledges that. The follower's server is fed the record only later, once it is known to have a write quorum.
 //  6. When k eligible followers have it, the guard calls the engine's Commit. That is rule 4 of docs/protocol.md.

@@ -4,8 +4,8 @@
 //
 //   - It watches for files that are removed, and asks the catalog whether it still names them (check.go).
 //   - It works out from the log how much each file must hold, and measures those that have been written (extents.go).
-//   - It reads every page, and again when its file changes (scrub.go). It compares each with what the log has put there (flaws.go), unless
-//     the server has yet to write it (recent.go), and believes only what a second reading shows and the log can't account for (inspect.go).
+//   - It reads every page, and again when its file changes (scrub.go, shortlist.go). It compares each with what the log has put there
+//     (flaws.go), unless the server has yet to write it (recent.go), and believes only what a second reading shows and the log can't account for (inspect.go).
 //
 // What it finds becomes the [Losses], which are stored, since replay soon hides a loss by making the file anew. The [Checker] keeps them,
 // and a promotion or a copy first asks it to Verify the files. With many databases, a promotion leaves most until they are entered (entrance.go).
