@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"fmt"
 	"testing"
 	"time"
 )
@@ -41,17 +40,23 @@ func TestStandbyIsFedAtLeisureOnlyWhileNobodyWaitsForItsReplay(t *testing.T) {
 	}
 }
 
-func TestABurstOfWALIsFedWithoutHurryingWhatFollows(t *testing.T) {
+func TestABurstOfWALIsFedAtOnceWithoutHurryingWhatFollows(t *testing.T) {
 	t.Parallel()
-	a, b, _ := newPair(t, "autovacuum=off")
-	conn := a.connect()
-	eventually(t, "it is fed at leisure", b.isLeisurely)
-	var before, after time.Time
-	b.engine.get(func() { before = b.engine.server.feed.hurried })
-	query(t, conn, fmt.Sprintf("select pg_logical_emit_message(true, 'test', repeat('x', %d))", 2*leisurelyBytes))
-	end := a.state().End.Index
-	eventually(t, "the standby has replayed it", func() bool { return b.state().Applied >= end })
-	if b.engine.get(func() { after = b.engine.server.feed.hurried }); !after.Equal(before) {
-		t.Error("it is hurried, though nobody waits for it")
+	_, b, _ := newPair(t, "autovacuum=off")
+	e := b.engine
+	var before, during, after bool
+	eventually(t, "it is fed at leisure", func() bool {
+		e.get(func() {
+			if before = (feedPacer{e}).leisurely(); before {
+				e.replayLimit += leisurelyBytes
+				during = feedPacer{e}.leisurely()
+				e.replayLimit -= leisurelyBytes
+				after = feedPacer{e}.leisurely()
+			}
+		})
+		return before
+	})
+	if during || !after {
+		t.Errorf("it is fed at leisure while it is far behind: %t; and once it no longer is: %t", during, after)
 	}
 }
