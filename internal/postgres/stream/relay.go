@@ -58,6 +58,11 @@ func OpenRelay(ctx context.Context, conn *pgconn.PgConn, size wal.SegmentSize, t
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == noSlotFree {
 		slot, err = "", nil
 	}
+	// After a slow write the driver reads in the background, and that reader would take the stream's first bytes. The driver ends it
+	// by a query that a WAL sender refuses, so the caller then has to connect again.
+	if err == nil {
+		err = conn.SyncConn(ctx)
+	}
 	if err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
@@ -71,7 +76,6 @@ func OpenRelay(ctx context.Context, conn *pgconn.PgConn, size wal.SegmentSize, t
 	}
 	direct, err := plain.SyscallConn()
 	r := &Relay{conn: raw.Conn, socket: newSocket(direct), size: size, at: from}
-	// The server has said that it is ready for a query, so the old reader has nothing left.
 	r.frontend = pgproto3.NewFrontend(r.socket, raw.Conn)
 	r.frontend.Send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION %s PHYSICAL %s TIMELINE %d", slot, from, timeline)})
 	if err := errors.Join(err, r.frontend.Flush()); err != nil {
