@@ -5,6 +5,8 @@ An outside check, by a model, showed it: one reader's lock stopped a follower, w
 The bound is now 5 s, as at a PostgreSQL gateway. It had been left off because a follower that can't reach another member then refuses reads, as all do during a long `ALTER TABLE`.
 That stays so, since old rows are a wrong answer and a refusal is not. `--max-staleness 0` brings the old way back.
 
+A follower's median read of one row took 0.67 to 0.97 ms, where it had taken 0.34 to 0.48 ms, in three runs each on crowded cores.
+
 Three more changes made it fit to be the default:
 
 - Every answer was judged, so a report or a dump was ended as soon as it had held the applier up for 5 s. Now only a command that may begin a transaction is.
