@@ -105,6 +105,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Hundreds of PostgreSQL shards](postgres-fleet.md)
 - [What an idle PostgreSQL replica costs](postgres-idle.md)
 - [What a statement costs](statement-cost.md)
+- [The PostgreSQL engine's share of a write](write-cost-engine.md)
 - [Short reads in a pipeline](pipelined-reads.md)
 - [The hops on the way to PostgreSQL](postgres-hops.md)
 - [What the PostgreSQL relay costs](postgres-relay.md)

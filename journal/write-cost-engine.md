@@ -62,7 +62,7 @@ The differences within each letter give these gains in the guards. They are good
 | pause the early read | 45 | It also saves 0.8 switches. With the threshold that was chosen in the end, a machine as idle as these saves nothing. |
 | count before looking for a crowd | 45 | On a machine with many waiting threads, each guard read all of its server's titles five times a second. MySQL's guards get this too, unmeasured. |
 | feed by the amount | none seen | A standby that was 128 KB behind was then fed twenty times a second for 4 s. No shard here wrote that fast for long. In the first seconds of another sitting, the WAL receivers took 67 and 140 µs before, and 54 after. |
-| raw calls | 40 | It saves 1.9 switches, which were the runtime's monitor. |
+| raw calls | 40 | It saves 1.9 switches, which were the runtime's monitor. Its first version [lost a relay's first bytes](bugs/relay-loses-its-first-bytes.md) on crowded cores. |
 | waiters, and heads in place | none seen | I expected 10 each. They stay because they do less, and since the waiters can no longer miss a brief state. |
 
 ## The early read
