@@ -137,9 +137,6 @@ func Run(ctx context.Context, launch Launch, open Engine, hooks Hooks) error {
 		return err
 	}
 	env.Serve(func(ctx context.Context) error { return watchLock(ctx, launch.Dir, locked) })
-	if hooks.Shared == nil {
-		env.Serve(func(ctx context.Context) error { useHugePages(ctx); return nil })
-	}
 	return env.serve(ctx, shared.Server)
 }
 

@@ -24,20 +24,6 @@ func Fdatasync(fd int) error {
 	return nil
 }
 
-// Madvise is for advice on this process's memory that the kernel may take milliseconds over.
-//
-//go:nosplit
-//go:norace
-func Madvise(address, length uintptr, advice int) error {
-	entersyscallblock()
-	_, _, errno := syscall.RawSyscall(syscall.SYS_MADVISE, address, length, uintptr(advice))
-	exitsyscall()
-	if errno != 0 {
-		return errno
-	}
-	return nil
-}
-
 // Poll waits on its caller's thread until a descriptor is ready. It may return early.
 //
 //go:nosplit
