@@ -18,6 +18,10 @@ const (
 	recalledFor, cachedFor = 100 * time.Millisecond, time.Second
 )
 
+// So does a log that takes busyAppends in that time. Its clients wait on one append after another, and share the cost of each.
+// A direct one ends on a kernel thread, which on a crowded machine can take a millisecond more (journal/lean-loop.md).
+const busyAppends = 15
+
 // Segment is the file that a log now grows in. It is open for reading and writing.
 type Segment struct {
 	*os.File
@@ -32,7 +36,7 @@ type Appender struct {
 	writing sync.Mutex
 	ended   *sched.Readable
 	locked  fileID
-	// taken is how much the log has grown by since counted. It takes no direct append before cachedUntil.
+	// taken is how much the log has been charged with since counted. It takes no direct append before cachedUntil.
 	taken                int
 	counted, cachedUntil time.Time
 
@@ -87,9 +91,9 @@ func (a *Appender) TryAppend(s Segment, p []byte, offset int64) (done bool, err 
 	return false, nil // On a full disk, only the plain calls tell a failed write from a failed sync.
 }
 
-// outruns counts an append, and reports whether the log grows too fast for direct ones.
+// outruns counts an append, and reports whether the log is too fast or too busy for direct ones.
 func (a *Appender) outruns(length int, now time.Time) bool {
-	if a.taken += length; a.taken > recalledBytes {
+	if a.taken += max(length, recalledBytes/busyAppends); a.taken > recalledBytes {
 		if now.Sub(a.counted) < recalledFor {
 			a.cachedUntil = now.Add(cachedFor)
 		}

@@ -130,15 +130,25 @@ func TestAnAppenderKeepsTheLogsEndInMemory(t *testing.T) {
 func TestAFastLogGoesThroughThePageCacheUntilItSlows(t *testing.T) {
 	var a Appender
 	now := time.Now()
-	take := func(length int, every time.Duration) (outrun bool) {
+	for _, step := range []struct {
+		length int
+		every  time.Duration
+		cached bool
+	}{
+		{1000, 10 * time.Millisecond, false},
+		{50_000, 10 * time.Millisecond, true},
+		{1000, 10 * time.Millisecond, false},
+		{100, 2 * time.Millisecond, true},
+		{100, 10 * time.Millisecond, false},
+	} {
+		var cached bool
 		for range 200 {
-			now = now.Add(every)
-			outrun = a.outruns(length, now)
+			now = now.Add(step.every)
+			cached = a.outruns(step.length, now)
 		}
-		return outrun
-	}
-	if slow, fast, after := take(1000, time.Millisecond), take(10_000, time.Millisecond), take(1000, 10*time.Millisecond); slow || !fast || after {
-		t.Errorf("at 1, 10 and 0.1 MB a second it was cached: %v, %v, %v", slow, fast, after)
+		if cached != step.cached {
+			t.Errorf("with %d bytes every %v, cached is %v", step.length, step.every, cached)
+		}
 	}
 }
 

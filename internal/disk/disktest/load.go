@@ -9,7 +9,7 @@ import (
 // CutUnderLoad calls write again and again, and cuts the power while one of those calls is likely to be under way.
 // It returns once write has failed, with how many calls succeeded.
 func (d *Disk) CutUnderLoad(write func() error) (acknowledged int) {
-	due, ended, enough := make(chan struct{}), make(chan error, 1), 5+rand.N(40)
+	due, ended, enough := make(chan struct{}), make(chan error, 1), 5+rand.N(30)
 	var cut atomic.Bool
 	go func() {
 		for {
