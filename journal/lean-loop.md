@@ -103,7 +103,7 @@ With `O_DSYNC` taken out, all three logs then fail on all three file systems.
 | `cases/slow/power-cuts postgres`: all three machines of a shard at once, on ext4 | 45, with 52,749 acknowledged writes | nothing, and no log was behind its witness |
 | the same on MySQL | 12, with 5,705 | the same |
 
-The case ran before that limit, and its writers have since been slowed to stay under it. With `O_DSYNC` taken out, it found a log behind its witness within two cuts.
+Those runs came before that limit. With its writers slowed to stay under it, the case lost none of 2,644 writes in 15 more cuts of PostgreSQL. With `O_DSYNC` taken out, it found a log behind its witness within two cuts.
 
 ## A spare that nobody reads
 
