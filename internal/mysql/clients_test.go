@@ -5,7 +5,6 @@ import (
 	"database/sql"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -64,34 +63,6 @@ func TestOnlyEnabledEventsRaiseAnAlertAfterAFailover(t *testing.T) {
 	if alerts := p.primary.State().Alerts; !strings.HasSuffix(alerts[0], "drop them: d.enabled") {
 		t.Fatalf("it alerts about %q", alerts)
 	}
-}
-
-func TestACallWhoseClientHasLeftKeepsItsPlace(t *testing.T) {
-	p := newPair(t)
-	p.primary.write("create procedure d.bump() update d.t set v = v + 1")
-	holder, end := p.primary.session()
-	defer end()
-	_, err := holder.ExecContext(t.Context(), "begin; update d.t set v = 5")
-	must(t, err)
-	caller, hangUp := p.primary.session()
-	defer hangUp()
-	ctx, giveUp := context.WithCancel(t.Context())
-	var calling sync.WaitGroup
-	calling.Go(func() { _, _ = caller.ExecContext(ctx, "set innodb_lock_wait_timeout = 9999; call d.bump()") }) // It is given up.
-	await(t, "the call waits", func() bool {
-		return p.primary.ask("select count(*) from information_schema.processlist where info = 'update d.t set v = v + 1'") == "1"
-	})
-	r := p.primary.currentRun()
-	clients := func() (n int) { p.primary.get(func() { n = r.service.Clients() }); return n }
-	before := clients()
-	giveUp()
-	calling.Wait()
-	if time.Sleep(grace); clients() != before {
-		t.Fatal("the port has room for a client that the server has none for")
-	}
-	_, err = holder.ExecContext(t.Context(), "rollback")
-	must(t, err)
-	await(t, "its place is free", func() bool { return clients() < before })
 }
 
 func TestLogins(t *testing.T) {

@@ -132,6 +132,10 @@ func (b backend) Interrupt(ctx context.Context, id uint32) error {
 	return b.process.Exec(ctx, fmt.Sprint("kill query ", id))
 }
 
+func (b backend) Kill(ctx context.Context, id uint32) error {
+	return b.process.Exec(ctx, fmt.Sprint("kill connection ", id))
+}
+
 func (b backend) HasLocalAccount(ctx context.Context, user string) (bool, error) {
 	return b.process.HasLocalAccount(ctx, user)
 }

@@ -163,11 +163,6 @@ func (t *Tracker) InTransaction() bool { return t.inTransaction && !t.failed && 
 // MayBeInTransaction reports whether one may be open. An error does not say.
 func (t *Tracker) MayBeInTransaction() bool { return t.inTransaction || t.failed || !t.Idle() }
 
-// AwaitsRowWork reports whether the server has yet to begin its answer to a read or a write of rows.
-func (t *Tracker) AwaitsRowWork() bool {
-	return t.stage == result && (t.class == reads || t.class == writes || t.class == queries)
-}
-
 // MayCommit reports whether the command that is being answered may commit a transaction. Outside one, even a SELECT may,
 // through a function that writes. And after an error there may be none, since that may have rolled it back.
 func (t *Tracker) MayCommit() bool {

@@ -142,15 +142,3 @@ func TestAQuerysTextComesAfterItsAttributes(t *testing.T) {
 		}
 	}
 }
-
-func TestWhatWorksOnlyOnRowsMayBeInterrupted(t *testing.T) {
-	for text, may := range map[string]bool{
-		"with r as (select 1) table r": true, "table t": true, "-- why\nselect 1": true, "# why\n update t": true,
-		"-- select\ncall p": false, "alter table t force": false,
-	} {
-		tracker := NewTracker(wire.Protocol41)
-		if tracker.Request(packets(0, "\x03"+text)); tracker.AwaitsRowWork() != may {
-			t.Errorf("%q is taken for the wrong kind", text)
-		}
-	}
-}

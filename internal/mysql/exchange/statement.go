@@ -16,8 +16,6 @@ const (
 	writes
 	// begins commits the transaction before it, if there is one.
 	begins
-	// queries has as little trust as other, but is known to work only on rows. A WITH may lead to a read or to a write.
-	queries
 )
 
 func classOf(statement []byte) class {
@@ -43,8 +41,6 @@ func classOf(statement []byte) class {
 		return writes
 	case "begin", "start":
 		return begins
-	case "with", "table", "values":
-		return queries
 	}
 	return other
 }

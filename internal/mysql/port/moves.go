@@ -74,7 +74,7 @@ type heldSession struct {
 func (s *heldSession) Request(p []byte) error {
 	if len(s.waiting) > 0 || s.began.IsZero() && s.service.holder.holding.Load() {
 		s.waiting = append(s.waiting, p...)
-		s.pump.PauseRequests(true)
+		s.readAhead(s.waiting)
 		return nil
 	}
 	if s.began.IsZero() {
@@ -133,4 +133,10 @@ func (s *heldSession) End(force bool) {
 		}
 		return nil
 	})
+}
+
+func (s *Service) interrupt(id uint32) {
+	s.asking.Lock()
+	defer s.asking.Unlock()
+	_ = s.backend.Interrupt(s.ctx, id) // The statement then only runs to its end.
 }

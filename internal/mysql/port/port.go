@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,7 +20,6 @@ import (
 	"cellmend/internal/mysql/wire"
 	"cellmend/internal/quiesce"
 	"cellmend/internal/readgate"
-	"cellmend/internal/sched"
 	"cellmend/internal/transport/lobby"
 	"cellmend/internal/transport/proxy"
 )
@@ -47,6 +45,8 @@ type Backend interface {
 	RefusedWrite()
 	// Interrupt ends the present statement of one of the server's sessions. A commit that has begun goes on.
 	Interrupt(ctx context.Context, id uint32) error
+	// Kill ends one of the server's sessions for good, whatever it runs or has yet to read. A commit that has begun goes on.
+	Kill(ctx context.Context, id uint32) error
 	// Sessions returns the ids of the server's.
 	Sessions(ctx context.Context) ([]uint32, error)
 	// HasLocalAccount reports whether a login by some name could be taken for an account that is only for localhost.
@@ -168,8 +168,6 @@ func (p *Port) serve(ctx context.Context, arrivals *arrival.Meter, conn net.Conn
 		wire.Refuse(conn, wire.TooManyConnections, errors.New("too many connections: raise max_connections"))
 		return
 	}
-	var abandoned uint32
-	defer func() { service.outlast(ctx, abandoned) }()
 	pump, err := p.pool.Add(service.ctx, client)
 	if err != nil {
 		wire.Refuse(conn, wire.Unavailable, err)
@@ -178,6 +176,8 @@ func (p *Port) serve(ctx context.Context, arrivals *arrival.Meter, conn net.Conn
 	s := &session{pump: pump, service: service}
 	defer s.endSpan()
 	defer s.endScreening()
+	// The screen must remember the session for as long as it may commit.
+	defer s.endAbandoned(ctx)
 	defer pump.Finish()
 	defer context.AfterFunc(ctx, pump.Close)()
 	socket, err := service.backend.Dial(pump.Context())
@@ -199,43 +199,4 @@ func (p *Port) serve(ctx context.Context, arrivals *arrival.Meter, conn net.Conn
 	policy := &heldSession{session: s, from: conn.RemoteAddr()}
 	defer service.holder.add(policy)()
 	pump.Run(proxy.End{Socket: client, Conn: in.conn}, proxy.End{Socket: server, Conn: server}, policy, nil)
-	// The server would not notice that a client has left. After an outage, hundreds of such statements can wait for
-	// the same row, and each would take a commit's time ahead of the clients that are still there.
-	if pump.Close(); s.tracker.AwaitsRowWork() {
-		service.interrupt(in.id)
-	}
-	if answered, _ := s.tracker.Standing(); !answered && !s.parted {
-		abandoned = in.id
-	}
-}
-
-// outlast returns once the server has ended the session with some id, if that is not 0. Until then it takes a client's place.
-func (s *Service) outlast(ctx context.Context, id uint32) {
-	const longestRest = 250 * time.Millisecond
-	for since, rest := time.Now(), time.Millisecond; id != 0 && sched.Rest(ctx, rest) && s.ctx.Err() == nil; rest = min(2*rest, longestRest) {
-		if !s.mayHave(ctx, id, since) {
-			return
-		}
-		since = time.Now()
-	}
-}
-
-// mayHave goes by a list of the server's sessions that is no older than some time.
-func (s *Service) mayHave(ctx context.Context, id uint32, since time.Time) bool {
-	s.asking.Lock()
-	defer s.asking.Unlock()
-	if now := time.Now(); s.listed.Before(since) {
-		sessions, err := s.backend.Sessions(ctx)
-		if err != nil {
-			return true
-		}
-		s.sessions, s.listed = sessions, now
-	}
-	return slices.Contains(s.sessions, id)
-}
-
-func (s *Service) interrupt(id uint32) {
-	s.asking.Lock()
-	defer s.asking.Unlock()
-	_ = s.backend.Interrupt(s.ctx, id) // The statement then only runs to its end.
 }

@@ -65,6 +65,9 @@ func (s *session) Request(p []byte) error {
 	default:
 		s.unsent = slices.Clone(p)
 	}
+	if s.judging || s.queued {
+		s.readAhead(s.unsent)
+	}
 	return nil
 }
 
@@ -95,7 +98,6 @@ func (s *session) look(p []byte) bool {
 	}
 	begins := number == 0 && !s.long && length > 0 && !s.tracker.AwaitsFile()
 	if s.queued = begins && (s.tracker.Busy() || len(s.held) > 0); s.queued {
-		s.pump.PauseRequests(true)
 		return false
 	}
 	changesUser := s.remote && begins && command[0] == wire.ComChangeUser
@@ -193,7 +195,6 @@ func (s *session) judge(text string, command []byte) {
 // holdFor keeps the client's requests back while ask runs, which may wait. Then it gives the verdict to take, within a step.
 func (s *session) holdFor(ask func() error, take func(refusal error) error) {
 	s.judging = true
-	s.pump.PauseRequests(true)
 	s.pump.Go(func() {
 		refusal := ask()
 		s.pump.Step(func() error {
