@@ -2,6 +2,7 @@ package binlog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 )
 
@@ -70,4 +71,36 @@ func valueBytes(code byte, rest []byte) int {
 		return length
 	}
 	return 0
+}
+
+// Spelling is what a session's variables change in the reading of its text.
+type Spelling struct {
+	ANSIQuotes, NoBackslashEscapes bool
+	// Charset is the client's, if that is "utf8" of either width, or "latin1". Otherwise it is "".
+	Charset string
+}
+
+func spellingOf(body []byte) (s Spelling) {
+	const ansiQuotes, noBackslashEscapes = 1 << 2, 1 << 20
+	for _, value := range sessionValues(body) {
+		switch value[0] {
+		case modeCode:
+			mode := binary.LittleEndian.Uint64(value[1:])
+			s.ANSIQuotes, s.NoBackslashEscapes = mode&ansiQuotes != 0, mode&noBackslashEscapes != 0
+		case charsetCode:
+			s.Charset = charsetOf(binary.LittleEndian.Uint16(value[1:]))
+		}
+	}
+	return s
+}
+
+// charsetOf takes the id of a collation.
+func charsetOf(id uint16) string {
+	switch {
+	case id == 33, id == 45, id == 46, id == 76, id == 83, 192 <= id && id <= 247, 255 <= id && id <= 323:
+		return "utf8"
+	case id == 5, id == 8, id == 15, id == 31, 47 <= id && id <= 49, id == 94:
+		return "latin1"
+	}
+	return ""
 }

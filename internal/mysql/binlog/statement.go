@@ -17,6 +17,8 @@ type Statement struct {
 	UsesSession bool
 	// Framed says that it comes after a BEGIN.
 	Framed bool
+	// Spelling is how its session wrote text.
+	Spelling Spelling
 }
 
 // A statement's event has some of its session's values, then its schema, and then its text.
@@ -38,7 +40,7 @@ func (c Contents) Statement() (Statement, bool) {
 			continue
 		}
 		if schema, text, _ := bytes.Cut(body[statusEnd(body):], []byte{0}); !onlyFrames(text) {
-			return Statement{binary.LittleEndian.Uint32(body), string(schema), string(text), header[flagsAt]&threadSpecific != 0, framed}, true
+			return Statement{binary.LittleEndian.Uint32(body), string(schema), string(text), header[flagsAt]&threadSpecific != 0, framed, spellingOf(body)}, true
 		}
 		framed = true
 	}

@@ -2,6 +2,7 @@ package screen
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -17,8 +18,8 @@ import (
 type atlas struct {
 	// asking is held while the server is asked.
 	asking sync.Mutex
-	// current is the same as drawn, or nil if the server has yet to be asked about something.
-	current atomic.Pointer[reach]
+	// current is what can be said without asking it, or nil if that has yet to be worked out.
+	current atomic.Pointer[chart]
 
 	mu sync.Mutex
 	// known has what the server has said, and what is foreseen of the changes. Surveyed says that it has been asked about everything.
@@ -30,27 +31,25 @@ type atlas struct {
 	changes []change
 }
 
-// change is a statement that may have changed definitions.
-type change struct {
-	gtid binlog.GTID
-	// names has those of all that it may have changed, or is nil if that may be anything.
-	names    []string
-	foreseen []definition
+// chart is a reach that is right for all but some words.
+type chart struct {
+	*reach
+	// doubtful has the words that may lead to something about which the server has yet to be asked.
+	doubtful map[string]bool
 }
 
 // NoteStatement must be told of each statement of the log, before the server commits it.
 func (s *Screen) NoteStatement(gtid binlog.GTID, logged binlog.Statement) {
-	// A string in double quotes is taken for a name, which does no harm.
-	pieces := slices.Collect(syntax.Dialect{ANSIQuotes: true}.Statements(logged.Text))
-	if len(pieces) == 0 || !defines(pieces[0]) {
+	c, pieces, changes := changeBy(logged)
+	if !changes {
 		return
 	}
 	a := &s.atlas
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	c := change{gtid, namesChangedBy(pieces[0]), a.known.foresee(pieces)}
+	c.gtid, c.foreseen = gtid, a.known.foresee(pieces)
 	if len(a.changes) >= maxKept {
-		a.changes, c.names = nil, nil
+		a.changes, c.anything = nil, true
 	}
 	a.changes = append(a.changes, c)
 	a.known.add(c.foreseen...)
@@ -58,32 +57,54 @@ func (s *Screen) NoteStatement(gtid binlog.GTID, logged binlog.Statement) {
 	a.current.Store(nil)
 }
 
-func defines(statement syntax.Phrase) bool {
-	return statement.At(0).Is("create", "alter", "drop", "rename") && !changesAccounts(statement) && !statement.At(1).Is("temporary")
+// standing returns the present chart's parts, or a nil reach. It does not wait.
+func (a *atlas) standing() (_ *reach, doubtful map[string]bool) {
+	if c := a.current.Load(); c != nil {
+		return c.reach, c.doubtful
+	}
+	return nil, nil
 }
 
-func namesChangedBy(statement syntax.Phrase) (names []string) {
-	if statement.At(0).Is("drop") && statement.At(1).Is("database", "schema") {
+// upToDate reports whether the server has been asked about every change.
+func (a *atlas) upToDate() bool {
+	reach, doubtful := a.standing()
+	return reach != nil && doubtful == nil
+}
+
+// reachFor returns a reach that is right for a command, or nil if none is at hand. It does not wait.
+func (a *atlas) reachFor(text string) *reach {
+	reach, doubtful := a.standing()
+	if doubtful == nil {
+		return reach
+	}
+	// What is walked may run text that it does not show.
+	if mustBeWalked(text) || anyAmong(wordsOf(text), doubtful) {
 		return nil
 	}
-	// The server answers about one name far sooner than about several.
-	b, builds := buildOf(statement)
-	switch statement = statement.Skip("create", "drop", "table", "if", "not", "exists"); {
-	case b.creates != "":
-		created, _ := tableAt(statement)
-		statement = syntax.Phrase{{Kind: syntax.Quoted, Text: created.Name}}
-	case builds && len(b.sources) == 1 && b.sources[0].Name != "" && !b.like && !statement.Has("rename"):
-		statement = syntax.Phrase{{Kind: syntax.Quoted, Text: b.sources[0].Name}}
-	}
-	for _, token := range statement {
-		if token.Kind == syntax.Unclosed || token.IsName() && strings.ContainsFunc(token.Text, isForeign) {
-			return nil // Its dialect is not known.
-		}
-		if token.IsName() {
-			names = append(names, token.Text)
+	return reach
+}
+
+func anyAmong(words iter.Seq[string], among map[string]bool) bool {
+	for word := range words {
+		if among[word] {
+			return true
 		}
 	}
-	return names
+	return false
+}
+
+// sketch makes a chart from what is known so far, and reports whether it has made a new one.
+func (a *atlas) sketch() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.current.Load() != nil || !a.surveyed || slices.ContainsFunc(a.changes, func(c change) bool { return c.anything }) {
+		return false
+	}
+	if a.drawn == nil {
+		a.drawn = a.known.reach()
+	}
+	a.current.Store(&chart{a.drawn, a.known.doubtfulAfter(a.changes)})
+	return true
 }
 
 // readsOf returns the settings that a table's own expressions may read. It does not wait for the server.
@@ -96,11 +117,25 @@ func (a *atlas) readsOf(name string) (read settings) {
 	return read
 }
 
-// reachAfter returns a reach that covers all that has committed, and all that some statements may add.
-func (s *Screen) reachAfter(ctx context.Context, statements [][]syntax.Phrase) (*reach, error) {
+// reachAfter returns a reach for a command. It covers all that has committed, and all that the command's statements may add.
+// It waits for the server only if the command may depend on a change that the server has yet to be asked about.
+func (s *Screen) reachAfter(ctx context.Context, text string, statements [][]syntax.Phrase) (*reach, error) {
 	a := &s.atlas
-	if a.current.Load() == nil {
-		if _, err := askApart(ctx, s, nil, func(ctx context.Context) (any, error) { return nil, a.update(ctx, s.forCheck) }); err != nil {
+	update := func(ctx context.Context) (any, error) { return nil, a.update(ctx, s.forCheck) }
+	if len(statements) == 0 {
+		sketched := a.sketch()
+		if reach := a.reachFor(text); reach != nil {
+			if sketched {
+				// The question goes on with nobody waiting, so that changes do not pile up.
+				unwaited, cancel := context.WithCancel(ctx)
+				cancel()
+				_, _ = askApart(unwaited, s, nil, update) // A command that depends on it asks again.
+			}
+			return reach, nil
+		}
+	}
+	if !a.upToDate() {
+		if _, err := askApart(ctx, s, nil, update); err != nil {
 			return nil, unchecked(err)
 		}
 	}
@@ -124,70 +159,72 @@ func (s *Screen) reachAfter(ctx context.Context, statements [][]syntax.Phrase) (
 func (a *atlas) update(ctx context.Context, catalog *server.Catalog) error {
 	a.asking.Lock()
 	defer a.asking.Unlock()
-	if a.current.Load() != nil {
+	if a.upToDate() {
 		return nil
 	}
 	executed, err := catalog.Executed(ctx)
-	names, due := a.outdated(executed)
-	if err != nil || !due {
+	if err != nil {
 		return err
 	}
-	found, err := ask(ctx, catalog, names)
-	if err == nil {
-		a.replace(names, found, executed)
+	committed, everything := a.committed(executed)
+	if len(committed) == 0 && !everything {
+		return nil
 	}
-	return err
+	var schemas map[string]bool
+	if !everything && slices.ContainsFunc(committed, func(c change) bool { return c.dropsSchema }) {
+		if schemas, err = catalog.Schemas(ctx); err != nil {
+			return err
+		}
+	}
+	var names []string
+	if !everything {
+		a.mu.Lock()
+		names = a.known.outdatedBy(committed, schemas)
+		a.mu.Unlock()
+	}
+	var found []definition
+	if everything || len(names) > 0 {
+		if found, err = ask(ctx, catalog, names); err != nil {
+			return err
+		}
+	}
+	a.replace(func(d definition) bool {
+		_, asked := slices.BinarySearch(names, d.name)
+		return everything || asked || d.goneFrom(schemas)
+	}, found, committed)
+	return nil
 }
 
-// outdated returns the sorted names to ask about, or nil for all.
-func (a *atlas) outdated(executed binlog.Set) (names []string, due bool) {
+// committed returns the changes among some transactions, and whether the server must be asked about everything.
+func (a *atlas) committed(executed binlog.Set) (committed []change, everything bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if !a.surveyed || slices.ContainsFunc(a.changes, func(c change) bool { return c.names == nil && executed.Has(c.gtid) }) {
-		return nil, true
-	}
-	changed := map[string]bool{}
-	for _, c := range a.changes {
-		for _, name := range c.names {
-			if executed.Has(c.gtid) {
-				names, changed[strings.ToLower(name)] = append(names, name), name != ""
-			}
-		}
-	}
-	if len(names) == 0 {
-		return nil, false
-	}
-	for _, named := range a.known {
-		for _, d := range named {
-			if changed[strings.ToLower(d.name)] || changed[strings.ToLower(d.alias)] {
-				names = append(names, d.name)
-			}
-		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names), true
+	committed = slices.DeleteFunc(slices.Clone(a.changes), func(c change) bool { return !executed.Has(c.gtid) })
+	return committed, !a.surveyed || slices.ContainsFunc(committed, func(c change) bool { return c.anything })
 }
 
-// replace takes the server's answer about some names, which it gave after it had executed some transactions.
-func (a *atlas) replace(names []string, found []definition, executed binlog.Set) {
+// replace takes the server's answer about some changes in the place of the definitions that they have outdated.
+func (a *atlas) replace(outdated func(definition) bool, found []definition, answered []change) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	known := definitions{}
-	for _, named := range a.known {
-		for _, d := range named {
-			if _, asked := slices.BinarySearch(names, d.name); !asked && names != nil {
-				known.add(d)
-			}
+	for key, named := range a.known {
+		if kept := slices.DeleteFunc(slices.Clone(named), outdated); len(kept) > 0 {
+			known[key] = kept
 		}
 	}
 	known.add(found...)
-	a.changes = slices.DeleteFunc(a.changes, func(c change) bool { return executed.Has(c.gtid) })
+	a.changes = slices.DeleteFunc(a.changes, func(c change) bool {
+		return slices.ContainsFunc(answered, func(other change) bool { return other.gtid == c.gtid })
+	})
 	for _, c := range a.changes {
 		known.add(c.foreseen...)
 	}
+	var current *chart
 	if a.known, a.drawn, a.surveyed = known, known.reach(), true; len(a.changes) == 0 {
-		a.current.Store(a.drawn)
+		current = &chart{reach: a.drawn}
 	}
+	a.current.Store(current)
 }
 
 func ask(ctx context.Context, catalog *server.Catalog, names []string) (found []definition, _ error) {
@@ -199,6 +236,7 @@ func ask(ctx context.Context, catalog *server.Catalog, names []string) (found []
 			continue
 		}
 		d := bodyOf(part)
+		d.schema = part.Owner.Schema
 		if part.Kind != server.View && part.Kind != server.Cascade {
 			d.own.sets, d.own.modes = setByBody(part.Text), modeOf(part.SQLMode)
 		}
@@ -209,7 +247,9 @@ func ask(ctx context.Context, catalog *server.Catalog, names []string) (found []
 		found = append(found, d)
 	}
 	for owner, t := range tables {
-		found = append(found, t.named(owner.Name))
+		d := t.named(owner.Name)
+		d.schema = owner.Schema
+		found = append(found, d)
 	}
 	return found, err
 }

@@ -35,8 +35,10 @@ func (w *walk) cascadesAmid(statement syntax.Phrase, reach *reach, texts prepare
 func (s *Screen) CheckKeys(transaction []byte, contents binlog.Contents) ([]byte, error) {
 	// Rows with both values can share one event, so on a server with such a trigger any statement is in doubt.
 	var childless func(binlog.Table) bool
-	if reach := s.atlas.current.Load(); reach != nil && reach.any.sets&keyChecksAmid != 0 {
-		childless = func(table binlog.Table) bool { return !reach.leads[keyOf(table.Name)].changed.cascades }
+	if reach, doubtful := s.atlas.standing(); reach != nil && reach.any.sets&keyChecksAmid != 0 {
+		childless = func(table binlog.Table) bool {
+			return !doubtful[keyOf(table.Name)] && !reach.leads[keyOf(table.Name)].changed.cascades
+		}
 	}
 	unchecked, changed := binlog.WithEvenKeyChecks(transaction, contents, childless)
 	if slices.ContainsFunc(changed, s.atlas.isParent) {

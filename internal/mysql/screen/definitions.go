@@ -13,6 +13,8 @@ type definition struct {
 	kind server.PartKind
 	// name is that of the table, view or routine. Alias is the other by which DDL may change it: a trigger's own, or a cascade's parent's.
 	name, alias string
+	// schema is "" if it is only foreseen.
+	schema string
 	// words are those of its body, and own is its effect without what those lead to.
 	words []string
 	own   effect

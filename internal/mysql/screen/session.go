@@ -72,7 +72,7 @@ func (s *Session) Begin(text string, mayBeInTransaction bool) bool {
 	if next != *s.standing {
 		s.screen.locked(func() { *s.standing = next })
 	}
-	reach := s.screen.atlas.current.Load()
+	reach := s.screen.atlas.reachFor(text)
 	s.wrote, s.writes = mayBeInTransaction && (s.wrote || s.writes), mayWrite(text, reach)
 	if reach == nil || mustBeWalked(text) || mentionsSetting(text) || mentionsSkipping(text) {
 		return true

@@ -115,7 +115,7 @@ func (s *Session) matters(e effect) effect {
 
 // judgeSettings refuses a command that may compute a table's expressions with other settings than followers will.
 func (w *walk) judgeSettings(text string, dialect syntax.Dialect) error {
-	reach, err := w.screen.reachAfter(w.ctx, w.definitions)
+	reach, err := w.screen.reachAfter(w.ctx, text, w.definitions)
 	if err != nil {
 		return err
 	}

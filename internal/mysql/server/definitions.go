@@ -146,3 +146,13 @@ func (c *Catalog) Variables(ctx context.Context, id uint32, names []string) (Cli
 
 // Executed returns the transactions that the server has committed.
 func (c *Catalog) Executed(ctx context.Context) (binlog.Set, error) { return executed(ctx, c.db) }
+
+// Schemas returns the names of all the databases.
+func (c *Catalog) Schemas(ctx context.Context) (map[string]bool, error) {
+	_, rows, err := Table(ctx, c.db, "select cast(schema_name as binary) from information_schema.schemata")
+	schemas := map[string]bool{}
+	for _, row := range rows {
+		schemas[row[0]] = true
+	}
+	return schemas, err
+}
