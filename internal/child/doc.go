@@ -6,9 +6,11 @@
 // deadline that can end a server is measured on a [Clock], which leaves those waits out. A [Crowd] keeps the server's own processes
 // from being starved by its clients', and a [Door] keeps the guard's connections from queueing behind theirs.
 //
+// [Spills] fails a statement before its temporary files fill the disk.
+//
 // A [Lull] lets the guard's routine checks of the server sleep until an event concerns them.
 //
-// All of it goes by what the kernel says of the processes, and so needs no answer from the server.
+// All but Spills goes by what the kernel says of the processes, and so needs no answer from the server.
 package child
 
 // Server is a running server, as its guard sees it from outside.

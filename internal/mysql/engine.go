@@ -59,6 +59,8 @@ type Options struct {
 	ClaimDelay time.Duration
 	// Booted says when the machine was started. It has a default.
 	Booted func() time.Time
+	// FreeSpace says how much room a directory's disk has for temporary files. It has a default.
+	FreeSpace func(dir string) (uint64, error)
 	// TLS is that of the database port.
 	TLS *tls.Config
 	Log *slog.Logger
@@ -122,6 +124,9 @@ type files struct {
 func Open(opts Options, gate engine.Gate) (*Engine, error) {
 	opts.SegmentBytes = cmp.Or(opts.SegmentBytes, txlog.DefaultSegmentBytes)
 	opts.ClaimDelay = cmp.Or(opts.ClaimDelay, defaultClaimDelay)
+	if opts.FreeSpace == nil {
+		opts.FreeSpace = disk.FreeSpace
+	}
 	if opts.Booted == nil {
 		opts.Booted = pages.Booted
 	}

@@ -50,6 +50,7 @@ type run struct {
 	writer  *server.Writer
 	checker *compare.Checker
 	crowd   *child.Crowd
+	spills  child.Spills
 	// counters are those that it is to go on from, if it is promoted.
 	counters server.Counters
 	// branches are those that are stored. Once it follows, only its trimming uses them.
@@ -193,6 +194,7 @@ func (r *run) followAndWatch() error {
 	r.helpers.Go(r.keepMarking)
 	r.helpers.Go(r.keepVerifying)
 	r.helpers.Go(r.keepScrubbing)
+	r.helpers.Go(r.keepSpillsInBounds)
 	r.marksDue.ring()
 	r.trimDue.ring()
 	return (&watcher{run: r}).watch()

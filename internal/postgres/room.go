@@ -52,7 +52,7 @@ func (p roomPrimary) Changed() {
 	p.e.announce(func() {})
 }
 
-// spiller is the engine as a room.Spiller.
+// spiller is the engine as a child.Spiller.
 type spiller struct {
 	e       *Engine
 	process *server.Process

@@ -47,6 +47,8 @@ type Backend interface {
 	Interrupt(ctx context.Context, id uint32) error
 	// Kill ends one of the server's sessions for good, whatever it runs or has yet to read. A commit that has begun goes on.
 	Kill(ctx context.Context, id uint32) error
+	// SpilledTooMuch reports whether a session's statement was interrupted for its temporary files.
+	SpilledTooMuch(id uint32) bool
 	// Sessions returns the ids of the server's.
 	Sessions(ctx context.Context) ([]uint32, error)
 	// HasLocalAccount reports whether a login by some name could be taken for an account that is only for localhost.

@@ -75,6 +75,7 @@ func (s *session) Answer(p []byte) error {
 	}
 	need := s.tracker.Answer(p)
 	s.notePrepared(p)
+	p = s.explainSpill(p)
 	if s.service.gate != nil && bytes.HasPrefix(p[min(len(p), wire.HeaderBytes):], []byte(readOnlyRefusal)) {
 		s.service.backend.RefusedWrite()
 	}

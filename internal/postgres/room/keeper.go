@@ -18,7 +18,7 @@ const (
 	// The room is looked at every lookEvery, or every ampleLookEvery while it is Ample.
 	lookEvery, ampleLookEvery = 100 * time.Millisecond, 500 * time.Millisecond
 	// Ample is more free space than any load uses up in a second.
-	Ample = 2 << 30
+	Ample = child.Ample
 
 	// No wait at a commit stops a transaction that is under way, or a client that gives up and writes again in a new session.
 	// So if the room that was kept is used up, and the WAL still grows by overrun, the statements that write are cancelled and the
