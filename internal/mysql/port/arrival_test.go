@@ -21,6 +21,9 @@ type standIn struct {
 	room     int
 }
 
+func (standIn) Kill(context.Context, uint32) error         { return nil }
+func (standIn) Sessions(context.Context) ([]uint32, error) { return nil, nil }
+
 func (s standIn) MaxClients() int { return s.room }
 
 func (standIn) Screen() *screen.Screen { return new(screen.Screen) }
