@@ -21,8 +21,7 @@ type standIn struct {
 	room     int
 }
 
-func (standIn) Kill(context.Context, uint32) error         { return nil }
-func (standIn) Sessions(context.Context) ([]uint32, error) { return nil, nil }
+func (standIn) Kill(context.Context, uint32) error { return nil }
 
 func (s standIn) MaxClients() int { return s.room }
 
