@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"cellmend/internal/mysql/mysqltest"
 )
 
 func TestAfterDDLOnlyWhatChangedIsReadAgain(t *testing.T) {
@@ -20,15 +22,18 @@ func TestAfterDDLOnlyWhatChangedIsReadAgain(t *testing.T) {
 	must(t, p.primary.send("create table wide (id int primary key"+columns.String()+")", "create table kept"+computed))
 	p.settle()
 	// Each reading of the wide table's definition gives a row for each of its dates.
-	readings := func(n *node) string {
-		n.ask("table d.wide")
-		return n.ask(fmt.Sprintf(`select sum(sum_rows_sent) div %d from performance_schema.events_statements_summary_by_digest
-			where digest_text like 'SELECT CAST%%'`, width))
-	}
+	count := fmt.Sprintf(`select sum(sum_rows_sent) div %d from performance_schema.events_statements_summary_by_digest
+		where digest_text like 'SELECT CAST%%'`, width)
+	readings := func(n *node) string { n.ask("table d.wide"); return n.ask(count) }
+	// It has had no client, and this session does not go through its port.
+	direct, err := p.follower.server().Occasional(nil)
+	must(t, err)
+	defer direct.Close()
+	await(t, "the follower has read the definitions by itself", func() bool {
+		read, err := mysqltest.Client{DB: direct}.Ask(t.Context(), count)
+		return err == nil && read != "" && read != "0"
+	})
 	onPrimary, onFollower := readings(p.primary), readings(p.follower)
-	if onPrimary == "" || onFollower == "" {
-		t.Fatal("the servers do not count the screen's questions")
-	}
 	// Whether a table computes a quotient shows in whether a session with another precision may read it.
 	refuses := func(table string) bool {
 		t.Helper()

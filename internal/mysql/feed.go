@@ -50,6 +50,7 @@ func (r *run) feed(ctx context.Context, to *stream.Feed) {
 func (r *run) foretell(gtid binlog.GTID, statement binlog.Statement) {
 	r.screen.NoteStatement(gtid, statement)
 	r.counters.Note(statement.Text)
+	r.surveyDue.ring()
 }
 
 func (b backend) Purged() string {

@@ -61,8 +61,8 @@ type run struct {
 	ctx     context.Context
 	end     context.CancelCauseFunc
 	helpers sync.WaitGroup
-	// These wake its watcher, its trimming, its marking of pages, and its search for what to alert about.
-	wake, trimDue, marksDue, auditDue bell
+	// These wake its watcher, its trimming, its marking of pages, its search for what to alert about, and its reading of definitions.
+	wake, trimDue, marksDue, auditDue, surveyDue bell
 	// carried counts the bytes that have gone into its binlog since it was last trimmed.
 	carried atomic.Int64
 	// checking counts the claims that are being tested, for which its applier waits.
@@ -95,7 +95,7 @@ type run struct {
 
 func newRun(ctx context.Context, e *Engine, log *txlog.Log, process *server.Process, marks *pages.Keeper) *run {
 	r := &run{e: e, log: log, process: process, marks: marks, cloning: make(chan struct{}, 1)}
-	r.wake, r.trimDue, r.marksDue, r.auditDue = newBell(), newBell(), newBell(), newBell()
+	r.wake, r.trimDue, r.marksDue, r.auditDue, r.surveyDue = newBell(), newBell(), newBell(), newBell(), newBell()
 	r.crowd = child.NewCrowd(process)
 	r.crowd.Weigh = cpu.WeighThread
 	r.ctx, r.end = context.WithCancelCause(ctx)
@@ -191,6 +191,7 @@ func (r *run) followAndWatch() error {
 	r.helpers.Go(func() { r.crowd.Run(r.ctx) })
 	r.helpers.Go(r.keepTrimming)
 	r.helpers.Go(r.keepAuditing)
+	r.helpers.Go(r.keepSurveying)
 	r.helpers.Go(r.keepMarking)
 	r.helpers.Go(r.keepVerifying)
 	r.helpers.Go(r.keepScrubbing)

@@ -187,6 +187,17 @@ func (r *run) noteFileCheck(err error) {
 	}
 }
 
+// keepSurveying reads the definitions after a start, and those that a follower's DDL has changed. With many tables that takes
+// seconds, for which every client would otherwise wait after a failover.
+func (r *run) keepSurveying() {
+	for sched.Rest(r.ctx, auditRest) {
+		_ = r.screen.CatchUp(r.ctx) // A client that needs them asks again, and hears the error.
+		if !r.surveyDue.await(r.ctx) {
+			return
+		}
+	}
+}
+
 // keepAuditing looks for what to alert about once a server is promoted, and after each statement that changes no rows.
 func (r *run) keepAuditing() {
 	for r.auditDue.await(r.ctx) && sched.Rest(r.ctx, auditRest) {

@@ -155,6 +155,9 @@ func (s *Screen) reachAfter(ctx context.Context, text string, statements [][]syn
 	return later.reach(), nil
 }
 
+// CatchUp asks the server about what has changed, so that no client need wait for that.
+func (s *Screen) CatchUp(ctx context.Context) error { return s.atlas.update(ctx, s.forCheck) }
+
 // update asks the server about the changes that have committed.
 func (a *atlas) update(ctx context.Context, catalog *server.Catalog) error {
 	a.asking.Lock()
