@@ -17,7 +17,7 @@ The first ten seconds of `drills/postgres-fleet.yaml` show the rise in a small f
 | the later fixes, with the followers' direct appends and the spare's longer rest | 1.31; 1.23; 1.40 |
 | **that, with all of this entry's changes** | **0.95; 0.93; 1.01** |
 
-So the rise was 28% here. In an earlier sitting, on fuller cores, `92c9a090` took 0.95, the later fixes alone 1.61 and 1.63, and those with most of this entry's changes 1.16 and 1.26. The fleet of 200 shards was not run again.
+So the rise was 28% here. In an earlier sitting, on fuller cores, `92c9a090` took 0.95, the later fixes alone 1.61 and 1.63, and those with most of this entry's changes 1.16 and 1.26. The fleet of 200 shards was not run again, and a try with 50 gave no figures, since I had allowed each run too little time.
 
 The suspect was the reading of every page after a start. That was wrong: it was nearly over by then. In a profile, the scrubber took 1,969 samples, of which 1,744 were in listing and measuring files, and about 100 in reading pages.
 
