@@ -8,11 +8,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
 
 	ll "github.com/landlock-lsm/go-landlock/landlock/syscall"
+	"golang.org/x/sys/unix"
 )
 
 func must(t *testing.T, err error) {
@@ -154,4 +156,24 @@ func TestLandlockRefusesWhatIsHidden(t *testing.T) {
 	if version >= 6 {
 		p.says(t, "kill -0 $PPID && printf outward; kill -0 $$ && printf inward", "inward")
 	}
+}
+
+func TestRootInAContainerCanEncloseAnotherUsersCommand(t *testing.T) {
+	if version, _ := ll.LandlockGetABIVersion(); version < leastLandlock || os.Geteuid() != 0 {
+		t.Skip("this takes root, and Landlock")
+	}
+	// Docker's root lacks this capability. The thread ends with the test, since it stays locked.
+	runtime.LockOSThread()
+	header, sets := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
+	must(t, unix.Capget(&header, &sets[0]))
+	sets[0].Effective &^= 1 << unix.CAP_DAC_READ_SEARCH
+	sets[0].Permitted &^= 1 << unix.CAP_DAC_READ_SEARCH
+	must(t, unix.Capset(&header, &sets[0]))
+	dir := Resolved(t.TempDir())
+	put(t, dir, "private/roots")
+	must(t, os.Mkdir(dir+"/private/home", 0o755))
+	cmd := exec.CommandContext(t.Context(), "sh")
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 1, Gid: 1}}
+	p := imprison(t, cmd, Walls{ByLandlock: true}, dir+"/private/home")
+	p.says(t, fmt.Sprintf("ls /proc/self/fd/3/ | tr -d '\\n'; cat %s/private/roots", dir), "mine")
 }

@@ -109,9 +109,10 @@ func (w Walls) Enclose(cmd *exec.Cmd, home Home) {
 	attr := cmd.SysProcAttr
 	o := order{Walls: w, Home: home, Program: cmd.Path, DeathSignal: attr.Pdeathsig}
 	// Under root the command runs as another user, who may be unable to reach the home by its path.
+	// CAP_DAC_READ_SEARCH would be enough, but root in a container usually lacks it. The command itself gets neither.
 	switched := attr.Credential != nil
 	if switched {
-		attr.AmbientCaps = []uintptr{unix.CAP_DAC_READ_SEARCH}
+		attr.AmbientCaps = []uintptr{unix.CAP_DAC_OVERRIDE}
 	}
 	if !w.ByLandlock {
 		same := func(id int) []syscall.SysProcIDMap {
