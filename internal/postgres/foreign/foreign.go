@@ -145,6 +145,9 @@ func (f Finder) search(walls *enclosure.Walls, place string, isParent bool, own 
 		var below []string
 		for _, dir := range level {
 			entries, err := firstEntries(dir)
+			if dir != place && isSpool(dir, entries) {
+				continue
+			}
 			if slices.Contains(own, dir) {
 				walls.HideEach(dir, entries, isForeign)
 			} else if err == nil && (isParent && dir == place || slices.ContainsFunc(entries, isForeign)) {
@@ -163,6 +166,15 @@ func (f Finder) search(walls *enclosure.Walls, place string, isParent bool, own 
 		}
 		level = below
 	}
+}
+
+// isSpool reports whether a folder is where pgBackRest notes what it has archived in the background, in archive/STANZA/out. That holds no data.
+// It must stay writable, since pgBackRest makes a shard's folder there only when the machine first has that shard's primary.
+func isSpool(dir string, entries []os.DirEntry) bool {
+	return filepath.Base(dir) == "archive" && len(entries) > 0 && !slices.ContainsFunc(entries, func(stanza os.DirEntry) bool {
+		queues, err := firstEntries(filepath.Join(dir, stanza.Name()))
+		return err != nil || len(queues) != 1 || queues[0].Name() != "out"
+	})
 }
 
 func firstEntries(dir string) ([]os.DirEntry, error) {

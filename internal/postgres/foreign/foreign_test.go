@@ -35,6 +35,12 @@ func TestOnlyOtherShardsFilesAreHidden(t *testing.T) {
 		"a repository of pgBackRest's own layout": {
 			shown: "mount/pay/backup/s0001/a mount/notes", hidden: "mount/pay/backup/s0002/a mount/archive/s0002/a",
 		},
+		"pgBackRest's spool, where it makes a shard's folder by itself": {
+			shown: "mount/archive mount/archive/s0002/out/a.ok",
+		},
+		"an archive in which one shard imitates a spool": {
+			hidden: "mount/archive/s0002/out/a.ok mount/archive/s0003/a mount/archive/s0003/out/a.ok",
+		},
 		"the shard's own group": {
 			specs: func(dir string) []*api.Spec {
 				return []*api.Spec{backedUp("s0001", dir+"/repo", dir+"/keys/{shard}.conf")}
@@ -64,7 +70,7 @@ func TestOnlyOtherShardsFilesAreHidden(t *testing.T) {
 		}
 		defer os.RemoveAll(dir)
 		for _, file := range strings.Fields(c.shown + " " + c.hidden) {
-			if path := filepath.Join(dir, file); file != "usual" {
+			if path := filepath.Join(dir, file); file != "usual" && file != "mount/archive" {
 				if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600)); err != nil {
 					t.Fatal(err)
 				}
