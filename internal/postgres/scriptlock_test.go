@@ -72,6 +72,57 @@ func TestAScriptThatMeetsALockLetsWritesPassAndRunsOnce(t *testing.T) {
 	}
 }
 
+// behindAReport runs a script while another transaction has read the table t. That ends once the script has waited for far longer than
+// its limit, or has been turned away.
+func (p *plain) behindAReport(t *testing.T, s script.Script) script.Result {
+	watcher, report := p.connect(), p.connect()
+	query(t, report, "begin; select count(*) from t")
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	s.LockTimeout = 20 * time.Millisecond
+	turnedAway, ended := make(chan bool, 1), make(chan script.Result, 1)
+	fleet := p.asFleet()
+	fleet.LockPatience, fleet.Waiting = patience, func(string) { turnedAway <- true }
+	go func() { ended <- fleet.Run(ctx, &s)[0] }()
+	for len(turnedAway)+len(ended) == 0 && query(t, watcher, "select count(*) from pg_locks where waitstart < now() - interval '500 ms'") == "0" {
+		time.Sleep(10 * time.Millisecond)
+	}
+	query(t, report, "rollback")
+	return <-ended
+}
+
+func TestALockTimeoutNeverChangesWhatAScriptDoes(t *testing.T) {
+	t.Parallel()
+	const widen = "begin alter table t add b int; exception when others then null; end"
+	const widened = "select count(*) from pg_attribute where attrelid = 't'::regclass and attname = 'b'"
+	for name, c := range map[string]struct {
+		setUp, sql, once string
+		noTransaction    bool
+		want             script.Outcome
+	}{
+		"a handler of every error": {"select", "do $$ " + widen + " $$", widened, false, script.Done},
+		"a function's handler":     {"create function widen() returns void language plpgsql as $$ " + widen + " $$", "select Widen ()", widened, false, script.Done},
+		"a concurrent detach": {
+			"drop table t; create table t (a int) partition by list (a); create table part partition of t for values in (1)",
+			"alter table t detach partition part concurrently", "select count(*) from pg_class where relname = 'part' and not relispartition", true, script.Done,
+		},
+		"maintenance between comments": {
+			"create table credits ()", "/* a */ do $$ begin insert into credits default values; commit; /* b */ analyze credits; alter table t add b int; end $$",
+			"select count(*) from credits", true, script.Failed,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPlainPrimary(t)
+			app := p.connect()
+			query(t, app, c.setUp)
+			result := p.behindAReport(t, script.Script{Name: "change", SQL: c.sql, NoTransaction: c.noTransaction})
+			if times := query(t, app, c.once); result.Outcome != c.want || times != "1" {
+				t.Errorf("it took effect %s times, and ended with %+v", times, result)
+			}
+		})
+	}
+}
+
 func TestAQuerySaysHowManyRowsItLeavesOut(t *testing.T) {
 	t.Parallel()
 	p := newPlainPrimary(t)

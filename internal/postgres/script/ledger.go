@@ -139,7 +139,7 @@ func (r *shardRun) runRecorded(in *session, version string) (Result, error) {
 		in.do("commit")
 	}
 	// If it has failed in its first transaction, none of it has taken effect.
-	undone := !r.NoTransaction && in.conn.TxStatus() == 'E' || r.NoTransaction && lockedOut(in.err) && maintenance.MatchString(r.SQL)
+	undone := !r.NoTransaction && in.conn.TxStatus() == 'E' || r.NoTransaction && lockedOut(in.err) && r.harmlessTwice()
 	r.repeatable = !in.left && (!apart || undone)
 	switch {
 	case apart && r.repeatable && version != "":
