@@ -97,3 +97,23 @@ func TestAdoptionRefusesWhatWouldChangeTheMeaningOfData(t *testing.T) {
 	p.restartWith()
 	expect(`intervalstyle is "sql_standard", but ALTER SYSTEM has "iso_8601"`)
 }
+
+// A server shows this setting as its file has it, but adds the schema to a value that a session gives.
+func TestAdoptionAcceptsATextSearchConfigurationWithNoSchema(t *testing.T) {
+	t.Parallel()
+	p, rewrite := newDebian(t, "default_text_search_config = german\n")
+	query(t, p.connect(), "alter system set default_text_search_config = german")
+	if said := refusal(t, p.adoption(t.TempDir())); said != "" {
+		t.Errorf("it said %q", said)
+	}
+	for declared, want := range map[string]int{"german": 0, "pg_catalog.german": 0, "french": 1} {
+		if changes := p.look().ChangedBy(t.Context(), p.connect(), []string{"default_text_search_config=" + declared}); len(changes) != want {
+			t.Errorf("a group with %s would change %q", declared, changes)
+		}
+	}
+	query(t, p.connect(), "alter system reset default_text_search_config")
+	rewrite("default_text_search_config = french\n")
+	if said := refusal(t, p.adoption(t.TempDir())); !strings.Contains(said, "french") {
+		t.Errorf("after an edit it said %q", said)
+	}
+}

@@ -158,9 +158,9 @@ func (s *Server) readMeaning(ctx context.Context, conn *pgconn.PgConn) error {
 			s.Carried = append(s.Carried, name+"="+now)
 		}
 		switch overriding, isAltered := altered[name]; {
-		case isAltered && s.spell(ctx, conn, name, overriding) != now:
+		case isAltered && s.differs(ctx, conn, name, s.spell(ctx, conn, name, overriding)):
 			s.Unsettled = append(s.Unsettled, fmt.Sprintf("%s is %q, but ALTER SYSTEM has %q", name, now, overriding))
-		case atStart != now:
+		case s.differs(ctx, conn, name, atStart):
 			s.Unsettled = append(s.Unsettled, fmt.Sprintf("%s is %q, but its files now give %q", name, now, atStart))
 		}
 	}
@@ -186,11 +186,17 @@ func (s *Server) spell(ctx context.Context, conn *pgconn.PgConn, name string, va
 	return string(results[len(results)-1].Rows[0][0])
 }
 
+// differs reports whether a value from spell is not that of the server's Meaning. The server shows some as its files have them,
+// such as a text search configuration with no schema, so its own is spelt too.
+func (s *Server) differs(ctx context.Context, conn *pgconn.PgConn, name, spelt string) bool {
+	return spelt != s.Meaning[name] && spelt != s.spell(ctx, conn, name, s.Meaning[name])
+}
+
 // ChangedBy says which of a group's settings, each name=value, would change the server's Meaning.
 func (s *Server) ChangedBy(ctx context.Context, conn *pgconn.PgConn, settings []string) (changes []string) {
 	declared := archivecmd.ByName(settings)
 	for _, name := range slices.Sorted(maps.Keys(declared)) {
-		if now, matters := s.Meaning[name]; matters && s.spell(ctx, conn, name, declared[name]) != now {
+		if now, matters := s.Meaning[name]; matters && s.differs(ctx, conn, name, s.spell(ctx, conn, name, declared[name])) {
 			changes = append(changes, fmt.Sprintf("its %s is %q, and the group's %q could change what its data means: "+
 				"give this shard the same under overrides, or first change it on the server", name, now, declared[name]))
 		}
