@@ -195,6 +195,10 @@ func (k *Keeper) watchNote(ctx context.Context) {
 		if now.Serving {
 			overrides, _ = k.read(k.overrides) // updateNote fails on a file that can't be read
 		}
+		// Nothing else notes an ALTER SYSTEM whose client has left, on a primary that is cut off or can't read its note.
+		if !now.Serving || !bytes.Equal(overrides, noted) {
+			k.noteChanges()
+		}
 		if settled = !now.Serving && !now.Standby; settled || began.Before(due) && bytes.Equal(overrides, noted) {
 			continue
 		}
