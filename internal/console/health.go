@@ -136,9 +136,14 @@ func (s *shardView) writesStopped() string {
 }
 
 // mayMissTerms reports whether some agent could begin a term that this one would not hear of.
-// One whose port is closed is not running, since a cut shows as silence.
+// One whose port is closed is not running. But a firewall that rejects connections looks the same, so an agent
+// that reaches fewer than half of the cells takes itself for cut off.
 func (v *view) mayMissTerms() bool {
-	return !v.inTouch && slices.ContainsFunc(v.agents, func(a *agentReport) bool { return !a.fresh() && !a.stopped })
+	if v.inTouch {
+		return false
+	}
+	silent := slices.ContainsFunc(v.agents, func(a *agentReport) bool { return !a.fresh() && !a.stopped })
+	return silent || 2*len(v.unreachedCells()) > len(v.cellNames())
 }
 
 // mayHaveMovedOn reports whether the members that no agent vouches for are enough to serve in a term of their own.

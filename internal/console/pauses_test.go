@@ -127,3 +127,15 @@ func TestShardsThatTwoDeadCellsStopAreDownAndNotUnknown(t *testing.T) {
 	f.world.Run(10 * time.Second)
 	wantText(t, text.Overview(f.overview("c-agent1")), "s0001 DOWN", "s0004 DOWN", "replica repairs do not need the global store")
 }
+
+// A firewall that rejects connections makes the ports beyond it look closed.
+func TestACellThatFindsEveryOtherAgentsPortClosedCallsNoShardDown(t *testing.T) {
+	f := newFleet(t, 4)
+	f.stopAgents("a", "b", "d")
+	f.stores[console.GlobalStore].SetCondition(store.Silent)
+	f.breakReplica("s0001-c1", nil, orphaned)
+	f.world.Run(10 * time.Second)
+	if got := f.overview("c-agent1").GetShards()[0]; got.GetHealth() != api.Health_HEALTH_UNKNOWN {
+		t.Errorf("got %v", got)
+	}
+}

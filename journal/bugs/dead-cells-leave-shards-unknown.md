@@ -18,7 +18,7 @@ An agent with a closed port is stopped, and can begin no term. One follower's re
 
 ## Cost
 
-A firewall that rejects connections looks like death. Machines that fall silent still leave their shards unknown, since that can't be told from a cut.
+A firewall that rejects connections looks like death, so [closed ports count only while half of the cells answer](rejecting-firewall-has-serving-shards-called-down.md). Machines that fall silent still leave their shards unknown, since that can't be told from a cut.
 
 ## Test
 
