@@ -161,6 +161,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Judging recovery while faults stand](oracle.md)
 - [The simulation](simulation.md)
 - [The runs of `chaos` for 0.3](chaos-runs.md)
+- [Background loops that a test can hold and step](stepped-loops.md)
 - [A gate and a soak](ci.md)
 - [Each soak's result](soaks.md)
 - [Tests that changed for 0.3](changed-tests-0.3.md)
