@@ -32,6 +32,14 @@ func put(t *testing.T, dir string, names ...string) {
 	}
 }
 
+// dirOnDisk is outside sharedMemory, where TMPDIR may be. Landlock refuses nothing there, and a namespace has each mount there twice.
+func dirOnDisk(t *testing.T) string {
+	dir, err := os.MkdirTemp("/var/tmp", "enclosure")
+	must(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	return Resolved(dir)
+}
+
 // prisoner is an enclosed shell that takes commands.
 type prisoner struct {
 	*exec.Cmd
@@ -139,10 +147,7 @@ func TestLandlockRefusesWhatIsHidden(t *testing.T) {
 	if version < leastLandlock {
 		t.Skip("this kernel has no Landlock")
 	}
-	dir, err := os.MkdirTemp("/var/tmp", "landlock") // nothing can be refused in sharedMemory, where TMPDIR may be
-	must(t, err)
-	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	dir = Resolved(dir)
+	dir := dirOnDisk(t)
 	put(t, dir, "archive/theirs/a", "archive/own/b", "replicas/other/c", "key", "plain")
 	walls := hidingTheirs(dir).Walls.Join(Walls{Hidden: []string{dir + "/replicas", dir + "/key"}})
 	walls.ByLandlock = true
@@ -176,4 +181,25 @@ func TestRootInAContainerCanEncloseAnotherUsersCommand(t *testing.T) {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 1, Gid: 1}}
 	p := imprison(t, cmd, Walls{ByLandlock: true}, dir+"/private/home")
 	p.says(t, fmt.Sprintf("ls /proc/self/fd/3/ | tr -d '\\n'; cat %s/private/roots", dir), "mine")
+}
+
+func TestOldWallsKeepNoDeletedFileOnTheDisk(t *testing.T) {
+	dir := dirOnDisk(t)
+	put(t, dir, "archive/theirs/a", "archive/deleted", "archive/replaced")
+	built := hidingTheirs(dir)
+	p := imprison(t, shell(t, obey, dir), built.Walls, dir+"/home")
+	p.says(t, "cat archive/*", "deleted replaced")
+	put(t, dir, "renewed")
+	// The first change buries the mounts of both files under a second pair.
+	for _, change := range []func() error{
+		func() error { return os.Mkdir(dir+"/archive/own", 0o700) },
+		func() error { return os.Remove(dir + "/archive/deleted") },
+		func() error { return os.Rename(dir+"/renewed", dir+"/archive/replaced") },
+	} {
+		must(t, change())
+		next := hidingTheirs(dir)
+		must(t, built.Rebuild(p.Process.Pid, next, p.home))
+		built = next
+	}
+	p.says(t, `grep -c "//deleted $PWD/" /proc/self/mountinfo | tr '\n' ' '; cat archive/* archive/*/*`, "0 renewed")
 }

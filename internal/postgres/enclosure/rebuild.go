@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,6 +36,7 @@ func (s Survey) Rebuild(pid int, next Survey, home Home) error {
 	}
 	defer said.Close()
 	o := order{Walls: Walls{Hidden: next.Hidden, Shown: next.Shown}, Home: home, Changed: changed}
+	o.Dropped = slices.DeleteFunc(slices.Clone(s.Shown), func(path string) bool { return slices.Contains(next.Shown, path) })
 	helper, err := startIn(users, mounts, stderr, o.variable())
 	if err := errors.Join(err, stderr.Close()); err != nil {
 		return err
@@ -86,7 +88,20 @@ func (o order) graft() error {
 	if err := errors.Join(err, os.NewSyscallError("setns", unix.Setns(unix.Stdin, unix.CLONE_NEWNS))); err != nil {
 		return err
 	}
-	return each(changed, func(p place) error {
+	buried, _ := locate(unix.O_NOFOLLOW, slices.DeleteFunc(slices.Concat(o.Shown, o.Dropped), func(path string) bool {
+		return !slices.ContainsFunc(changed, func(p place) bool { return Within(path, p.path) })
+	})...) // a place that can't be opened only keeps its mount
+	err = each(changed, func(p place) error {
 		return unix.MoveMount(p.fd, "", unix.AT_FDCWD, p.path, unix.MOVE_MOUNT_F_EMPTY_PATH)
 	})
+	if err != nil {
+		return err
+	}
+	// A file's mount keeps its space in use after it is deleted. A directory's must stay, since its removal would take off the covers within it.
+	for _, p := range buried {
+		if p.info.Mode().IsRegular() {
+			_ = unix.Unmount(p.byDescriptor(), unix.MNT_DETACH) // a file that was not behind a cover has no mount
+		}
+	}
+	return nil
 }

@@ -95,6 +95,8 @@ type order struct {
 	KeepsSetID bool
 	// Changed is set in an order to rebuild a running program's walls. It lists the paths that the program is to see anew.
 	Changed []string
+	// Dropped are the paths that the program's old walls show, and these do not.
+	Dropped []string
 }
 
 const (
