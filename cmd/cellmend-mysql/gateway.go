@@ -23,6 +23,10 @@ import (
 	"cellmend/internal/upstream"
 )
 
+// A live follower that has lost its peers takes up to 2 s to answer a probe, since it first tries to prove that its rows are fresh.
+// The wait for the next probe comes on top of that.
+const leastSilence = 3 * time.Second
+
 func gatewayCommand() *cobra.Command {
 	var g gateway.Gateway
 	var name string
@@ -50,8 +54,8 @@ It makes itself known to the agents, so "cellmend status" lists it, and reports 
 		if g.Wait <= 0 || g.MaxSessions <= 0 {
 			return errors.New("--timeout and --max-connections must be above zero")
 		}
-		if g.MaxSilence < 2*time.Second || g.MaxSilence > upstream.LongestSilence {
-			return errors.New("--max-silence must be from 2s to 1m")
+		if g.MaxSilence < leastSilence || g.MaxSilence > upstream.LongestSilence {
+			return errors.New("--max-silence must be from 3s to 1m")
 		}
 		if !regexp.MustCompile(`^[[:graph:]]{0,200}$`).MatchString(name) {
 			return errors.New("--name must have at most 200 characters of ASCII, and no space")
