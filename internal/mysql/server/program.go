@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -95,7 +96,27 @@ func (p Program) FileOptions(ctx context.Context, flags ...string) ([]string, er
 		return nil, errors.Join(fmt.Errorf("the server's option files can't be read: %s", strings.TrimSpace(complaints.String())), err)
 	}
 	_, options, _ := strings.Cut(string(said), "\n")
-	return strings.Split(strings.TrimSuffix(" "+options, " \n"), " --")[1:], nil
+	all := strings.Split(strings.TrimSuffix(" "+options, " \n"), " --")[1:]
+	// It takes every option that begins with "password" for a secret, and hides the rest of the name too.
+	shown := slices.DeleteFunc(slices.Clone(all), func(option string) bool { return option == "password=*****" })
+	if len(shown) == len(all) {
+		return all, nil
+	}
+	policy, err := p.passwordPolicy(ctx, flags)
+	return append(shown, policy...), err
+}
+
+// passwordPolicy returns the options that begin with "password" from the end of the server's help, which has their values.
+func (p Program) passwordPolicy(ctx context.Context, flags []string) (options []string, _ error) {
+	// It prints them even if it then fails, as it does when the files name a directory that is gone.
+	help, err := exec.CommandContext(ctx, p.Path, append(flags, "--persisted-globals-load=0", "--verbose", "--help")...).Output()
+	for _, line := range regexp.MustCompile(`(?m)^(password\S+) +(\S+)$`).FindAllStringSubmatch(string(help), -1) {
+		options = append(options, line[1]+"="+line[2])
+	}
+	if len(options) == 0 {
+		return nil, errors.Join(errors.New("the server does not say what its option files set for passwords"), err)
+	}
+	return options, nil
 }
 
 // Initialize makes a new data directory, whose only account is AdminUser.
