@@ -17,7 +17,7 @@ import (
 const meaning = `select @@sql_mode, @@collation_server, @@lower_case_table_names, @@auto_increment_increment, @@group_concat_max_len,
 	@@transaction_isolation, @@innodb_ft_min_token_size, from_unixtime(1711846799), from_unixtime(1711846800), from_unixtime(2540000000),
 	from_unixtime(300000000), unix_timestamp('2024-10-27 03:00:00'), unix_timestamp('2024-07-01 12:00:00'), @@password_history,
-	@@password_require_current`
+	@@password_require_current, @@optimizer_switch, @@information_schema_stats_expiry`
 
 func adoptionOf(t *testing.T, data string) (adoption handover.Adoption, dir string) {
 	dir = t.TempDir()
@@ -28,7 +28,8 @@ func TestDataMeansTheSameInAShardAndAfterIt(t *testing.T) {
 	parallel(t)
 	data, file := filepath.Join(t.TempDir(), "plain"), filepath.Join(t.TempDir(), "my.cnf")
 	flags := []string{"--lower-case-table-names=1", "--sql-mode=PIPES_AS_CONCAT", "--loose-innodb-ft-min-token-size=2", "--group_concat_max_len=7",
-		"--skip-name-resolve", "--default-storage-engine=innodb", "--password-history=3", "--password_require_current"}
+		"--skip-name-resolve", "--default-storage-engine=innodb", "--password-history=3", "--password_require_current",
+		"--optimizer-switch=derived_merge=off,mrr=off", "--optimizer-switch=mrr=on,skip_scan=off", "--information-schema-stats-expiry=0"}
 	must(t, os.WriteFile(file, []byte("[mysqld]"+strings.ReplaceAll(strings.Join(flags, ""), "--", "\n")), 0o600))
 	must(t, plainCommand(t, data, "--initialize-insecure", flags[0]).Run())
 	// Only the old server and the adoption are in this zone. The shard's hosts are not.

@@ -27,7 +27,8 @@ const (
 		sql_require_primary_key restrict_fk_on_non_standard_key updatable_views_with_limit innodb_strict_mode innodb_default_row_format
 		innodb_page_size innodb_ft_*_token_size innodb_ft_enable_stopword innodb_ft_*_stopword_table ngram_token_size local_infile
 		activate_*_roles* automatic_sp_privileges default_password_lifetime disconnect_on_expired_password password_history
-		password_require_current password_reuse_interval mysql_native_password validate_password.*`
+		password_require_current password_reuse_interval mysql_native_password validate_password.* optimizer_switch
+		information_schema_stats_expiry`
 	// harmless settings bear only on speed, room, files, logs, replication and the way in. Those are the fleet's to decide.
 	harmless = `user port socket pid_file *dir *_directory innodb_directories innodb_*_file_path secure_file_priv symbolic_links bind_address
 		admin_* mysqlx* ssl* tls_* require_secure_transport *_key_path *auto_generate* name_resolve networking external_locking host_cache*
@@ -38,7 +39,7 @@ const (
 		source_* master_* rpl_* report_* group_replication_* clone_* read_only super_read_only event_scheduler disabled_storage_engines
 		*_buffer_size *_cache *_cache_size *_cache_instances *_block_size *_prealloc_size key_cache_* myisam_* ft_* concurrent_insert
 		delay_key_write tmp_table_size max_heap_table_size temptable_* internal_tmp_mem_storage_engine *_max_mem_size *connection_memory_*
-		eq_range_index_dive_limit max_seeks_for_key max_length_for_sort_data information_schema_stats_expiry persisted_globals_load
+		eq_range_index_dive_limit max_seeks_for_key max_length_for_sort_data persisted_globals_load
 		innodb_adaptive_* innodb_autoextend_increment innodb_buffer_pool_* innodb_change_buffer* innodb_checksum_algorithm innodb_compression_*
 		innodb_*concurrency* innodb_dedicated_server innodb_doublewrite* innodb_fast_shutdown innodb_file_per_table innodb_fill_factor
 		innodb_flush* innodb_fsync_threshold innodb_idle_flush_pct innodb_io_capacity* innodb_log_* innodb_lru_scan_depth innodb_max_*

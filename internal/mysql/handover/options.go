@@ -59,7 +59,24 @@ func (o options) set(setting string, from origin) {
 	} else if name == charset && from != byFile {
 		delete(o, collation)
 	}
+	if name == "optimizer_switch" {
+		value = withSwitches(o[name].value, value)
+	}
 	o[name] = option{value, from}
+}
+
+// withSwitches joins two values of optimizer_switch, since a later one changes only the switches that it names. None may be named twice.
+func withSwitches(earlier, later string) string {
+	isComma := func(r rune) bool { return r == ',' }
+	named := strings.FieldsFunc(strings.ToLower(later), isComma)
+	if slices.Contains(named, "default") {
+		return later
+	}
+	left := slices.DeleteFunc(strings.FieldsFunc(strings.ToLower(earlier), isComma), func(one string) bool {
+		name, _, _ := strings.Cut(one, "=")
+		return slices.ContainsFunc(named, func(other string) bool { return strings.HasPrefix(other, name+"=") })
+	})
+	return strings.Join(append(left, named...), ",")
 }
 
 // hasRun reports whether a server has run on a data directory since that was a backup.
