@@ -64,3 +64,15 @@ func TestAMoveThatCannotHandOnTheCountersIsGivenUp(t *testing.T) {
 	p.primary.write("insert into d.c0 values ()")
 	p.primary.expect("table d.c0", "2")
 }
+
+func TestACounterIsHandedOnBesideAPreparedTransactionThoughItsTableRefusesDefaults(t *testing.T) {
+	p := newPair(t)
+	p.primary.write("create table d.x (id int auto_increment primary key, v int not null unique check (v > 0)); insert into d.x (v) values (1)")
+	must(t, p.primary.send("xa start 'x'; insert into x (v) values (2); xa end 'x'; xa prepare 'x'", "begin; insert into x (v) values (3); rollback"))
+	p.settle()
+	must(t, p.quiesce())
+	p.settle()
+	p.failOver()
+	p.primary.write("insert into d.x (v) values (4)")
+	p.primary.expect("select * from d.x order by id", "1 1 4 4")
+}

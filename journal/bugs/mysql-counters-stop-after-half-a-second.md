@@ -6,6 +6,7 @@ No limit now leaves a counter out. The primary compares counters with rows befor
 One that it has no time for is handed on unseen. If it can't log them, the move is refused.
 
 The successor raises all of them, eight at a time, and reports each as progress. Beside a prepared XA transaction no `ALTER TABLE` gets its lock, so it first writes a row with the last number and rolls that back.
+If the table refuses that row, as a `CHECK` may, one of its own rows gets the number instead, and that is rolled back. A table with no such row is a known issue.
 
 Two steps of the pause still grow: the one query with all tables, and the successor's work with the tables whose last numbers were rolled back. A read-only follower can't do that earlier.
 `information_schema.innodb_tablestats` was tried for the query, and took 3.3 to 3.7 s for 5,000 tables where `tables` took 0.2 to 0.3 s, on crowded cores.

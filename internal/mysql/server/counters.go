@@ -212,16 +212,34 @@ func (c counter) isBehind(ctx context.Context, db *sql.DB) (behind bool, err err
 }
 
 // draw writes a row with the last number that was given, and rolls it back. Unlike an ALTER TABLE, that need not wait for a prepared
-// transaction on the table. But the table may refuse a row that has only defaults.
+// transaction on the table. If the table refuses a row that has only defaults, one that it has is given the number.
 func (c counter) draw(ctx context.Context, db *sql.DB) error {
 	var column, ignored string
 	if err := db.QueryRowContext(ctx, numberedColumns+" and"+ofTable, c.Table.Schema, c.Table.Name).Scan(&column, &ignored, &ignored); err != nil {
 		return err
 	}
+	err := rolledBack(ctx, db, func(tx *sql.Tx) error {
+		_, err := tx.ExecContext(ctx, fmt.Sprintf("insert into %s (`%s`) values (%d)", c.Table.Quoted(), column, c.Next-1))
+		return err
+	})
+	if err == nil {
+		return nil
+	}
+	return rolledBack(ctx, db, func(tx *sql.Tx) error {
+		var free uint64
+		err := tx.QueryRowContext(ctx, fmt.Sprintf("select `%s` from %s limit 1 for update skip locked", column, c.Table.Quoted())).Scan(&free)
+		if err == nil {
+			_, err = tx.ExecContext(ctx, fmt.Sprintf("update %s set `%s` = %d where `%[2]s` = %[4]d limit 1", c.Table.Quoted(), column, c.Next-1, free))
+		}
+		return err
+	})
+}
+
+// rolledBack undoes some work, which must stop at its first error. That may have ended the transaction, and a later write would then commit.
+func rolledBack(ctx context.Context, db *sql.DB, work func(*sql.Tx) error) error {
 	tx, err := db.BeginTx(ctx, nil)
 	if err != nil {
 		return err
 	}
-	_, err = tx.ExecContext(ctx, fmt.Sprintf("insert into %s (`%s`) values (%d)", c.Table.Quoted(), column, c.Next-1))
-	return errors.Join(err, tx.Rollback())
+	return errors.Join(work(tx), tx.Rollback())
 }
