@@ -117,3 +117,24 @@ func TestAdoptionAcceptsATextSearchConfigurationWithNoSchema(t *testing.T) {
 		t.Errorf("after an edit it said %q", said)
 	}
 }
+
+// A successor drops what its primary has reset only from the file that ALTER SYSTEM writes.
+func TestAnAdoptedStandbyTakesAnAlteredSettingAsAltered(t *testing.T) {
+	t.Parallel()
+	primary, standby := plainPair(t)
+	query(t, primary.connect(), "alter system set intervalstyle = iso_8601")
+	primary.restartWith()
+	eventually(t, "the standby streams", func() bool { return standby.look().Source != "" && primary.look().Streaming() == 1 })
+	a, b, creds := t.TempDir(), t.TempDir(), hostCreds(t)
+	primary.offer(a)
+	standby.offer(b)
+	first, second := startNode(t, a, creds), startNode(t, b, creds)
+	must(t, first.do(func() error { return first.engine.Seed(1) }))
+	must(t, second.pull(first))
+	first.lead(1)
+	replicate(first, second)
+	const places = "select string_agg(regexp_replace(sourcefile, '.*/', '') || ' ' || setting, ', ') from pg_file_settings where lower(name) = 'intervalstyle'"
+	if got := query(t, second.connect(), places); got != server.OverridesFile+" iso_8601" {
+		t.Errorf("the standby has it in %s", got)
+	}
+}

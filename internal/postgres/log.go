@@ -35,10 +35,11 @@ type preface struct {
 	Archived archive.Mark  `json:"archived,omitzero"`
 	Slots    *slots.Set    `json:"slots,omitempty"`
 	Founding bool          `json:"founding,omitempty"`
-	// Backlog, SlotWAL and Meaning are given only with the first era too.
+	// Backlog, SlotWAL, Meaning and Altered are given only with the first era too.
 	Backlog map[string][]byte `json:"backlog,omitempty"`
 	SlotWAL adopt.SlotWAL     `json:"slot_wal,omitempty"`
 	Meaning map[string]string `json:"meaning,omitempty"`
+	Altered []string          `json:"altered,omitempty"`
 }
 
 // encode gives what comes before a chunk's records: a version, the preface's length, and the preface if there is one.

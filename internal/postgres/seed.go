@@ -87,7 +87,7 @@ func (f founder) origin(v view) (*api.Chunk, error) {
 	}
 	head := preface{System: v.System, Secret: v.Secret, Eras: []era{first}, Backlog: backlog, SlotWAL: slotWAL}
 	if plan != nil {
-		head.Meaning = plan.Meaning
+		head.Meaning, head.Altered = plan.Meaning, plan.Altered
 	}
 	return &api.Chunk{Data: head.encode()}, nil
 }
@@ -103,7 +103,7 @@ func (f founder) join(origin preface) error {
 		_, _ = adopt.Ask(e.life, e.home, adopt.Request{Declined: true}) // it may have gone
 		return engine.ErrNeedsCopy
 	}
-	if _, err := adopt.Ask(e.life, e.home, adopt.Request{Checkpoint: first.Begin, Meaning: origin.Meaning}); err != nil {
+	if _, err := adopt.Ask(e.life, e.home, adopt.Request{Checkpoint: first.Begin, Meaning: origin.Meaning, Altered: origin.Altered}); err != nil {
 		return err
 	}
 	control, err := e.home.ReadControl(e.life, adoptedData)

@@ -119,7 +119,7 @@ func (a *Adoption) record(ctx context.Context, conn *pgconn.PgConn, s *survey.Se
 	a.plan = Plan{
 		PGData: a.PGData, System: s.System, Standby: s.Standby, Bytes: s.Bytes, Standbys: max(a.plan.Standbys, s.Streaming()),
 		Slots: s.PhysicalSlots, Rules: hba.Escape(string(s.RulesText)), Settings: s.Carried, Secret: secret, HadRole: s.GuardRole && !s.Standby,
-		Meaning: s.Meaning,
+		Meaning: s.Meaning, Altered: s.Altered,
 	}
 	if a.plan.RulesInside = s.RulesInside; !s.RulesInside {
 		a.plan.RulesPath = s.RulesPath
@@ -241,11 +241,19 @@ func (a *Adoption) HandOver(ctx context.Context, request Request) error {
 	}
 	// A standby with a time zone of its own, or the like, would change what the data means at the first failover.
 	lacked := a.plan.Meaning.Lacks(request.Meaning)
+	// What the primary has from ALTER SYSTEM is taken in the same way, so that a later reset reaches its successor.
+	altered := survey.Meaning{}
+	for _, name := range request.Altered {
+		if value, found := lacked[name]; found {
+			altered[name] = value
+			delete(lacked, name)
+		}
+	}
 	errs := []error{
 		wal.SyncPath(filepath.Dir(a.PGData)), a.home.Sync(Adopted), a.home.Give(adoptedData),
 		a.home.Put(filepath.Join(adoptedData, server.RulesFile), []byte(withoutRejection(hba.Unescape(a.plan.Rules)))),
 		a.home.Carry(adoptedData, slices.Concat(a.plan.Settings, lacked.List())),
-		a.home.DropOverrides(adoptedData, lacked),
+		a.home.DropOverrides(adoptedData, lacked), a.home.Override(adoptedData, altered.List()),
 		a.home.Put(outsideRulesFile, sealed.Encode(outsideRules{Path: a.plan.RulesPath, Text: a.plan.Rules})),
 	}
 	for _, slot := range a.plan.Slots {
@@ -256,7 +264,7 @@ func (a *Adoption) HandOver(ctx context.Context, request Request) error {
 	}
 	handed := a.plan
 	if handed.Handed = true; handed.Standby {
-		handed.Meaning = request.Meaning
+		handed.Meaning, handed.Altered = request.Meaning, request.Altered
 	}
 	if err := handed.save(a.home); err != nil {
 		return err

@@ -46,6 +46,8 @@ type Plan struct {
 	Settings []string `json:"settings"`
 	// Meaning is the server's. Once a standby's data has been handed over, it is its primary's.
 	Meaning survey.Meaning `json:"meaning,omitempty"`
+	// Altered names those of Meaning that ALTER SYSTEM had set.
+	Altered []string `json:"altered,omitempty"`
 	// RulesPath is where the server reads Rules, unless RulesInside says that this is in its data directory.
 	RulesPath   string `json:"rules_path,omitempty"`
 	RulesInside bool   `json:"rules_inside,omitempty"`
@@ -86,8 +88,9 @@ type Request struct {
 	Declined bool `json:"declined"`
 	// Settings are those, each name=value, that the replica will give the server.
 	Settings []string `json:"settings,omitempty"`
-	// Meaning is the old primary's, for a standby to take over.
+	// Meaning and Altered are the old primary's, for a standby to take over.
 	Meaning survey.Meaning `json:"meaning,omitempty"`
+	Altered []string       `json:"altered,omitempty"`
 }
 
 // Expect returns the plan of an empty replica, if it has one. It fails if nobody is

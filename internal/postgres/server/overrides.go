@@ -125,6 +125,11 @@ func (d *Dir) AddOverrides(data string, other []byte) error {
 	return d.Put(file, WithOverrides(content, other))
 }
 
+// Override durably does ALTER SYSTEM for some settings of a stopped server, each name=value.
+func (d *Dir) Override(data string, settings []string) error {
+	return d.AddOverrides(data, []byte(lines(settings)))
+}
+
 // DropOverrides durably undoes ALTER SYSTEM for some settings of a stopped server, whatever their values.
 func (d *Dir) DropOverrides(data string, settings map[string]string) error {
 	file := filepath.Join(data, OverridesFile)

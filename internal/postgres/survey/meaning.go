@@ -157,7 +157,11 @@ func (s *Server) readMeaning(ctx context.Context, conn *pgconn.PgConn) error {
 		if s.Meaning[name] = now; commanded || environment[name] != "" {
 			s.Carried = append(s.Carried, name+"="+now)
 		}
-		switch overriding, isAltered := altered[name]; {
+		overriding, isAltered := altered[name]
+		if isAltered {
+			s.Altered = append(s.Altered, name)
+		}
+		switch {
 		case isAltered && s.differs(ctx, conn, name, s.spell(ctx, conn, name, overriding)):
 			s.Unsettled = append(s.Unsettled, fmt.Sprintf("%s is %q, but ALTER SYSTEM has %q", name, now, overriding))
 		case s.differs(ctx, conn, name, atStart):

@@ -42,6 +42,8 @@ type Server struct {
 	// Meaning is what must stay as it is, and Unsettled says what of it the server's next start would change.
 	Meaning   Meaning
 	Unsettled []string
+	// Altered names those of Meaning that ALTER SYSTEM has set.
+	Altered []string
 	// defaults has the built-in value of each setting that may be in Meaning, if it has one.
 	defaults map[string]*string
 	// ConfigFile is the first that it reads.
