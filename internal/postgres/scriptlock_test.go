@@ -102,6 +102,10 @@ func TestALockTimeoutNeverChangesWhatAScriptDoes(t *testing.T) {
 	}{
 		"a handler of every error": {"select", "do $$ " + widen + " $$", widened, false, script.Done},
 		"a function's handler":     {"create function widen() returns void language plpgsql as $$ " + widen + " $$", "select Widen ()", widened, false, script.Done},
+		"a trigger's handler": {
+			"create table cause (); create function widen() returns trigger language plpgsql as $$ begin " + widen + "; return null; end $$; " +
+				"create trigger widen after insert on cause execute function widen()", "insert into cause default values", widened, false, script.Done,
+		},
 		"a concurrent detach": {
 			"drop table t; create table t (a int) partition by list (a); create table part partition of t for values in (1)",
 			"alter table t detach partition part concurrently", "select count(*) from pg_class where relname = 'part' and not relispartition", true, script.Done,

@@ -30,3 +30,9 @@ plain comments. `REINDEX CONCURRENTLY` is not repeated after a deadlock, since t
 
 Such a script can hold up the application while it waits. A handler in a trigger, or in a function that another function calls, is not seen.
 A cancel from a second session would cover those too, since `OTHERS` does not catch it.
+
+## A handler that the script does not name
+
+The first fix looked for handlers in the script and in the functions that it names, so it missed a trigger's. The tester reasoned that, and the row "a trigger's handler" of the same test then showed it.
+`exec` no longer sets `lock_timeout`. A second session watches `pg_locks` and cancels the wait, and `WHEN OTHERS` does not catch a cancel. So the search for handlers is gone, and such scripts get the limit too.
+The second session is opened only for a script that has run for half of the limit. If it can't be opened, the script waits with no limit, as it did in `8501e6a8`.

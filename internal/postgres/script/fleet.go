@@ -126,7 +126,12 @@ func (f *Fleet) runAtPrimary(ctx context.Context, run *shardRun, record *api.Rec
 			}
 		}
 	})
-	result, err := run.runOn(ctx, conn)
+	in := &session{ctx: ctx, conn: conn, locks: lockWatch{limit: run.LockTimeout}}
+	if run.limitsLockWaits() {
+		in.locks.prepare(in)
+		watching.Go(func() { in.locks.run(ctx, func() (*pgconn.PgConn, error) { return f.Connect(ctx, record) }) })
+	}
+	result, err := run.runOn(in)
 	_ = conn.Close(ctx) // its outcome is known, or is found by the next session
 	if errors.Is(err, context.Canceled) {
 		err = context.Cause(ctx)

@@ -72,12 +72,19 @@ type session struct {
 	conn *pgconn.PgConn
 	err  error
 	// left says that the script has been heard to end a transaction, or to go back to a savepoint.
-	left bool
+	left  bool
+	locks lockWatch
+}
+
+// note keeps the outcome of a statement.
+func (s *session) note(err error) {
+	s.locks.explain(err)
+	s.err = err
 }
 
 func (s *session) do(statements string) {
 	if s.err == nil {
-		s.err = s.conn.Exec(s.ctx, statements).Close()
+		s.note(s.conn.Exec(s.ctx, statements).Close())
 	}
 }
 
@@ -90,15 +97,13 @@ func (s *session) ask(statement string, parameters ...string) [][][]byte {
 		values = append(values, []byte(parameter))
 	}
 	result := s.conn.ExecParams(s.ctx, statement, values, nil, nil, nil).Read()
-	s.err = result.Err
+	s.note(result.Err)
 	return result.Rows
 }
 
 // runOn leaves any transaction that has failed to the caller, who closes the connection.
-func (r *shardRun) runOn(ctx context.Context, conn *pgconn.PgConn) (Result, error) {
-	in := &session{ctx: ctx, conn: conn}
-	r.repeatable = true
-	if r.limitLockWaits(in); r.Name != "" {
+func (r *shardRun) runOn(in *session) (Result, error) {
+	if r.repeatable = true; r.Name != "" {
 		return r.runOnce(in)
 	}
 	in.do("set default_transaction_read_only = on")
@@ -121,7 +126,7 @@ func (s *Script) execute(in *session) Result {
 		result = read(answers.ResultReader())
 		in.left = in.left || slices.Contains([]string{"COMMIT", "ROLLBACK", "PREPARE TRANSACTION"}, result.Tag)
 	}
-	in.err = answers.Close()
+	in.note(answers.Close())
 	return result
 }
 
