@@ -58,6 +58,20 @@ func (s Survey) Join(more Survey) Survey {
 	return s
 }
 
+// Outermost drops the hidden paths that another cover hides anyway. Each would cost a mount at every start, and a rebuild whenever its file is replaced.
+func (s Survey) Outermost() Survey {
+	files := maps.Clone(s.files)
+	s.Hidden = slices.DeleteFunc(slices.Clone(s.Hidden), func(path string) bool {
+		needless := s.Refuses(filepath.Dir(path))
+		if needless {
+			delete(files, path)
+		}
+		return needless
+	})
+	s.files = files
+	return s
+}
+
 // Covers reports whether a path is itself one of the hidden ones.
 func (s Survey) Covers(path string) bool { return s.files[path].hidden }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +20,8 @@ const (
 	// sharedPatience is how long a start waits for the folders of archives. No server can read one that hangs, and tendWalls covers it once it answers.
 	sharedPatience = 2 * time.Second
 	tendEvery      = time.Second
+	// resurveyEvery bounds how long a change goes unseen that touches none of the local survey's folders, such as a mount.
+	resurveyEvery = time.Minute
 )
 
 // walls are those of a replica, for all of its homes.
@@ -59,13 +62,17 @@ func (l *Launcher) ConfineLike(other *Launcher) { l.walls, l.exposed = other.wal
 func (w *walls) local() enclosure.Survey {
 	local := w.Local()
 	local.ByLandlock = w.byLandlock
-	return local.Survey()
+	return local.Survey().Outermost()
 }
 
 // survey leaves the shared folders out if they do not answer, since a replica must start without its archive. It calls first before it looks at them.
 func (w *walls) survey(first func()) (_ enclosure.Survey, whole bool) {
+	return w.withShared(w.local, first)
+}
+
+func (w *walls) withShared(local func() enclosure.Survey, first func()) (_ enclosure.Survey, whole bool) {
 	if w.silent.Load() > 0 {
-		return w.local(), false
+		return local(), false
 	}
 	answer, late := make(chan enclosure.Survey), make(chan struct{})
 	go func() {
@@ -78,11 +85,11 @@ func (w *walls) survey(first func()) (_ enclosure.Survey, whole bool) {
 	}()
 	select {
 	case shared := <-answer:
-		return w.local().Join(shared), true
+		return local().Join(shared), true
 	case <-time.After(sharedPatience):
 		w.silent.Add(1)
 		close(late)
-		return w.local(), false
+		return local(), false
 	}
 }
 
@@ -118,10 +125,31 @@ func (l *Launcher) encloseServer(p *Process, settings []string) (tend func()) {
 	return func() { l.tendWalls(p, built) }
 }
 
+// keptSurvey is taken again only if its folders have changed, since every guard of a machine looks once a second.
+type keptSurvey struct {
+	take    func() enclosure.Survey
+	last    enclosure.Survey
+	folders enclosure.Folders
+	taken   time.Time
+}
+
+func (k *keptSurvey) current() enclosure.Survey {
+	if time.Since(k.taken) > resurveyEvery || k.folders.Changed() {
+		// The folders are noted before the survey, so that a change amid it shows at the next look. So a new folder costs one more survey.
+		before := k.last.Folders()
+		k.last, k.taken = k.take(), time.Now()
+		if k.folders = k.last.Folders(); !maps.Equal(before, k.folders) {
+			k.taken = time.Time{}
+		}
+	}
+	return k.last
+}
+
 // tendWalls keeps a server's walls up to date, as other shards declare archives, and as files and mounts are replaced.
 func (l *Launcher) tendWalls(p *Process, built enclosure.Survey) {
 	tick := time.NewTicker(tendEvery)
 	defer tick.Stop()
+	local := keptSurvey{take: l.walls.local}
 	for failing := false; ; {
 		var asker chan<- enclosure.Survey
 		select {
@@ -129,9 +157,10 @@ func (l *Launcher) tendWalls(p *Process, built enclosure.Survey) {
 			return
 		case <-tick.C:
 		case asker = <-p.wallsWanted:
+			local.taken = time.Time{}
 		}
 		var err error
-		next, whole := l.walls.survey(func() {})
+		next, whole := l.walls.withShared(local.current, func() {})
 		switch changed := built.Changed(next); {
 		case !whole: // another group's mount may hang, which must not stop this shard's archive
 		case len(changed) == 0 || isCommand(p.PID()): // it has ended, or has yet to finish its first walls
