@@ -106,6 +106,44 @@ func TestAnyCommandWhoseClientHasLeftIsEnded(t *testing.T) {
 	p.expectAlike()
 }
 
+func TestACommandThatIsNotSafeToKillRunsToItsEnd(t *testing.T) {
+	p := newPair(t)
+	const bump = "update t set v = v + 1; "
+	must(t, p.primary.send("create user old, gone", "create role r", "grant r to old",
+		"create procedure enrol() begin if true then create user called; end if; end",
+		"create procedure retire() begin if true then rename user gone to went; end if; end"))
+	holder, end := p.primary.session()
+	defer end()
+	_, err := holder.ExecContext(t.Context(), "begin; update d.t set v = 0")
+	must(t, err)
+	commands := []string{
+		"create user new", "grant select on d.* to old", "set default role r to old", "call enrol()", "call retire()",
+		"prepare s from 'create user prepared'; execute s", "set @v = (select 'create user computed' from t); prepare s from @v; execute s",
+		"create procedure made() do 1",
+	}
+	// The last one is killed, which shows that the port has had the time to kill the others.
+	var leavers []*leaver
+	for _, command := range append(commands, "do 1") {
+		l := p.primary.newLeaver()
+		l.send("updating", bump+command)
+		l.leave(false)
+		leavers = append(leavers, l)
+	}
+	await(t, "the plain command has ended", func() bool { return leavers[len(commands)].state() == "" })
+	for i, command := range commands {
+		if state := leavers[i].state(); !strings.Contains(state, "updating") {
+			t.Errorf("%s is in the state %q", command, state)
+		}
+	}
+	_, err = holder.ExecContext(t.Context(), "commit")
+	must(t, err)
+	for i, command := range commands {
+		await(t, command+" has ended", func() bool { return leavers[i].state() == "" })
+	}
+	p.primary.expect("select v, (select count(*) from mysql.user where user in ('new', 'called', 'went', 'prepared', 'computed')) from d.t", fmt.Sprint(len(commands), " 5"))
+	p.expectAlike()
+}
+
 func TestACommitWhoseClientHasLeftKeepsItsPlaceAndWaitsForItsQuorum(t *testing.T) {
 	p := newPair(t)
 	must(t, p.primary.send("create procedure put() insert into t values (4, 4)"))

@@ -6,7 +6,7 @@ The first fix kept the place until the server had ended the session, and interru
 `WITH`, a long comment, `CALL`, `EXECUTE`, `DO`, `SET`, and the later statements of one command. So did any command whose driver said farewell before it hung up,
 since the port stopped reading a client whose next command had to wait.
 
-The port now reads no text for this. If the server owes an answer when the session ends, it gets `KILL CONNECTION`. `KILL QUERY` would be forgotten between two statements.
+If the server owes an answer when the session ends, it now gets `KILL CONNECTION`, unless [that is unsafe](mysql-killed-account-statement.md). `KILL QUERY` would be forgotten between two statements.
 The port also reads up to 64 KiB ahead of a command that waits, and so sees the client leave. The screen remembers the session until the server has ended it.
 
 A commit that has begun is not undone. It goes on waiting for its write quorum, unseen, and keeps its place meanwhile.

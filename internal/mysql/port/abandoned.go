@@ -9,7 +9,7 @@ import (
 )
 
 // endAbandoned kills the server's session if that still works for a client who has gone, and returns once it has ended.
-// Until then it takes a client's place. The pump must have finished.
+// A command that is not safe to kill runs to its end. Until then it takes a client's place. The pump must have finished.
 //
 // The server would not notice by itself. Retries would use up its connections, and each would take effect long after its client
 // gave up. To end only the present statement would not do: the server forgets that order between two statements, and a
@@ -21,12 +21,12 @@ func (s *session) endAbandoned(ctx context.Context) {
 	const longestRest = 250 * time.Millisecond
 	// A Service that has ended still kills once, since its server may go on in another role.
 	service := s.service
-	killed := service.kill(ctx, s.id)
+	settled := !s.screen.MayBeKilled() || service.kill(ctx, s.id)
 	for since, rest := time.Now(), time.Millisecond; sched.Rest(ctx, rest) && service.ctx.Err() == nil; rest = min(2*rest, longestRest) {
 		if !service.mayHave(ctx, s.id, since) {
 			return
 		}
-		since, killed = time.Now(), killed || service.kill(ctx, s.id)
+		since, settled = time.Now(), settled || service.kill(ctx, s.id)
 	}
 }
 

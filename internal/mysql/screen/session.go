@@ -29,6 +29,8 @@ type Session struct {
 	prepared  map[string]Prepared
 	// branches are what its present command may prepare.
 	branches []binlog.XID
+	// fragile says that its present command must not be killed.
+	fragile bool
 }
 
 // NewSession returns one for a client that has just logged in.
@@ -74,6 +76,7 @@ func (s *Session) Begin(text string, mayBeInTransaction bool) bool {
 	}
 	reach := s.screen.atlas.reachFor(text)
 	s.wrote, s.writes = mayBeInTransaction && (s.wrote || s.writes), mayWrite(text, reach)
+	s.fragile = !allPlain(text)
 	if reach == nil || mustBeWalked(text) || mentionsSetting(text) || mentionsSkipping(text) {
 		return true
 	}
@@ -103,7 +106,7 @@ func mustBeWalked(text string) bool {
 		switch first := verb == (syntax.Token{}); {
 		case token.Is(";"):
 			verb = syntax.Token{}
-		case token.Kind == syntax.Unclosed, verb.Is("set") && token.IsName() && (settingNamed(token.Lower()) != 0 || token.Is("password")):
+		case token.Kind == syntax.Unclosed, verb.Is("set") && token.IsName() && (settingNamed(token.Lower()) != 0 || token.Is("password", "role")):
 			return true
 		case !first:
 		case token.Is("alter", "create", "drop", "truncate", "optimize", "repair", "prepare", "execute", "call", "xa", "analyze", Unknown),

@@ -64,6 +64,7 @@ func (w *walk) command(command Prepared) error {
 		return err
 	}
 	text := command.Text
+	w.fragile = false
 	var in scope
 	if w.asked != nil {
 		in.dialect = dialectOf(*w.asked)
@@ -143,6 +144,7 @@ func (w *walk) statement(statement syntax.Phrase, in *scope) error {
 			return err
 		}
 	}
+	w.fragile = w.fragile || !isAtomic(statement, *in)
 	w.redefines = w.redefines || verb.Is("create", "alter", "drop") && !rest.At(0).Is("temporary") && in.callers == nil
 	// What a procedure sets is counted with its CALL.
 	if !definesProgram(statement) && (in.callers == nil || !verb.Is("set")) {
