@@ -3,6 +3,7 @@ package mysql
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cellmend/api"
@@ -18,6 +19,8 @@ const (
 	censusBefore, censusWithin = 10 * time.Second, 50 * time.Millisecond
 	// handingPatience is how long clients are held for the counters, beyond the time that the census took. The move is then given up.
 	handingPatience = 5 * time.Second
+	// censusLasts is how long after a request the next may go on with its census.
+	censusLasts = 3 * time.Second
 	// raisers is how many counters a new primary raises at once, so that they share its disk's syncs.
 	raisers = 8
 )
@@ -25,10 +28,13 @@ const (
 // handing keeps the next primary from giving out numbers that clients have heard from this one. There is one for each planned move.
 type handing struct {
 	service *port.Service
-	term    uint64
-	census  *server.Census
-	// held is called once clients are.
+	// term and asked are of the latest request. The engine's mu guards them.
+	term   uint64
+	asked  time.Time
+	census *server.Census
+	// held is called once clients are, and hold is when that hold began. The counters that are logged are right only while it lasts.
 	held func()
+	hold atomic.Pointer[time.Time]
 	end  context.CancelFunc
 	// prepared is closed once they may be, and logged once err is set.
 	prepared, logged chan struct{}
@@ -63,16 +69,18 @@ func (e *Engine) Quiesce(request *api.QuiesceRequest) (open *api.Transactions, e
 	return open, err
 }
 
-// handingFor begins the work of a move, unless that or a later one is under way. The caller holds mu, and the run has a service.
+// handingFor begins the work of a move, unless one is under way. A later term takes that over, as it does the port's hold, so
+// requests that keep outbidding each other still get to an end. The caller holds mu, and the run has a service.
 func (r *run) handingFor(term uint64) *handing {
-	if h := r.handing; h != nil && h.service == r.service && h.term >= term {
+	if h := r.handing; h != nil && h.service == r.service && (h.term > term || h.current()) {
+		h.term, h.asked = max(h.term, term), time.Now()
 		return h
 	} else if h != nil {
 		h.end()
 	}
 	ctx, end := context.WithCancel(r.ctx)
 	held := make(chan struct{})
-	h := &handing{service: r.service, term: term, census: r.writer.NewCensus(), end: end, held: sync.OnceFunc(func() { close(held) })}
+	h := &handing{service: r.service, term: term, asked: time.Now(), census: r.writer.NewCensus(), end: end, held: sync.OnceFunc(func() { close(held) })}
 	h.prepared, h.logged, r.handing = make(chan struct{}), make(chan struct{}), h
 	r.helpers.Go(func() {
 		defer close(h.logged)
@@ -93,6 +101,14 @@ func (r *run) handingFor(term uint64) *handing {
 	return h
 }
 
+// current reports whether its work still holds good. The caller holds mu.
+func (h *handing) current() bool {
+	if hold := h.hold.Load(); hold != nil {
+		return hold == h.service.Moves.HeldSince()
+	}
+	return time.Since(h.asked) < censusLasts
+}
+
 // quiesce answers within about the time that the request allows. The agent asks again until all is quiet.
 func (h *handing) quiesce(request *api.QuiesceRequest) (*api.Transactions, error) {
 	closed := func(done <-chan struct{}) bool {
@@ -110,11 +126,15 @@ func (h *handing) quiesce(request *api.QuiesceRequest) (*api.Transactions, error
 	if !open.GetQuiet() {
 		return open, err
 	}
+	hold := h.service.Moves.HeldSince()
+	if h.hold.CompareAndSwap(nil, hold); hold == nil || h.hold.Load() != hold {
+		return new(api.Transactions), nil // clients have written since, so the next request begins again
+	}
 	h.held()
 	if open.Quiet = closed(h.logged); !open.GetQuiet() || h.err == nil {
 		return open, nil
 	}
-	_, _ = h.service.Moves.Quiesce(&api.QuiesceRequest{Term: h.term, Release: true}) // The hold also lapses by itself.
+	_, _ = h.service.Moves.Quiesce(&api.QuiesceRequest{Term: request.GetTerm(), Release: true}) // The hold also lapses by itself.
 	return nil, api.Refuse(api.Code_CODE_BUSY, "its AUTO_INCREMENT counters could not be handed on: %v", h.err)
 }
 

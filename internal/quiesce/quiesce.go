@@ -96,6 +96,9 @@ func (q *Quiescer) Quiesce(request *api.QuiesceRequest) (*api.Transactions, erro
 	}
 }
 
+// HeldSince is when the present hold began, or nil if there is none. Each hold has its own pointer.
+func (q *Quiescer) HeldSince() *time.Time { return q.heldSince.Load() }
+
 // HeldUp says why the primary takes no new client, once a move has held them for longer than a brief pause. It does not wait.
 func (q *Quiescer) HeldUp() string {
 	if since := q.heldSince.Load(); since == nil || time.Since(*since) < reportAfter {
