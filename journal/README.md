@@ -148,6 +148,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Where a failover's time went](failover-time.md)
 - [What the fixes of 0.3 cost in the drills](cost-of-fixes.md)
 - [What the fixes since 92c9a090 cost](cost-of-fixes-0.4.md)
+- [The release against the lean path](release-against-lean-path.md)
 - [Does a long run stay flat?](footprint.md)
 - [The baseline controller](baseline.md)
 - [A thousand small machines](many-machines.md)
