@@ -53,6 +53,11 @@ type timed struct {
 
 type interval struct{ from, until int64 }
 
+// overlap is how much of a Usage event's time lies in the interval.
+func (i interval) overlap(e history.Event) time.Duration {
+	return time.Duration(max(min(e.At, i.until)-max(e.Usage.From, i.from), 0))
+}
+
 // timetable gathers what the phases are made from. No verdict rests on it.
 type timetable struct {
 	clock
@@ -146,13 +151,17 @@ func (t *timetable) divide(p *Phase, span interval) map[int]history.Processors {
 	byMachine := map[int]history.Processors{}
 	for machine, samples := range t.usage {
 		var cores history.Processors
+		// A busy machine's first sample comes late, so its samples may not cover the whole span.
+		var covered time.Duration
+		for _, e := range samples {
+			covered += span.overlap(e)
+		}
 		for _, e := range samples {
 			u := e.Usage
-			overlap := min(e.At, span.until) - max(u.From, span.from)
-			if overlap <= 0 {
+			if span.overlap(e) == 0 {
 				continue
 			}
-			weight := float64(overlap) / float64(e.At-u.From) / (p.Until - p.From)
+			weight := span.overlap(e).Seconds() / time.Duration(e.At-u.From).Seconds() / covered.Seconds()
 			cores.Add(u.Processors, weight)
 			p.Counts.Add(u.Counts, weight)
 			for kind, threads := range u.Kinds {

@@ -16,10 +16,11 @@ func TestATimetableNamesTheLastMachinesAndDividesTheirTime(t *testing.T) {
 		s.begin.Machine, s.begin.Machines, s.begin.Timetable = n, 10, true
 		stolen := float64(n)
 		s.add(10_000, history.Event{Usage: &history.Usage{From: ms(0), Processors: history.Processors{Idle: 20}}})
-		s.add(30_000, history.Event{Usage: &history.Usage{
-			From: ms(10_000), Processors: history.Processors{Computing: 40 - stolen, Stolen: stolen}, Kinds: map[string]history.Threads{"simdb": {Running: 10, Wakes: 2000}},
+		// The first five seconds of the phase have no sample.
+		s.add(45_000, history.Event{Usage: &history.Usage{
+			From: ms(25_000), Processors: history.Processors{Computing: 40 - stolen, Stolen: stolen}, Kinds: map[string]history.Threads{"simdb": {Running: 10, Wakes: 2000}},
 		}})
-		s.add(40_000, history.Event{Repair: &history.Repair{
+		s.add(50_000, history.Event{Repair: &history.Repair{
 			Label: "set", Began: ms(15_000), Ended: ms(21_000 + 1000*n), Healthy: n < 9, Stops: []history.Stop{{Reason: history.StillFaulty, From: ms(15_000), To: ms(20_000)}},
 		}})
 		dirs = append(dirs, s.write(t))
