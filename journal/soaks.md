@@ -1,3 +1,21 @@
 # Soaks
 
 Each run of `.ci/soak` has its result here, the latest first.
+
+## 10 January 2027
+
+The cases ran at `f3cce429`, and the other parts at `5ad5c105`. The two ran side by side on one machine of 32 cores, at first beside other checks too, so it was not quiet. The steal was under 3% for every failure.
+The cases took 14 minutes, and the rest 31. Of 1,770 jobs, six failed:
+
+| Job | What became of it |
+| --- | --- |
+| `TestAPlannedMoveLeavesNoCommitInDoubt` and `TestAPlannedMoveLetsTransactionsEndAndHoldsNewOnes`, on MySQL 9 | [A bug](bugs/mysql-move-begins-its-census-again.md), which is fixed. That fix has not been soaked. |
+| `bulk-load-keeps-far-primary` | The case says that it needs processors to spare, and the soak gave it two. It now gets eight, on which it passed. |
+| `interrupted-join-blocks-member-for-good` | Its set-up lost a race, so it tried nothing. The same case had passed 20 minutes earlier. |
+| `global-store-with-slow-syncs`: a failover took 19 s, against a limit of 15 | Not traced, and listed. With ten copies beside the soak, it failed 5 of 5 times, and 4 of 5 on `bb8e8957`. It passed on two quiet cores. |
+| `rewinding-port-hangs-up`: one login was ended with no error | Not traced, and listed. It then passed three times, and twice on `8501e6a8`. |
+
+The fixes of [the walls' survey](bugs/walls-are-surveyed-every-second.md) and of [killed account statements](bugs/mysql-killed-account-statement.md) were in the cases' run only.
+
+Earlier that day the part `labs` passed, and the part `postgres` failed in one job. `TestStandbyThatIsChosenAsItsServerStartsIsPromoted` gave up with "nothing moved for 10s" while its files were being checked.
+A lab of 1,500 replicas was starting on the same machine, and the server's own steps took seconds. It is not traced, and is listed.

@@ -94,3 +94,29 @@ The hottest shard is offered 4% of the load, which 16 connections can't carry at
 | simdb's `headline`: p99 | 261; 14; 9 | 13; 9; 11 |
 
 The replicas' cost rose by 70% between them. The cause was not traced. The checks of files after a start are a likely one.
+
+## One machine, with the first steps of the lean path
+
+These are single runs of `cellmend drill FILE --size one-machine --timetable`, with the product of `6335c77f`, on an idle machine of 32 cores and a tmpfs. Every promise held, and no failover was needless.
+With one machine, half, 90% and the last of the machines finish together, at the slowest repair. The limits are the estimates above, less the round trips, which here take 0.2 ms. A sync takes 0.1 ms.
+Cores are counted until 90% of a phase had ended, and nothing waited for a disk.
+
+| Phase | Limit, ms | Typical | Slowest 1% | The last | Computing | Interrupts | Idle | Stolen | Replicas' guards: cores; threads queued |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **`postgres-fleet`: 200 shards, 4,000 writes a second** | | | | | | | | | |
+| wrong setting, global store dead (1,050) | 13 | 95 | 586 | 1,986 | 25.7 | 0.7 | 4.7 | 0.9 | 12.7; 63 |
+| standby killed (35) | 71 | 412 | 598 | 598 | 20.6 | 0.7 | 10.5 | 0.2 | 11.7; 28 |
+| primary killed: outage (40) | 55 | 374 | 594 | 594 | 21.2 | 0.7 | 10.0 | 0.2 | 11.7; 24 |
+| a cell cut off: outage (42) | 1,150 | 3,803 | 5,429 | 5,429 | 26.1 | 1.0 | 4.8 | 0.1 | 11.7; 62 |
+| a cell loses power: outage (67) | 1,150 | 5,823 | 7,297 | 7,297 | 25.9 | 1.0 | 4.5 | 0.6 | 10.7; 93 |
+| its replicas return (150) | 400 | 6,618 | 9,159 | 9,159 | 30.6 | 0.6 | 0.6 | 0.2 | 13.3; 237 |
+| **`headline`: 450 simdb shards, 5,500 writes a second** | | | | | | | | | |
+| wrong setting, global store down (1,041) | about 1 | 2.9 | 12.9 | 30 | 9.9 | 1.5 | 17.4 | 3.2 | 7.5; 2.5 |
+| primary killed: outage (521) | about 8 | 36 | 94 | 94 | 15.0 | 1.2 | 14.6 | 1.2 | 7.9; 10 |
+
+**The machine is busy, and the guards are still half of it.** Backends take 2 to 4 cores, and the gateways about one, with up to 52 threads queued.
+The last repairs were last because they waited for a processor. Deciding is quick: a killed primary's successor had its term after 65 ms, and took its first write at 374.
+When a cell was cut off, the terms had changed after 1.2 s, and the typical first write came 2.6 s later. So what stands in the way is the promotion, the clients' logins and the guards' cost, in that order of time.
+
+**The timetable itself costs time at this size.** It reads several thousand threads' counts every 2 s. Its cost was not measured by itself, but these repairs were slower than [those of runs without it](release-against-lean-path.md),
+so take speeds from those. Its first sample came seconds late, which made the cores of the span `loaded` too low. Shares now go by the time that the samples cover.
