@@ -60,6 +60,20 @@ One suspect for the slower fleet is the survey that [confining a server](confine
 
 [Earlier figures](cost-of-fixes-0.4.md) for `headline` had simdb's data on a disk, so these lower ones show no gain.
 
+## A second try at the fleet gave no figures
+
+`6335c77f`, which surveys less often, took turns with the release on `postgres-fleet` alone, on another such machine. Each run was allowed 210 s, and **none of the six reached a verdict**.
+
+| Run | `8501e6a8` | `6335c77f` |
+| --- | --- | --- |
+| first | ended at the limit | failed after 181 s with `context deadline exceeded`, while connecting the clients; 39% steal |
+| second | ended at the limit | ended at the limit |
+| third | failed after 184 s, with an error that showed a replica still starting; 14% steal | ended at the limit |
+| seconds that the processors waited for the hypervisor, in all | 1,779; 291; 746 | 1,953; 747; 98 |
+
+The machine was short of processors, and the limit may be too short even for a quiet one. The first run's directory could not be wholly removed, so runs that were ended may also have burdened later ones.
+These runs don't show whether the fix helped.
+
 ## The cost of a write
 
 ```sh
