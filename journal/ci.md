@@ -49,7 +49,7 @@ Each was in a fresh clone, with a cold build of the project, on eight cores that
 | `ea68116a` | It was ended, after its race step had failed to link because files were deleted from Go's cache under it. |
 | `c98549d3` | It passed, in 26 minutes. |
 
-`make test` took 266 to 274 s on six shared cores. The simulation is 245 s of that, and the other packages run beside it.
+`make test` took 266 to 285 s on six cores, shared or not. The simulation is 245 s of that, and the other packages run beside it.
 
 Three fixes were then taken out together, one for each engine:
 
