@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/rpc"
 	"os"
@@ -18,6 +17,7 @@ import (
 
 	"cellmend/internal/config"
 	"cellmend/internal/lab/inject"
+	"cellmend/internal/loopback"
 )
 
 // tmpfs outlives a process but not the machine, as a witness must.
@@ -127,24 +127,20 @@ func (s *supervisor) serve(end, ready func()) (err error) {
 	return nil
 }
 
-// prepare lays the lab out in a /16 of loopback that is its own for as long as
-// the returned listener is open.
-func (s *supervisor) prepare() (claim net.Listener, err error) {
-	const first, count = 10, 240
-	for _, n := range rand.Perm(count) {
-		if claim, err = net.Listen("tcp4", fmt.Sprintf("127.%d.0.1:%d", first+n, firstPort)); err != nil {
-			continue
-		}
-		l, err := newLayout(s.Topology, nil, first+n)
-		if err == nil {
-			err = l.save(s.Dir)
-		}
-		if err != nil {
-			return nil, errors.Join(err, claim.Close())
-		}
-		return claim, nil
+// prepare lays the lab out in a range of loopback addresses, which the caller closes.
+func (s *supervisor) prepare() (*loopback.Range, error) {
+	claim, err := loopback.Claim()
+	if err != nil {
+		return nil, err
 	}
-	return nil, fmt.Errorf("no range of loopback addresses is free for a lab: %w", err)
+	l, err := newLayout(s.Topology, nil, claim.N)
+	if err == nil {
+		err = l.save(s.Dir)
+	}
+	if err != nil {
+		return nil, errors.Join(err, claim.Close())
+	}
+	return claim, nil
 }
 
 func (s *supervisor) open() (err error) {

@@ -24,6 +24,7 @@ func dialAgent[R any, Request interface {
 }, Answer transport.Message](t *testing.T, serve func(transport.Peer, Request) (Answer, error)) *operator.Client {
 	fleet, err := storetest.New(t.TempDir(), 1, "a")
 	must(t, err)
+	t.Cleanup(func() { _ = fleet.Close() })
 	turns, mux := sched.NewReal(), new(transport.Mux)
 	transport.Handle(mux, func(transport.Peer, *api.HelloRequest) (*api.Hello, error) {
 		return &api.Hello{Ready: true, GlobalStoreUp: true, CellStoreUp: true, Build: version.Release, Level: version.Level}, nil

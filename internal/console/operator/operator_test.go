@@ -38,6 +38,7 @@ func answered(call func() error) error {
 func TestAnAgentThatIsTooOldGivesReportsButIsSentNoChange(t *testing.T) {
 	fleet, err := storetest.New(t.TempDir(), 1, "old")
 	must(t, err)
+	t.Cleanup(func() { _ = fleet.Close() })
 	turns, mux := sched.NewReal(), new(transport.Mux)
 	defer turns.Stop()
 	var moved atomic.Bool
@@ -91,6 +92,7 @@ func TestAFleetIsTooOldIfAnyPartThatAnswersIs(t *testing.T) {
 func TestACommandForACellThatIsNoLongerListedSaysSo(t *testing.T) {
 	fleet, err := storetest.New(t.TempDir(), 1, "old")
 	must(t, err)
+	t.Cleanup(func() { _ = fleet.Close() })
 	client, err := operator.Dial(fleet.Config)
 	must(t, err)
 	defer client.Close()

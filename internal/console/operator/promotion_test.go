@@ -31,6 +31,7 @@ type site struct {
 func (s site) begin(t *testing.T, patience time.Duration) (*operator.Promotion, *api.SiteSurvey) {
 	fleet, err := storetest.New(t.TempDir(), 1, "west")
 	must(t, err)
+	t.Cleanup(func() { _ = fleet.Close() })
 	turns, mux := sched.NewReal(), new(transport.Mux)
 	t.Cleanup(turns.Stop)
 	var surveys, eras uint64

@@ -76,6 +76,7 @@ func (a *restoringAgent) run(t *testing.T, point *api.RestorePoint) error {
 	}
 	fleet, err := storetest.New(t.TempDir(), 1, "a")
 	must(err)
+	t.Cleanup(func() { _ = fleet.Close() })
 	turns, mux, self := sched.NewReal(), new(transport.Mux), fleet.Config.Agents()[0]
 	defer turns.Stop()
 	transport.Handle(mux, func(transport.Peer, *api.HelloRequest) (*api.Hello, error) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,6 +18,7 @@ import (
 	"cellmend/internal/guard/promise"
 	"cellmend/internal/host"
 	"cellmend/internal/host/daemon"
+	"cellmend/internal/loopback"
 	"cellmend/internal/pki"
 	"cellmend/internal/plan"
 	"cellmend/internal/replica"
@@ -74,7 +74,9 @@ type machine struct {
 
 func newMachine(t *testing.T, packed bool) *machine {
 	dir := t.TempDir()
-	addr := fmt.Sprintf("127.%d.%d.1", 128+rand.N(100), rand.N(256))
+	network := must(loopback.Claim())
+	t.Cleanup(func() { _ = network.Close() })
+	addr := network.Machine(1)
 	cfg := plan.Arrange("f", []plan.CellMachines{{Name: "a", Machines: []string{addr}}})
 	cfg.Engines = map[string]config.Engine{"simdb": {Command: []string{must(os.Executable())}}, "broken": {Command: []string{"false"}}}
 	cfg.Engines["lister"] = config.Engine{Command: []string{"sh", "-c", `test -e "$(dirname "$1")/lock" && echo it has a lock file`}}

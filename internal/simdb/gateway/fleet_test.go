@@ -16,6 +16,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/client"
+	"cellmend/internal/loopback"
 	checker "cellmend/internal/password"
 	"cellmend/internal/pki"
 	"cellmend/internal/replica"
@@ -66,7 +67,9 @@ func must[T any](value T, err error) T {
 
 func newFleet(t testing.TB, shards int, sizes simdb.Options) *fleet {
 	// An address of its own keeps a stopped replica's ports from other programs.
-	f := &fleet{t: t, dir: t.TempDir(), ip: fmt.Sprintf("127.250.%d.%d", rand.N(256), 1+rand.N(254)), sizes: sizes}
+	network := must(loopback.Claim())
+	t.Cleanup(func() { _ = network.Close() })
+	f := &fleet{t: t, dir: t.TempDir(), ip: network.Machine(1), sizes: sizes}
 	authority := must(pki.OpenAuthority(f.dir, fleetName))
 	for name, role := range map[string]transport.Role{"host": transport.RoleHost, "agent": transport.RoleAgent, pki.Client: transport.RoleClient} {
 		if err := authority.Issue(pki.Subject{Peer: transport.Peer{Name: name, Role: role}}); err != nil {

@@ -22,6 +22,7 @@ func TestRestoreRefusesTheBackupOfAnotherFleetOfTheSameName(t *testing.T) {
 
 	other, err := storetest.New(t.TempDir(), 1, "a")
 	must(t, err)
+	defer other.Close()
 	options := other.Member("global-1")
 	if err := member.Restore(t.Context(), options, backup); !errors.Is(err, store.ErrForeign) {
 		t.Fatalf("got %v", err)

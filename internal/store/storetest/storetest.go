@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
 
 	"cellmend/internal/config"
+	"cellmend/internal/loopback"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
 	"cellmend/internal/store/etcd"
@@ -25,23 +25,28 @@ const patience = time.Minute
 type Fleet struct {
 	Config  *config.Config
 	dir     string
+	network *loopback.Range
 	running map[string]func() error
 	closers []func()
 }
 
 // New lays out a fleet in a directory: a global store with members global-1 and
 // up, and for each cell a store of one member, an agent and a host. Its
-// addresses are in a range of 127.x that is drawn at random. Nothing runs yet.
+// addresses are in a range of 127.x that is its own until Close. Nothing runs yet.
 func New(dir string, globalMembers int, cells ...string) (*Fleet, error) {
 	return Named("test", dir, globalMembers, cells...)
 }
 
 // Named is New, for a fleet of a given name.
 func Named(fleet, dir string, globalMembers int, cells ...string) (*Fleet, error) {
-	network, machine := fmt.Sprintf("127.%d.%d.", 200+rand.IntN(50), rand.IntN(256)), 0
+	network, err := loopback.Claim()
+	if err != nil {
+		return nil, err
+	}
+	machine := 0
 	next := func() string {
 		machine++
-		return network + fmt.Sprint(machine)
+		return network.Machine(machine)
 	}
 	storeMember := func(name string) config.StoreMember {
 		ip := next()
@@ -60,8 +65,8 @@ func Named(fleet, dir string, globalMembers int, cells ...string) (*Fleet, error
 			Hosts:  []config.Host{{Name: name + "-host1", Addr: next() + ":17100", Ports: config.PortRange{First: 18000, Last: 18099}}},
 		})
 	}
-	_, err := pki.Provision(cfg, false)
-	return &Fleet{Config: cfg, dir: dir, running: map[string]func() error{}}, err
+	_, err = pki.Provision(cfg, false)
+	return &Fleet{Config: cfg, dir: dir, network: network, running: map[string]func() error{}}, err
 }
 
 // Member returns a member's options.
@@ -137,5 +142,6 @@ func (f *Fleet) Close() (err error) {
 	for name := range f.running {
 		err = errors.Join(err, f.Stop(name))
 	}
+	_ = f.network.Close() // a fleet may be closed twice
 	return err
 }
