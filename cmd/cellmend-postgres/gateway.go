@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"cellmend/client"
 	"cellmend/internal/config"
@@ -20,11 +19,9 @@ import (
 	"cellmend/internal/pki"
 	"cellmend/internal/postgres/gateway"
 	"cellmend/internal/postgres/pgwire"
+	"cellmend/internal/transport/lobby"
 	"cellmend/internal/transport/mtls"
 )
-
-// filesPerSession allows for its two sockets, a second standby that it tries, and the connections that are no sessions yet.
-const filesPerSession = 4
 
 // An idle standby hears from its primary too seldom to meet a bound below leastStaleness.
 const leastStaleness, mostStaleness = 2 * time.Second, 720 * time.Hour
@@ -116,9 +113,8 @@ func (f *gatewayFlags) load() (routing client.Options, err error) {
 	if f.MaxStaleness < leastStaleness || f.MaxStaleness > mostStaleness {
 		return routing, fmt.Errorf("--max-staleness must be from %v to %v", leastStaleness, mostStaleness)
 	}
-	if files := new(unix.Rlimit); unix.Getrlimit(unix.RLIMIT_NOFILE, files) == nil && files.Cur/filesPerSession < uint64(f.Sessions) {
-		f.Sessions = int(files.Cur / filesPerSession)
-		f.Log.Warn("the limit on open files allows fewer sessions than --max-connections: raise it with ulimit -n", "files", files.Cur)
+	if files := lobby.GatewayFiles(); files/2 < f.Sessions {
+		f.Log.Warn("the limit on open files allows fewer sessions than --max-connections: raise it with ulimit -n", "pooled", min(files, f.Sessions), "others", files/2)
 	}
 	cfg, err := config.Load(f.config)
 	if err != nil {

@@ -196,6 +196,7 @@ func Open(opts Options, gate engine.Gate) (*Engine, error) {
 	e.front = port.New(timedPort{portReplica{e: e}}, portTLS(opts.Creds, func() bool { return e.home.AsksForCertificates() }))
 	e.front.MayAskNoPassword = func() bool { return e.home.MayAskNoPassword() }
 	e.front.WatchLogins = e.logins.counting(newsroom{e}.watchLogin)
+	e.front.OnRevoked = opts.Creds.OnRevoked
 	e.front.Door = portReplica{e: e}.newDoor()
 	e.front.Usher, e.front.Moves.Log = moves{e}, opts.Log
 	e.life, e.close = context.WithCancel(context.Background())

@@ -28,6 +28,10 @@ import (
 const (
 	// admitPatience holds a client of a primary that is about to serve.
 	admitPatience = time.Second
+	// A gateway's client would only come back, after another handshake, so it is held for most of the gateway's own time for an attempt.
+	relayedPatience = 4 * time.Second
+	// A gateway may hear of a new primary before that does. It searches for another once a primary has left it waiting for longer than this.
+	leadPatience = 200 * time.Millisecond
 )
 
 // portReplica is the engine as a port.Replica.
@@ -78,7 +82,12 @@ func (p portReplica) Admit(ctx context.Context, client port.Client) (port.Gate, 
 	if physical && (application != "pg_basebackup" || replication != "true") {
 		return nil, errors.New("physical replication goes through cellmend: this port allows only pg_basebackup")
 	}
-	if err := p.awaitOpen(ctx); err != nil {
+	patience := admitPatience
+	if client.Gateway != nil && !client.Gateway.Standby {
+		patience = relayedPatience
+		p.awaitLead(ctx)
+	}
+	if err := p.awaitOpen(ctx, patience); err != nil {
 		return nil, err
 	}
 	if err := p.awaitDeclaredPassword(ctx, client); err != nil {
@@ -169,14 +178,21 @@ func (p portReplica) admitRebuilder(ctx context.Context, application string, who
 	}), nil
 }
 
+// awaitLead gives a replica that a gateway takes for the primary a moment to become that.
+func (p portReplica) awaitLead(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, leadPatience)
+	defer cancel()
+	_ = p.e.await(ctx, func() bool { return p.e.leading }) // admitRelayed refuses the client if it has not
+}
+
 // awaitOpen says why the replica takes no clients.
-func (p portReplica) awaitOpen(ctx context.Context) error {
+func (p portReplica) awaitOpen(ctx context.Context, patience time.Duration) error {
 	e := p.e
 	var proven bool
 	if err := e.opts.Sched.Enter(func() { proven = e.gate.Status().GetProven() }); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, admitPatience)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var refusal error
 	_ = e.await(ctx, func() bool { // refusal says why it timed out

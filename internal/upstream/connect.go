@@ -28,7 +28,7 @@ type Request[L any] struct {
 	Affinity string
 	// Login says who asks, as far as the gateway knows. Each has its own queue, so that one whose logins are slow or refused holds up no other.
 	Login string
-	// Open begins the session on a new connection, which is closed if that fails or takes too long. After a failure it is called
+	// Open begins the session on a new connection that has had any handshake, and is closed if that fails or takes too long. After a failure it is called
 	// again. It may run for several members at once.
 	Open func(member *api.Member, conn net.Conn) (L, error)
 }
@@ -180,21 +180,40 @@ func (t *trial[L]) report(ctx context.Context, result outcome[L]) (heard bool) {
 func (t *trial[L]) attempt(ctx context.Context, member *api.Member, q *queue) (result outcome[L]) {
 	ctx, cancel := context.WithTimeout(ctx, AttemptTimeout)
 	defer cancel()
-	conn, err := t.finder.options.Dialer.DialContext(ctx, "tcp", member.GetDbAddr())
+	kept, isKept := t.finder.takeSpare(member)
+	conn, err := kept.raw, error(nil)
+	if !isKept {
+		conn, err = t.finder.options.Dialer.DialContext(ctx, "tcp", member.GetDbAddr())
+	}
 	if err == nil {
 		q.widenFor(conn)
 		keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
-		if result.link, err = t.Open(member, conn); err != nil {
+		if result.link, err = t.open(member, conn, kept.secured); err != nil {
 			_ = conn.Close() // the failure is what counts
 		} else if !keep() {
 			err = errNoAnswer
 		}
 	}
 	if err != nil && ctx.Err() != nil {
-		err = errNoAnswer
+		if err = errNoAnswer; isKept && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			t.finder.dropSpares(member)
+		}
 	} else {
 		q.noteAnswer(err == nil)
 	}
 	result.place, result.err = Place{Member: member, Conn: conn, route: t.Route, at: t.at}, err
 	return result
+}
+
+// open makes the handshake, unless the connection is a spare or needs none, and then begins the session.
+func (t *trial[L]) open(member *api.Member, conn, secured net.Conn) (link L, err error) {
+	switch handshaker := t.finder.options.Handshaker; {
+	case handshaker == nil:
+		secured = conn
+	case secured == nil:
+		if secured, err = handshaker.Secure(member, conn); err != nil {
+			return link, err
+		}
+	}
+	return t.Open(member, secured)
 }

@@ -3,6 +3,7 @@
 // [Connect] finds a shard, ranks its replicas and tries them until one takes the session. Sessions wait in a queue for their
 // turn to try (queue.go), so that an outage costs no more with thousands of them than with a few. [Finder.Watch] then tells when
 // the session must leave its replica, because that has lost its role or has fallen silent (probe.go).
+// [Finder.KeepSpares] makes a gateway's handshakes ahead of need, with followers too (spares.go).
 //
 // Nothing here decides about access or safety. A replica refuses a session that was meant for another, so a stale route costs only time.
 package upstream
@@ -33,6 +34,9 @@ type Router interface {
 type Options struct {
 	Router Router
 	Dialer transport.TCPDialer
+	// Handshaker may be nil. With one, KeepSpares keeps up to Spares connections ready.
+	Handshaker Handshaker
+	Spares     int
 	// Cell is where followers are looked for first.
 	Cell string
 	// Wait is how long a new session waits for its shard.
@@ -52,11 +56,17 @@ type Finder struct {
 	queues map[queueKey]*queue
 	// probes are by the address of a follower's database port.
 	probes map[string]*probe
+	// demands are by shard.
+	demands map[string]*demand
+	stocks  map[stockKey]*stock
 }
 
 // NewFinder returns a Finder, which does no work except for the calls that are under way.
 func NewFinder(options Options) *Finder {
-	return &Finder{options: options, seed: maphash.MakeSeed(), queues: map[queueKey]*queue{}, probes: map[string]*probe{}}
+	return &Finder{
+		options: options, seed: maphash.MakeSeed(),
+		queues: map[queueKey]*queue{}, probes: map[string]*probe{}, demands: map[string]*demand{}, stocks: map[stockKey]*stock{},
+	}
 }
 
 // Route is where a session wants to go: to a shard's primary, or to any of its followers.
@@ -100,6 +110,9 @@ var (
 // A silent primary is replaced, and its sessions wait for that, since they may move to its successor. Nothing need happen to a
 // silent follower, so the gateway finds that out for itself.
 func (f *Finder) Watch(ctx context.Context, place Place) error {
+	if f.options.Handshaker != nil {
+		defer f.Expect(place.route.Shard)()
+	}
 	var silent <-chan struct{}
 	if place.route.Follower {
 		p, leave := f.joinProbe(place.Member.GetDbAddr())

@@ -61,9 +61,9 @@ func (s *session) introduce(member *api.Member, conn net.Conn) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	secured, err := s.secure(conn, member)
-	if err != nil {
-		return nil, err
+	secured, ok := conn.(*tls.Conn)
+	if !ok {
+		return nil, errors.ErrUnsupported
 	}
 	if _, err := secured.Write(append(introduction, s.greeting.With("database", s.to.database)...)); err != nil {
 		return nil, err
@@ -72,8 +72,20 @@ func (s *session) introduce(member *api.Member, conn net.Conn) (*link, error) {
 	return l, l.awaitVerdict()
 }
 
-// secure begins TLS with a replica's port, which must show the certificate of the replica's own host.
-func (g *gateway) secure(conn net.Conn, member *api.Member) (*tls.Conn, error) {
+// Keep implements upstream.Handshaker.
+func (g *gateway) Keep(conn net.Conn, cut func()) (release func(), _ error) {
+	secured, ok := conn.(*tls.Conn)
+	if !ok {
+		return nil, errors.ErrUnsupported
+	}
+	if err := pgwire.AskToKeep(secured); err != nil {
+		return nil, err
+	}
+	return g.Creds.OnRevoked(secured.ConnectionState(), cut), nil
+}
+
+// Secure implements upstream.Handshaker. The replica's port must show the certificate of the replica's own host.
+func (g *gateway) Secure(member *api.Member, conn net.Conn) (net.Conn, error) {
 	secured, err := pgwire.SecurePeer(conn, g.Creds)
 	if err != nil {
 		return nil, err

@@ -18,7 +18,6 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -27,7 +26,6 @@ import (
 	"cellmend/api"
 	"cellmend/client"
 	"cellmend/internal/pki"
-	"cellmend/internal/postgres/pgwire"
 	"cellmend/internal/postgres/stray"
 	"cellmend/internal/sched"
 	"cellmend/internal/transport"
@@ -37,8 +35,8 @@ import (
 )
 
 const (
-	// DefaultSessions is as many as one replica's port takes.
-	DefaultSessions = 10000
+	// DefaultSessions takes under a gigabyte if the sessions are pooled, and about five if none is.
+	DefaultSessions = 60000
 	// DefaultWait outlasts any failover that can happen.
 	DefaultWait = 30 * time.Second
 	// DefaultDrain is well within the time that systemd gives a service to stop.
@@ -48,8 +46,8 @@ const (
 	retryPause = 200 * time.Millisecond
 	// maxGreeting bounds the connections that have not yet said what they want, and the cancel requests.
 	maxGreeting = 4096
-	// One shard's waiting clients may take 1/waitingShare of the sessions, so that its outage shuts no other's out.
-	waitingShare = 4
+	// maxSpares bounds the connections that are kept for a failover. It has two for each replica of a thousand shards.
+	maxSpares = 6000
 )
 
 // Options are a gateway's surroundings and limits.
@@ -65,7 +63,7 @@ type Options struct {
 	TLS *tls.Config
 	// ShardDomains are in lower case. The first label of a TLS server name in one of them is a shard's name.
 	ShardDomains []string
-	// Sessions is the most at once, those that wait included.
+	// Sessions is the most at once, those that wait included. The limit on open files may allow fewer.
 	Sessions int
 	// Wait is how long a new session waits for its shard.
 	Wait time.Duration
@@ -87,12 +85,9 @@ type gateway struct {
 	meters  meters
 	lobby   *lobby.Lobby
 
-	mu       sync.Mutex
-	sessions int
-	// draining refuses new sessions.
-	draining bool
-	// waiting counts, by shard, the sessions that have no replica yet.
-	waiting map[string]int
+	places *places
+
+	mu sync.Mutex
 	// keys has the sessions by the key that cancels their queries.
 	keys map[string]*session
 
@@ -104,10 +99,11 @@ type gateway struct {
 func Serve(stopping context.Context, listener net.Listener, options Options) {
 	g := &gateway{
 		Options: options, carrier: newCarrier(options.TLS), lobby: lobby.New(maxGreeting),
-		waiting: map[string]int{}, keys: map[string]*session{}, surveys: newSurveyBudget(),
+		places: newPlaces(options.Sessions, lobby.GatewayFiles()), keys: map[string]*session{}, surveys: newSurveyBudget(),
 	}
 	g.finder = upstream.NewFinder(upstream.Options{
 		Router: g.Router, Dialer: g.Dialer, Cell: g.Cell, Wait: g.Wait, NextAfter: upstream.DoubtAfter, MaxSilence: g.MaxStaleness,
+		Handshaker: g, Spares: lobby.Spares(maxSpares),
 	})
 	g.meters = g.newMeters()
 	defer g.carrier.Close()
@@ -118,6 +114,7 @@ func Serve(stopping context.Context, listener net.Listener, options Options) {
 	// The listener stays open during the drain, for cancel requests.
 	defer context.AfterFunc(stopping, func() { g.drain(ctx); stop() })()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	running.Go(func() { g.finder.KeepSpares(ctx) })
 	if g.Monitor != nil {
 		running.Go(func() { g.serveMonitor(ctx) })
 	}
@@ -138,14 +135,12 @@ func Serve(stopping context.Context, listener net.Listener, options Options) {
 
 // drain returns once every session has finished its transaction, or has had its time.
 func (g *gateway) drain(ctx context.Context) {
-	g.mu.Lock()
-	g.draining = true
-	g.mu.Unlock()
-	g.Log.Info("draining", "sessions", g.count().sessions)
+	g.places.drain()
+	g.Log.Info("draining", "sessions", g.places.count().sessions)
 	g.carrier.Drain()
 	ctx, cancel := context.WithTimeout(ctx, g.Drain)
 	defer cancel()
-	for g.count().sessions > 0 && ctx.Err() == nil {
+	for g.places.count().sessions > 0 && ctx.Err() == nil {
 		sched.Rest(ctx, drainPoll)
 	}
 }
@@ -167,37 +162,10 @@ func (g *gateway) serve(ctx context.Context, conn net.Conn) {
 	s.run(ctx)
 }
 
-// enter counts a session, as one that waits for its shard until placed is called.
-func (g *gateway) enter(shard string) error {
+func (g *gateway) forget(key string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.draining {
-		return refusal{pgwire.CannotConnectNow, "this gateway is stopping"}
-	}
-	if g.sessions >= g.Sessions {
-		return refusal{pgwire.TooManyConnections, fmt.Sprintf("this gateway has its limit of %d sessions", g.Sessions)}
-	}
-	if n := g.waiting[shard]; n >= max(g.Sessions/waitingShare, 1) {
-		return refusal{pgwire.TooManyConnections, fmt.Sprintf("%d clients of this gateway already wait for shard %s", n, shard)}
-	}
-	g.sessions++
-	g.waiting[shard]++
-	return nil
-}
-
-func (g *gateway) placed(shard string) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.waiting[shard]--; g.waiting[shard] == 0 {
-		delete(g.waiting, shard)
-	}
-}
-
-func (g *gateway) leave(s *session) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.sessions--
-	delete(g.keys, s.key)
+	delete(g.keys, key)
 }
 
 // remember refuses a key that is another session's, since two servers may draw the same one.
@@ -236,7 +204,7 @@ func (g *gateway) sendCancel(ctx context.Context, member *api.Member, packet []b
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	secured, err := g.secure(conn, member)
+	secured, err := g.Secure(member, conn)
 	if err != nil {
 		return err
 	}

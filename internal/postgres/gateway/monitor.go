@@ -27,22 +27,6 @@ type meters struct {
 	refusals, moves *prometheus.CounterVec
 }
 
-// counts is the gateway at one instant.
-type counts struct {
-	sessions, waiting int
-	draining          bool
-}
-
-func (g *gateway) count() counts {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	c := counts{sessions: g.sessions, draining: g.draining}
-	for _, n := range g.waiting {
-		c.waiting += n
-	}
-	return c
-}
-
 func (g *gateway) newMeters() meters {
 	const prefix = "cellmend_gateway_"
 	m := meters{registry: prometheus.NewRegistry()}
@@ -51,9 +35,10 @@ func (g *gateway) newMeters() meters {
 	gauge := func(name, help string, value func() float64) {
 		add.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, value)
 	}
-	gauge("sessions", "Open sessions, those that wait included.", func() float64 { return float64(g.count().sessions) })
-	gauge("waiting_sessions", "Sessions that no replica has taken yet.", func() float64 { return float64(g.count().waiting) })
-	gauge("max_sessions", "The most sessions that it takes.", func() float64 { return float64(g.Sessions) })
+	gauge("sessions", "Open sessions, those that wait included.", func() float64 { return float64(g.places.count().sessions) })
+	gauge("waiting_sessions", "Sessions that no replica has taken yet.", func() float64 { return float64(g.places.count().waiting) })
+	gauge("spare_links", "Connections to replicas that are kept for later sessions.", func() float64 { return float64(g.finder.Spares()) })
+	gauge("max_sessions", "The most sessions that it takes.", func() float64 { return float64(g.places.count().limit) })
 	gauge("certificate_seconds_left", "Time until the certificate that clients are shown runs out.", func() float64 {
 		cert, err := g.TLS.GetCertificate(new(tls.ClientHelloInfo))
 		if err != nil {
@@ -73,10 +58,10 @@ func (g *gateway) newMeters() meters {
 
 // serveHealth says whether a new client should come here. No shard's state counts, since every gateway would give the same answer.
 func (g *gateway) serveHealth(w http.ResponseWriter, _ *http.Request) {
-	switch c := g.count(); {
+	switch c := g.places.count(); {
 	case c.draining:
 		http.Error(w, "draining", http.StatusServiceUnavailable)
-	case c.sessions >= g.Sessions:
+	case c.sessions >= c.limit:
 		http.Error(w, "full", http.StatusServiceUnavailable)
 	default:
 		_, _ = fmt.Fprintln(w, "ok") // the checker may have left

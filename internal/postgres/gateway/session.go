@@ -61,7 +61,11 @@ func (s *session) run(ctx context.Context) {
 		s.refuse(err)
 		return
 	}
-	defer s.leave(s)
+	var taken bool
+	defer func() {
+		s.forget(s.key)
+		s.places.leave(s.to.shard, taken, false)
+	}()
 	s.lobby.Leave(s.socket)
 	_ = s.socket.SetDeadline(time.Time{}) // if it is closed, the read says so
 
@@ -101,7 +105,8 @@ func (s *session) run(ctx context.Context) {
 	}
 	var superseded context.Context
 	at, err := s.connect(ctx)
-	if s.placed(s.to.shard); err == nil {
+	taken = err == nil
+	if s.places.placed(s.to.shard, taken); taken {
 		superseded, err = s.open(ctx, at, early)
 	}
 	if err != nil {
@@ -157,7 +162,7 @@ func (s *session) begin() error {
 		s.greeting.Mover = s
 	}
 	s.reported = map[string]string{}
-	return s.enter(s.to.shard)
+	return s.places.enter(s.to.shard)
 }
 
 func (s *session) refuse(err error) {

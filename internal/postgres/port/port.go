@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cellmend/internal/arrival"
@@ -77,6 +78,8 @@ type Port struct {
 	Door *door.Door
 	// MayAskNoPassword may be set before Serve. It reports whether the server that was just dialled might let a client in without one.
 	MayAskNoPassword func() bool
+	// OnRevoked may be set before Serve, to that of the replica's credentials. It watches the connections that are kept for gateways.
+	OnRevoked func(state tls.ConnectionState, cut func()) (stop func())
 
 	replica Replica
 	tls     *tls.Config
@@ -88,6 +91,8 @@ type Port struct {
 	limit  int
 	strays stray.Expected
 	holder holder
+	// kept counts the gateways' connections that wait for a session.
+	kept atomic.Int64
 }
 
 // New returns a Port. With a nil config it offers no TLS. It leaves the server half of the processors.
@@ -141,7 +146,10 @@ func (p *Port) begin(ctx context.Context, conn net.Conn, sessions *sync.WaitGrou
 	p.lobby.Enter(conn)
 	sessions.Go(proxy.Contained(func() {
 		defer arrived.Leave()
-		s.run(func() { p.lobby.Leave(conn) })
+		if s.run(func() { p.lobby.Leave(conn) }); s.kept {
+			arrived.Leave()
+			p.keep(ctx, s.client)
+		}
 	}, func() { p.lobby.Leave(conn) }))
 	return nil
 }

@@ -38,6 +38,8 @@ type portSession struct {
 	reader    reader
 	// screen is set if the session may be that of a stray restore.
 	screen func(request []byte) error
+	// kept says that the connection is a gateway's spare, which is still open once run has returned.
+	kept bool
 	// firstAnswer is what has been read from the server before the pump runs.
 	firstAnswer []byte
 	// policy is the session itself, or a heldSession around it.
@@ -56,6 +58,10 @@ func (s *portSession) run(greeted func()) {
 	_ = s.client.Socket.SetDeadline(time.Now().Add(pgwire.GreetTimeout)) // if it is closed, the read says so
 	packet, err := pgwire.Greet(&s.client, s.port.tls)
 	if greeted(); err != nil {
+		return
+	}
+	if s.kept = pgwire.IsKeep(packet); s.kept {
+		s.pump.Release()
 		return
 	}
 	if pgwire.IsCancel(packet) {

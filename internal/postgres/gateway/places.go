@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"cellmend/internal/postgres/pgwire"
+)
+
+const (
+	// One shard's waiting clients may take 1/waitingShare of the places, besides those that its own sessions have just given up.
+	// So its outage shuts no other's clients out, and its own can all come back.
+	waitingShare = 4
+	// vacatedFor is how long a shard can claim such a place.
+	vacatedFor = time.Minute
+)
+
+// places counts a gateway's sessions against its limits. It is safe for concurrent use.
+type places struct {
+	// most is the limit on sessions, and files that on their descriptors.
+	most, files int
+
+	mu sync.Mutex
+	// pooled counts those of the sessions that have no connection of their own to a replica.
+	sessions, pooled int
+	// draining refuses new sessions.
+	draining bool
+	// waiting counts, by shard, the sessions that have no replica yet.
+	waiting map[string]int
+	vacated map[string]vacancies
+}
+
+// vacancies are the places that a shard's sessions have left since some time, less those that it has filled again.
+type vacancies struct {
+	count int
+	since time.Time
+}
+
+func newPlaces(most, files int) *places {
+	return &places{most: most, files: files, waiting: map[string]int{}, vacated: map[string]vacancies{}}
+}
+
+// limit is how many sessions there may be now. One that is not pooled has two descriptors. The caller holds mu.
+func (p *places) limit() int { return min(p.most, (p.files+p.pooled)/2) }
+
+// enter counts a session, as one that waits for its shard until placed is called.
+func (p *places) enter(shard string) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.draining {
+		return refusal{pgwire.CannotConnectNow, "this gateway is stopping"}
+	}
+	if p.sessions >= p.limit() {
+		return refusal{pgwire.TooManyConnections, fmt.Sprintf("this gateway has its limit of %d sessions", p.limit())}
+	}
+	if n := p.waiting[shard]; n >= max(p.limit()/waitingShare, 1)+p.vacanciesOf(shard).count {
+		return refusal{pgwire.TooManyConnections, fmt.Sprintf("%d clients of this gateway already wait for shard %s", n, shard)}
+	}
+	p.sessions++
+	p.waiting[shard]++
+	return nil
+}
+
+func (p *places) vacanciesOf(shard string) vacancies {
+	if v := p.vacated[shard]; v.count > 0 && time.Since(v.since) < vacatedFor {
+		return v
+	}
+	return vacancies{}
+}
+
+// placed ends a session's wait, and is told whether a replica took it.
+func (p *places) placed(shard string, taken bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.waiting[shard]--; p.waiting[shard] == 0 {
+		delete(p.waiting, shard)
+	}
+	if v := p.vacanciesOf(shard); taken {
+		p.vacated[shard] = vacancies{max(v.count-1, 0), v.since}
+	}
+}
+
+// pool notes that a session has given up its connection to a replica.
+func (p *places) pool() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pooled++
+}
+
+// leave ends a session, and is told whether a replica had taken it, and whether it was pooled.
+func (p *places) leave(shard string, taken, pooled bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.sessions--; pooled {
+		p.pooled--
+	}
+	if taken {
+		p.vacated[shard] = vacancies{p.vacanciesOf(shard).count + 1, time.Now()}
+	}
+}
+
+func (p *places) drain() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.draining = true
+}
+
+// counts is the gateway at one instant.
+type counts struct {
+	sessions, waiting, pooled, limit int
+	draining                         bool
+}
+
+func (p *places) count() counts {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c := counts{sessions: p.sessions, pooled: p.pooled, limit: p.limit(), draining: p.draining}
+	for _, n := range p.waiting {
+		c.waiting += n
+	}
+	return c
+}
