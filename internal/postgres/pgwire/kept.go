@@ -8,7 +8,7 @@ import (
 
 const (
 	// keepCode heads the packet with which a gateway asks a port to keep their connection for a later session.
-	keepCode = 1234<<16 | 7401
+	keepCode = 1234<<16 | 7402
 	// Kept is the port's whole answer. The next packet may then take any time, and is what would otherwise have come first.
 	Kept = "K"
 )
