@@ -9,12 +9,10 @@ import (
 	"strings"
 
 	"cellmend/cmd/internal/program"
-	"cellmend/internal/postgres/enclosure"
 	"cellmend/internal/postgres/server"
 )
 
 func main() {
-	enclosure.Enter()
 	root := program.Root("cellmend-postgres", "Run a stock PostgreSQL server under cellmend's guard",
 		"cellmend lab up --dir lab --engine postgres --shards 1 --replicas 3")
 	var programs programsFlag
@@ -25,12 +23,17 @@ func main() {
 	os.Exit(program.Run(root))
 }
 
-type programsFlag struct{ dir string }
+type programsFlag struct {
+	dir string
+	// found is the directory that find came upon, if the flag was not given.
+	found string
+}
 
 // find returns nothing if the flag was not given, since the data's version then decides.
 func (p *programsFlag) find() (string, error) {
 	if p.dir == "" {
-		_, err := server.FindPrograms()
+		var err error
+		p.found, err = server.FindPrograms()
 		return "", err
 	}
 	dirs := filepath.SplitList(p.dir)

@@ -48,6 +48,7 @@ func replicaCommand(programs *programsFlag) *cobra.Command {
 		options.KeepLog = uint64(keepMiB) << 20
 		options.Keeper = []string{fmt.Sprintf("/proc/%d/exe", os.Getpid()), keeperName}
 		options.Programs, err = programs.find()
+		options.FoundPrograms = programs.found
 		return opener(options, audit, unconfined), err
 	})
 	cmd.Flags().StringArrayVar(&options.Settings, "set", nil, "a server setting, as name=value; may be repeated")

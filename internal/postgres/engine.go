@@ -85,9 +85,11 @@ type Options struct {
 	FreeSpace func(dir string) (uint64, error)
 	// Programs is the directory of PostgreSQL's programs.
 	Programs string
+	// FoundPrograms is what server.FindPrograms gave, if Programs is empty and it has been called.
+	FoundPrograms string
 	// Keeper is as in server.Hooks.
 	Keeper []string
-	// Walls, if set, confine the server. This program must then call enclosure.Enter as it starts.
+	// Walls, if set, confine the server.
 	Walls *enclosure.Planner
 	// PasswordFile is as in server.Hooks.
 	PasswordFile string
@@ -206,6 +208,7 @@ func Open(opts Options, gate engine.Gate) (*Engine, error) {
 			return
 		}
 		e.home.Lull.Stepper = opts.Stepper
+		e.home.BeginWith(opts.FoundPrograms)
 		if err = e.confine(); err != nil {
 			return
 		}

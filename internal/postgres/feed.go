@@ -17,6 +17,9 @@ import (
 
 const feedBytes = 1 << 20
 
+// firstProbePatience is how long a WAL receiver may be kept waiting for its server's first answer.
+const firstProbePatience = 250 * time.Millisecond
+
 // feed serves the server's WAL receivers, one after another, and closes the listener.
 func (r runner) feed(ctx context.Context, listener net.Listener, log *source) {
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
@@ -58,6 +61,12 @@ var errOutgrown = errors.New("its primary has a higher max_connections, or anoth
 
 func (s *source) Identify(ctx context.Context) (system uint64, timeline uint32, end wal.LSN, err error) {
 	e := s.e
+	// A server that has just started is about to answer its first probe. Until then, Resume would have it sent a whole segment again.
+	if s.process.Consistent() {
+		limited, cancel := context.WithTimeout(ctx, firstProbePatience)
+		defer cancel()
+		_ = e.await(limited, func() bool { return e.server.Up || e.server.Closed || e.leading }) // either way it is fed
+	}
 	err = e.await(ctx, func() bool {
 		e.server.sent = max(e.server.sent, 1) // it has asked
 		system, timeline, end = e.ledger.System, e.ledger.eraAt(e.replayLimit).Timeline, e.replayLimit

@@ -5,6 +5,6 @@
 // which the hidden files are covered. It has no capability there, and so can't uncover them. Its guard can: see [Survey.Rebuild].
 // A machine that allows no such namespaces uses Landlock, whose rules are fixed when the server starts.
 //
-// Go can't mount between a fork and an exec. The command therefore starts as this program, whose main function calls [Enter].
+// Go can't mount between a fork and an exec. The command therefore starts as this program, which this package takes over as it is initialized.
 // journal/confined-servers.md has the other designs.
 package enclosure

@@ -9,11 +9,6 @@ import (
 	"testing"
 )
 
-func TestMain(m *testing.M) {
-	Enter()
-	m.Run()
-}
-
 func shell(t *testing.T, script, dir string) *exec.Cmd {
 	if err := exec.CommandContext(t.Context(), "unshare", "-rm", "true").Run(); err != nil {
 		t.Skip("this machine allows no namespaces: ", err)

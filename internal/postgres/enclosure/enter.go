@@ -11,8 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Enter returns at once, unless this process was started for an enclosed command. It then becomes that command, or exits.
-func Enter() {
+// init returns at once, unless this process was started for an enclosed command. It then becomes that command, or exits.
+// Waiting for main would have most of the program's packages set themselves up for nothing, which takes longer than the walls do.
+func init() {
 	if encoded, ordered := os.LookupEnv(orderVariable); ordered {
 		fmt.Fprintf(os.Stderr, "%s can't be confined: %v\n", os.Args[0], become(encoded))
 		os.Exit(1)

@@ -85,7 +85,7 @@ type Home struct {
 	Locked bool
 }
 
-// order is what Enter is to do. It travels in orderVariable.
+// order is what the command's process is to do first. It travels in orderVariable.
 type order struct {
 	Walls
 	Home        Home

@@ -20,9 +20,15 @@ type Include struct {
 
 // Includes returns those in the text of a configuration file.
 func Includes(text []byte) (found []Include) {
-	directive := regexp.MustCompile(`(?mi)^[ \t]*(include|include_if_exists|include_dir)\b[ \t]*=?[ \t]*(?:'((?:[^'\n]|'')*)'|([A-Za-z][^\s#]*))`)
-	for _, match := range directive.FindAllStringSubmatch(string(text), -1) {
-		found = append(found, Include{strings.ToLower(match[1]), strings.ReplaceAll(match[2], "''", "'") + match[3]})
+	for line := range strings.Lines(string(text)) {
+		// Each start reads hundreds of comments, and usually no such line, so the pattern is made only when one may match.
+		if line = strings.TrimLeft(line, " \t"); !strings.EqualFold(line[:min(len(line), len("include"))], "include") {
+			continue
+		}
+		directive := regexp.MustCompile(`(?i)^(include|include_if_exists|include_dir)\b[ \t]*=?[ \t]*(?:'((?:[^'\n]|'')*)'|([A-Za-z][^\s#]*))`)
+		if match := directive.FindStringSubmatch(line); match != nil {
+			found = append(found, Include{strings.ToLower(match[1]), strings.ReplaceAll(match[2], "''", "'") + match[3]})
+		}
 	}
 	return found
 }

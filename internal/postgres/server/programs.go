@@ -22,8 +22,16 @@ var ErrNotInstalled = errors.New("PostgreSQL was not found on PATH or through pg
 // versionedDir matches a directory such as /usr/lib/postgresql/15/bin or /usr/pgsql-15/bin, beside which packages put other versions.
 var versionedDir = regexp.MustCompile(`^(.*\D)\d+(/bin)$`)
 
+// besides returns where a package would put a version, given another's directory.
+func besides(dir string, version int) string {
+	return versionedDir.ReplaceAllString(dir, "${1}"+strconv.Itoa(version)+"${2}")
+}
+
 // FindPrograms returns the directory of the programs with which a new cluster is made.
 func FindPrograms() (string, error) {
+	if dirs := withServer(onPath()); len(dirs) > 0 { // which spares a run of pg_config
+		return dirs[0], nil
+	}
 	if dirs := installed(); len(dirs) > 0 {
 		return dirs[0], nil
 	}
@@ -32,20 +40,30 @@ func FindPrograms() (string, error) {
 
 // installed lists the directories that have a server: those on PATH, pg_config's, and then other versions beside those, newest first.
 // pg_config names the newest version that has any package, which may be only a client.
-func installed() (dirs []string) {
-	for _, dir := range filepath.SplitList(os.Getenv("PATH")) {
-		if path, err := filepath.EvalSymlinks(filepath.Join(dir, "postgres")); err == nil && filepath.IsAbs(dir) {
-			dirs = append(dirs, filepath.Dir(path))
-		}
-	}
+func installed() []string {
+	dirs := onPath()
 	if out, err := exec.Command("pg_config", "--bindir").Output(); err == nil {
 		dirs = append(dirs, strings.TrimSpace(string(out)))
 	}
 	for _, dir := range slices.Clone(dirs) {
 		for version := newestVersion; version >= oldestVersion; version-- {
-			dirs = append(dirs, versionedDir.ReplaceAllString(dir, "${1}"+strconv.Itoa(version)+"${2}"))
+			dirs = append(dirs, besides(dir, version))
 		}
 	}
+	return withServer(dirs)
+}
+
+func onPath() (dirs []string) {
+	for _, dir := range filepath.SplitList(os.Getenv("PATH")) {
+		if path, err := filepath.EvalSymlinks(filepath.Join(dir, "postgres")); err == nil && filepath.IsAbs(dir) {
+			dirs = append(dirs, filepath.Dir(path))
+		}
+	}
+	return dirs
+}
+
+// withServer keeps each directory that has one, once.
+func withServer(dirs []string) []string {
 	seen := map[string]bool{}
 	return slices.DeleteFunc(dirs, func(dir string) bool {
 		_, missing := exec.LookPath(filepath.Join(dir, "postgres"))
@@ -78,6 +96,13 @@ func (p *programs) use(dir string, version int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.dir, p.version = dir, version
+}
+
+// BeginWith takes what FindPrograms has returned, so that it need not be called again.
+func (l *Launcher) BeginWith(found string) {
+	if !l.programs.named {
+		l.programs.use(found, 0)
+	}
 }
 
 // ProgramsVersion returns the major version of the programs that are in use.
@@ -121,8 +146,12 @@ func (l *Launcher) UseVersion(ctx context.Context, version int) error {
 
 // suit turns to the programs that made data, if they are installed. If not, Diagnose says so once a program has failed.
 func (l *Launcher) suit(ctx context.Context, data string) {
-	_, inUse := l.programs.current()
-	if made := l.Version(data); made != inUse && made != 0 && !l.programs.named {
+	dir, inUse := l.programs.current()
+	switch made := l.Version(data); {
+	case made == inUse || made == 0 || l.programs.named:
+	case versionedDir.MatchString(dir) && dir == besides(dir, made):
+		l.programs.use(dir, made) // to ask the server's program would add a tenth to a start
+	default:
 		_ = l.UseVersion(ctx, made)
 	}
 }

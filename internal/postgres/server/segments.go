@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"os"
@@ -26,9 +27,14 @@ const (
 
 // noteSegments does nothing for a server that has no such list, or has not made it yet.
 func (p *Process) noteSegments() error {
-	postmaster, err := procfs.NewProc(p.cmd.Process.Pid)
-	if err != nil || p.noted.Load() {
-		return nil //nolint:nilerr // one that has ended was noted before, or never will be
+	if p.noted.Load() {
+		return nil
+	}
+	// Few servers have one, and to parse all of a server's mappings takes a millisecond at each probe of its start.
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", p.PID())) // one that has ended was noted before, or never will be
+	postmaster, err := procfs.NewProc(p.PID())
+	if err != nil || !bytes.Contains(text, []byte(segmentPrefix)) {
+		return nil //nolint:nilerr // as above
 	}
 	mappings, _ := postmaster.ProcMaps() // as above
 	select {
