@@ -117,7 +117,7 @@ func (r *run) play() {
 		r.probeReturn()
 	}
 	for next := time.Duration(0); sched.Rest(loading, time.Until(r.start.Add(next))); next += progressEvery {
-		r.Progress(fmt.Sprintf("%v of %v: %d operations, %d faults", next, r.Length, r.ops.Count(), r.lastFault.Load()))
+		r.Progress(fmt.Sprintf("%v of %v: %d operations, %d faults%s", next, r.Length, r.ops.Count(), r.lastFault.Load(), r.idlers()))
 	}
 	stepping.Wait()
 	endTimeline()

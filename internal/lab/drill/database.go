@@ -9,7 +9,7 @@ import (
 	"cellmend/internal/transport"
 )
 
-func openDatabase(l *lab.Lab, fleet *roster) (load.Database, error) {
+func openDatabase(l *lab.Lab, fleet *roster, connections load.Connections) (load.Database, error) {
 	switch engine := l.Topology().Engine; engine {
 	case lab.Simdb:
 		creds, err := pki.Load(l.Config().Certs, l.Config().Fleet, pki.Client)
@@ -18,9 +18,9 @@ func openDatabase(l *lab.Lab, fleet *roster) (load.Database, error) {
 		}
 		return load.Simdb{ConfigPath: l.ConfigPath(), Password: l.Password(), TLS: creds.ClientTLS(transport.RoleHost), Source: l.ClientIP}, nil
 	case lab.Postgres:
-		return prepare(load.Postgres(sqlServers(l, fleet)), fleet)
+		return prepare(load.Postgres(sqlServers(l, fleet, connections)), fleet)
 	case lab.MySQL:
-		return prepare(load.MySQL(sqlServers(l, fleet)), fleet)
+		return prepare(load.MySQL(sqlServers(l, fleet, connections)), fleet)
 	default:
 		return nil, fmt.Errorf("a drill has no client for the engine %s", engine)
 	}

@@ -71,11 +71,16 @@ type loadSection struct {
 		Size   byteSize `yaml:"size"`
 		Weight *float64 `yaml:"weight"`
 	} `yaml:"values"`
-	Reads    *share               `yaml:"reads"`
-	Idle     share                `yaml:"idle-shards"`
-	Clinging share                `yaml:"clinging"`
-	Cells    sized[[]config.Word] `yaml:"cells"`
-	Preload  []struct {
+	Reads           *share                 `yaml:"reads"`
+	Idle            share                  `yaml:"idle-shards"`
+	Clinging        share                  `yaml:"clinging"`
+	Cells           sized[[]config.Word]   `yaml:"cells"`
+	Connections     sized[int]             `yaml:"connections"`
+	HotConnections  sized[int]             `yaml:"hot-connections"`
+	IdleConnections sized[int]             `yaml:"idle-connections"`
+	IdleWriteEvery  sized[config.Duration] `yaml:"idle-write-every"`
+	Logins          sized[float64]         `yaml:"logins"`
+	Preload         []struct {
 		Group     config.Word     `yaml:"group"`
 		Size      sized[byteSize] `yaml:"size"`
 		ValueSize byteSize        `yaml:"value-size"`

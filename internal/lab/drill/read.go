@@ -306,7 +306,7 @@ func (r *reader) readLoad() error {
 		}
 		r.preload[string(preload.Group)] = append(r.preload[string(preload.Group)], bulk)
 	}
-	return nil
+	return r.readConnections()
 }
 
 func (r *reader) readBounds(section string, written []boundSection) (bounds []history.Bound, err error) {

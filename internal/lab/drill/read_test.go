@@ -39,7 +39,7 @@ func TestShippedDrillsReadAtEverySize(t *testing.T) {
 				t.Fatal(err)
 			}
 			// A drill for many machines has all the main cases in one run, since bringing its fleet up is dear.
-			long := d.Name == "full-fleet" || d.Name == "postgres-fleet" && d.Size != "small"
+			long := d.Name == "full-fleet" || (d.Name == "postgres-fleet" || d.Name == "postgres-pooled") && d.Size != "small"
 			if d.Length > 75*time.Second && !long || d.profile.Rate == 0 || d.About == "" {
 				t.Errorf("%s at size %s lasts %v at %v writes a second, and is about %q", file, size.Name, d.Length, d.profile.Rate, d.About)
 			}

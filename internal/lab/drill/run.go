@@ -204,7 +204,7 @@ func (r *run) connect(ctx context.Context) (disconnect func(), err error) {
 		return disconnect, err
 	}
 	closers = append(closers, r.operator.Close)
-	if r.database, err = openDatabase(r.lab, r.roster); err != nil {
+	if r.database, err = openDatabase(r.lab, r.roster, r.profile.Connections); err != nil {
 		return disconnect, err
 	}
 	return disconnect, r.foresee()
@@ -257,7 +257,10 @@ func (r *run) startLoad(ctx context.Context) (err error) {
 			}
 		}
 	})
-	return cmp.Or(errs...)
+	if err := cmp.Or(errs...); err != nil || !r.rejoined.IsZero() {
+		return err
+	}
+	return r.load.Gather(ctx)
 }
 
 // record is the whole of a history, from the load's start to the last reading.

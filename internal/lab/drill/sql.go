@@ -18,8 +18,8 @@ func (r *run) speaksSQL() bool {
 	return r.Topology.Engine == lab.Postgres || r.Topology.Engine == lab.MySQL
 }
 
-func sqlServers(l *lab.Lab, fleet *roster) load.Servers {
-	servers := load.Servers{Password: l.Password(), Source: l.ClientIP}
+func sqlServers(l *lab.Lab, fleet *roster, connections load.Connections) load.Servers {
+	servers := load.Servers{Password: l.Password(), Source: l.ClientIP, Connections: connections}
 	servers.Addrs = func(ctx context.Context, shard string) (addrs []string, err error) {
 		replicas, err := l.Processes(ctx, shard)
 		for _, replica := range replicas {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,7 @@ type Load struct {
 	// prober is a client that no partition cuts.
 	prober  Client
 	clients []Client
+	crowd   crowd
 	shards  []*shardKeys
 	byName  map[string]*shardKeys
 	// epoch makes times monotonic.
@@ -93,7 +95,7 @@ func New(ctx context.Context, options Options) (*Load, error) {
 // Close disconnects the clients.
 func (l *Load) Close() error {
 	errs := []error{l.prober.Close()}
-	for _, client := range l.clients {
+	for _, client := range slices.Concat(l.clients, l.crowd.idle) {
 		errs = append(errs, client.Close())
 	}
 	for _, s := range l.shards {
@@ -110,6 +112,9 @@ func (l *Load) now() int64 { return l.stamp(time.Now()) }
 // answered, from start until ctx ends. It returns when all have ended.
 func (l *Load) Run(ctx context.Context, start time.Time) {
 	defer l.running.Wait()
+	if l.Profile.Crowd != (Crowd{}) {
+		l.running.Go(func() { l.stir(ctx) })
+	}
 	g := generator{
 		Load: l, random: rand.New(rand.NewPCG(l.Seed, ^uint64(l.Machine))),
 		counters: zipf(min(l.Profile.Keys, maxCounters), l.Profile.KeySkew), heat: heat{period: -1}, work: make(chan func()),

@@ -66,8 +66,8 @@ func (m MySQL) dial(addr, cell string) *myDirect {
 	config.DialFunc = Servers(m).dialer(cell).DialContext
 	connector, _ := mysql.NewConnector(config) // It refuses only options that are not used here.
 	d := &myDirect{db: sql.OpenDB(connector)}
-	d.db.SetMaxOpenConns(poolSize)
-	d.db.SetMaxIdleConns(poolSize)
+	d.db.SetMaxOpenConns(Servers(m).connections(cell).most())
+	d.db.SetMaxIdleConns(Servers(m).connections(cell).most())
 	d.life, d.close = context.WithCancel(context.Background())
 	return d
 }

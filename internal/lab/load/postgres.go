@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// poolSize keeps a drill's clients and probes within a server's default 100 connections.
-	poolSize = 4
 	// readOnlyError is the SQLSTATE of a write sent to a standby.
 	readOnlyError = "25006"
 
@@ -47,6 +45,13 @@ func (p Postgres) Connect(_ context.Context, cell string) (Client, error) {
 		return routedClient{&pgGatewayClient{database: p, cell: cell, gateways: gateways, pools: map[string]*pgDirect{}}}, nil
 	}
 	return routedClient{p.connect(cell)}, nil
+}
+
+// Visit implements Visitable. The cell must have a gateway.
+func (p Postgres) Visit(cell string, number int, dialled func()) Client {
+	gateways := p.Gateways(cell)
+	p.Connections, p.dialled = Connections{Most: 1}, dialled
+	return routedClient{&pgGatewayClient{database: p, cell: cell, gateways: gateways[number%len(gateways):][:1], pools: map[string]*pgDirect{}}}
 }
 
 // Dial implements Database.
@@ -81,7 +86,9 @@ func (p Postgres) dial(addr, cell string, options ...string) *pgDirect {
 		config.ConnConfig.RuntimeParams["options"] += " -c " + option
 	}
 	dialer := Servers(p).dialer(cell)
-	config.MaxConns, config.ConnConfig.Password, config.ConnConfig.DialFunc = poolSize, p.Password, dialer.DialContext
+	size := Servers(p).connections(cell)
+	config.MinConns, config.MaxConns = int32(size.Least), int32(size.most())
+	config.ConnConfig.Password, config.ConnConfig.DialFunc = p.Password, dialer.DialContext
 	d.pool, d.err = pgxpool.NewWithConfig(d.life, config)
 	return d
 }

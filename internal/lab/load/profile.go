@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"sort"
@@ -27,7 +28,16 @@ type Profile struct {
 	Idle, Clinging float64
 	// Cells are where the clients are.
 	Cells []string
+	// Connections are those of each SQL client to each shard.
+	Connections Connections `json:",omitzero"`
+	Crowd       Crowd       `json:",omitzero"`
 }
+
+// Connections sizes a pool. It keeps Least open, and opens more as its shard gets hot, up to Most. Zero for that means four.
+type Connections struct{ Least, Most int }
+
+// most keeps a drill's clients and probes within a server's default 100 connections, unless the drill says otherwise.
+func (c Connections) most() int { return max(c.Least, cmp.Or(c.Most, 4)) }
 
 // Change moves the rate to a new one, in a straight line.
 type Change struct {

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -39,12 +40,26 @@ type Servers struct {
 	Addrs func(ctx context.Context, shard string) ([]string, error)
 	// Gateways lists those that a cell's clients come through. With none, they search among the replicas.
 	Gateways func(cell string) []string
+	// Connections applies to the load's clients. The probes, which are of no cell, keep the default.
+	Connections Connections
+	// dialled is nil except for one of a crowd.
+	dialled func()
+}
+
+func (s Servers) connections(cell string) Connections {
+	if cell == "" {
+		return Connections{}
+	}
+	return s.Connections
 }
 
 func (s Servers) dialer(cell string) *net.Dialer {
 	dialer := new(net.Dialer)
 	if source := s.Source(cell); source.IsValid() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
+	}
+	if s.dialled != nil {
+		dialer.Control = func(string, string, syscall.RawConn) error { s.dialled(); return nil }
 	}
 	return dialer
 }
