@@ -474,6 +474,8 @@ type Introduction struct {
 	Moves bool `protobuf:"varint,22,opt,name=moves,proto3" json:"moves,omitempty"`
 	// What an earlier port of the shard gave for the session, which goes on here with no new password.
 	Ticket []byte `protobuf:"bytes,23,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The gateway knows the port's messages for a pooled session. Without that, its client is not pooled.
+	Pools bool `protobuf:"varint,24,opt,name=pools,proto3" json:"pools,omitempty"`
 	// The chain that the client showed, in DER, its own certificate first.
 	Certificates [][]byte `protobuf:"bytes,60,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	// The messages of the client's TLS 1.3 handshake, up to its signature. They prove that it has the certificate's key.
@@ -575,6 +577,13 @@ func (x *Introduction) GetTicket() []byte {
 	return nil
 }
 
+func (x *Introduction) GetPools() bool {
+	if x != nil {
+		return x.Pools
+	}
+	return false
+}
+
 func (x *Introduction) GetCertificates() [][]byte {
 	if x != nil {
 		return x.Certificates
@@ -623,7 +632,7 @@ const file_route_proto_rawDesc = "" +
 	"\x04addr\x18\x04 \x01(\tR\x04addr\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\tR\x06engine\x12\x18\n" +
 	"\aleaving\x18\x06 \x01(\bR\aleaving\"\x0e\n" +
-	"\fGatewayHeard\"\xd6\x02\n" +
+	"\fGatewayHeard\"\xec\x02\n" +
 	"\fIntroduction\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x10\n" +
@@ -633,7 +642,8 @@ const file_route_proto_rawDesc = "" +
 	"\x05asked\x18\x14 \x01(\fR\x05asked\x12#\n" +
 	"\rstray_restore\x18\x15 \x01(\bR\fstrayRestore\x12\x14\n" +
 	"\x05moves\x18\x16 \x01(\bR\x05moves\x12\x16\n" +
-	"\x06ticket\x18\x17 \x01(\fR\x06ticket\x12\"\n" +
+	"\x06ticket\x18\x17 \x01(\fR\x06ticket\x12\x14\n" +
+	"\x05pools\x18\x18 \x01(\bR\x05pools\x12\"\n" +
 	"\fcertificates\x18< \x03(\fR\fcertificates\x12\x1c\n" +
 	"\thandshake\x18= \x01(\fR\thandshakeB\x0eZ\fcellmend/apib\x06proto3"
 

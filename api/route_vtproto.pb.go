@@ -177,6 +177,7 @@ func (m *Introduction) CloneVT() *Introduction {
 	r.MaxStalenessMs = m.MaxStalenessMs
 	r.StrayRestore = m.StrayRestore
 	r.Moves = m.Moves
+	r.Pools = m.Pools
 	if rhs := m.Asked; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -446,6 +447,9 @@ func (this *Introduction) EqualVT(that *Introduction) bool {
 		return false
 	}
 	if string(this.Ticket) != string(that.Ticket) {
+		return false
+	}
+	if this.Pools != that.Pools {
 		return false
 	}
 	if len(this.Certificates) != len(that.Certificates) {
@@ -914,6 +918,18 @@ func (m *Introduction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if m.Pools {
+		i--
+		if m.Pools {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Ticket) > 0 {
 		i -= len(m.Ticket)
 		copy(dAtA[i:], m.Ticket)
@@ -1187,6 +1203,9 @@ func (m *Introduction) SizeVT() (n int) {
 	l = len(m.Ticket)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Pools {
+		n += 3
 	}
 	if len(m.Certificates) > 0 {
 		for _, b := range m.Certificates {
@@ -2397,6 +2416,26 @@ func (m *Introduction) UnmarshalVT(dAtA []byte) error {
 				m.Ticket = []byte{}
 			}
 			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pools", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pools = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Certificates", wireType)
