@@ -45,6 +45,8 @@ type Appender struct {
 	segment Segment
 	// direct is nil if the segment takes no direct writes.
 	direct *direct
+	// offered is the length of an append that is under way, and that can be recalled already.
+	offered int
 }
 
 // appended has the files that this process's Appenders have locked, by their fileID.
@@ -71,24 +73,60 @@ func AwaitAppends(path string) error {
 // TryAppend durably writes p at offset, where the file's content ends and only zeros may follow. All before it must be durable already.
 // If it reports false the caller must write the same bytes by Write, and sync them. An error is that of a failed sync.
 func (a *Appender) TryAppend(s Segment, p []byte, offset int64) (done bool, err error) {
+	return a.TryOffering(s, p, offset, nil)
+}
+
+// TryOffering is TryAppend, and calls offer, unless that is nil, as soon as the write has begun and Recall has its bytes.
+// It reports false only if it has not called that.
+func (a *Appender) TryOffering(s Segment, p []byte, offset int64, offer func()) (done bool, err error) {
 	a.writing.Lock()
 	defer a.writing.Unlock()
 	if a.outruns(len(p), time.Now()) || span(offset, len(p)) > directBytes || !a.prepare(s, offset) || !a.direct.begin(p, offset, 0) {
 		return false, nil
 	}
+	if offer != nil {
+		a.mu.Lock()
+		a.offered = len(p)
+		a.mu.Unlock()
+		offer()
+	}
 	if a.ended.Await() != nil {
 		a.direct.ring.Await()
 	}
 	a.mu.Lock()
-	err = a.direct.finish()
+	if err = a.direct.finish(); err == nil || errors.Is(err, ErrSyncFailed) {
+		a.offered = 0
+	}
 	a.mu.Unlock()
 	switch {
+	case a.offered > 0:
+		return true, a.finishPlainly(s, errors.Is(err, errNotDirect))
 	case errors.Is(err, errNotDirect):
 		a.use(s, nil)
 	case err == nil, errors.Is(err, ErrSyncFailed):
 		return true, err
 	}
 	return false, nil // On a full disk, only the plain calls tell a failed write from a failed sync.
+}
+
+// finishPlainly writes and syncs an append that was offered, and that the kernel did not finish. Recall has its bytes until the file does.
+func (a *Appender) finishPlainly(s Segment, never bool) error {
+	d := a.direct
+	first := d.end - d.end%block
+	_, err := s.WriteAt(d.ring.Buffer[first-d.base:d.end-d.base+int64(a.offered)], first)
+	a.mu.Lock()
+	a.offered = 0
+	d.forget()
+	if a.mu.Unlock(); never {
+		a.use(s, nil)
+	}
+	if err == nil {
+		err = s.Sync()
+	}
+	if err != nil {
+		return errors.Join(ErrSyncFailed, err)
+	}
+	return nil
 }
 
 // outruns counts an append, and reports whether the log is too fast or too busy for direct ones.
@@ -178,7 +216,15 @@ func (a *Appender) Recall(number uint64, p []byte, offset int64) (left []byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	d, end := a.direct, offset+int64(len(p))
-	if d == nil || number != a.segment.Number || end > d.end || end <= d.base {
+	if d == nil || number != a.segment.Number {
+		return p
+	}
+	held := d.end + int64(a.offered)
+	if a.offered > 0 && offset < held && held < end { // The file may lack what was offered, and has only zeros after it.
+		clear(p[held-offset:])
+		p, end = p[:held-offset], held
+	}
+	if end > held || end <= d.base {
 		return p
 	}
 	from := max(offset, d.base)

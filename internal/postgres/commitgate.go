@@ -21,7 +21,7 @@ func (r gatedReplica) gatedLog() commitgate.Log {
 	e, relay := r.e, &r.e.relaying
 	return commitgate.Log{
 		Leading: e.leading, Led: e.ledger != nil && e.ledger.Led, Suspended: relay.suspended, Resumed: relay.resumed,
-		End: e.end, Commit: e.commit, Received: relay.received, Drawn: relay.drawn, Drawing: relay.drawing, Commits: relay.commits,
+		Gated: relay.gated, End: e.end, Durable: e.durable(), Commit: e.commit, Received: relay.received, Drawn: relay.drawn, Drawing: relay.drawing, Commits: relay.commits,
 	}
 }
 

@@ -25,7 +25,7 @@ const (
 // intake fills a primary's log, for as long as its server runs. The server streams WAL only once
 // it has synced it, so commits may also be read early, from pg_wal, and followers
 // sync them while the server does. An early record is not durable, and so can't
-// be committed, until the stream has brought the same bytes.
+// be committed, until the stream has brought the same bytes, or the log has been synced for the gate (gated.go).
 type intake struct {
 	e    *Engine
 	log  *wal.Log
@@ -35,9 +35,11 @@ type intake struct {
 	// early is the end of the log, which the stream has yet to bring, and awaited is since when the stream has brought none of it.
 	early   []byte
 	awaited time.Time
-	drawing wal.Drawing
-	code    wal.Code
-	version int
+	// inspected is the end of the last record that inspect has seen.
+	inspected wal.LSN
+	drawing   wal.Drawing
+	code      wal.Code
+	version   int
 	// harm is why the log takes nothing more.
 	harm error
 }
@@ -97,7 +99,7 @@ func (in *intake) takeSome(records []byte, received wal.LSN) (left []byte, err e
 	}
 	in.early = in.early[:copy(in.early, in.early[known:])]
 	if commits := in.publish(fresh, received); known > 0 {
-		in.pace.noteSync(time.Since(in.awaited))
+		in.pace.noteSync(in.syncTook())
 		in.awaited = time.Now()
 	} else if commits {
 		in.pace.noteSync(0)
@@ -106,6 +108,16 @@ func (in *intake) takeSome(records []byte, received wal.LSN) (left []byte, err e
 		return left, in.log.Sync()
 	}
 	return left, nil
+}
+
+// syncTook is how long the stream has taken to bring what was read early. That says nothing of the disk if the gate read it, and is then 0.
+func (in *intake) syncTook() (took time.Duration) {
+	in.e.get(func() {
+		if !in.e.relaying.gated {
+			took = time.Since(in.awaited)
+		}
+	})
+	return took
 }
 
 // screen keeps the image of a harmed page out of the log, with all that follows. The server's own WAL has it, so no successor may use this disk.
@@ -131,7 +143,11 @@ func (in *intake) store(records []byte) error {
 func (in *intake) takeEarly(tail *wal.Tail) error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if len(in.early) > maxEarly || in.suspended() {
+	var suspended, gated bool
+	if in.e.get(func() { suspended, gated = in.e.relaying.suspended, in.e.relaying.gated }); gated {
+		in.e.commits.NoteWrite() // the gate has read the commits that anyone waits for
+	}
+	if len(in.early) > maxEarly || suspended || gated {
 		return nil
 	}
 	records, err := tail.Commits(in.log.End())
@@ -169,13 +185,23 @@ func (in *intake) publish(appended []byte, received wal.LSN) bool {
 		}
 		e.end, r.recent, r.drawn = end, append(r.recent, appended...), max(r.drawn, drawn)
 		r.drawing, r.commits = in.drawing, r.commits.After(e.commit).With(commits...)
+		if len(commits) > 0 {
+			r.changed = commits[len(commits)-1].End
+		}
 		r.flushed, r.received = end-wal.LSN(len(in.early)), max(r.received, received)
 	})
 	return len(commits) > 0
 }
 
 // inspect shows the subscriptions' guard a primary's records, which begin at the boundary at, before they can be acknowledged.
+// It passes over those that it has seen.
 func (in *intake) inspect(records []byte, at wal.LSN) {
+	end := at + wal.LSN(len(records))
+	if end <= in.inspected {
+		return
+	}
+	from := max(at, in.inspected)
+	records, at, in.inspected = records[from-at:], from, end
 	newsroom{in.e}.inspect(in.log.Size, records, at)
 	var guard *subscriptions.Guard
 	var file uint32

@@ -105,7 +105,7 @@ func (p portReplica) Admit(ctx context.Context, client port.Client) (port.Gate, 
 	if err := p.admitRelayed(ctx, client); err != nil {
 		return nil, err
 	}
-	release := p.awaitRelease
+	release := p.awaitWithRoom
 	switch {
 	case replication == "database":
 		release = p.awaitSettled

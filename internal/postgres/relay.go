@@ -26,6 +26,11 @@ type relaying struct {
 	// flushed is the last record that the stream has brought, and received how far
 	// it has got, which may be within the next.
 	flushed, received wal.LSN
+	// gated says that some sessions' commits wait only at the gate. synced is the last record that the log has synced for them.
+	gated  bool
+	synced wal.LSN
+	// told is what the stream has been told of the write quorum.
+	told acknowledgement
 	// applied is how far a write quorum's followers have replayed.
 	applied wal.LSN
 	// steps rises while the stream waits for a long record to be written to the log.
@@ -35,13 +40,18 @@ type relaying struct {
 	drawing wal.Drawing
 	// commits are those in the log that may lack a write quorum.
 	commits wal.Commits
+	// changed is the end of the last commit in the log, whether or not it has one.
+	changed wal.LSN
 	// recent is the end of the log, so that a follower that keeps up costs no read.
 	recent []byte
 }
 
+// acknowledgement is how far a write quorum has synced the log, and has replayed it.
+type acknowledgement struct{ commit, applied wal.LSN }
+
 // durable is the last record that is on disk, in the log or in a primary's
 // pg_wal. The caller holds mu.
-func (e *Engine) durable() wal.LSN { return cmp.Or(e.relaying.flushed, e.end) }
+func (e *Engine) durable() wal.LSN { return cmp.Or(max(e.relaying.flushed, e.relaying.synced), e.end) }
 
 // Commit implements engine.Engine.
 func (e *Engine) Commit(index uint64) {
@@ -68,12 +78,21 @@ func (e *Engine) AppliedByQuorum(index uint64) {
 // unless those are held for want of room. It needs the turn, so that an older position can't overtake a newer one.
 func (e *Engine) acknowledge() {
 	var relay *stream.Relay
-	var commit, applied wal.LSN
-	e.get(func() { relay, commit, applied = e.relaying.relay, e.commit, min(e.relaying.applied, e.commit) })
-	if relay != nil && !e.room.Holds() {
-		relay.Acknowledge(commit, applied)
+	var now acknowledgement
+	e.get(func() {
+		r := &e.relaying
+		if now = (acknowledgement{e.streamedCommit(), min(r.applied, e.streamedCommit())}); r.relay != nil && now != r.told && !e.room.Holds() {
+			relay, r.told = r.relay, now
+		}
+	})
+	if relay != nil {
+		relay.Acknowledge(now.commit, now.applied)
 	}
 }
+
+// streamedCommit is the last record that has a write quorum, and that the server has flushed. No backend waits for a later one yet,
+// so its WAL sender need not be woken for that, and its slot must keep what the stream has yet to bring. The caller holds mu.
+func (e *Engine) streamedCommit() wal.LSN { return min(e.commit, cmp.Or(e.relaying.flushed, e.end)) }
 
 func connectRelay(ctx context.Context, connector *server.Connector, name string) (*pgconn.PgConn, error) {
 	return connector.Connect(ctx, server.Local+" replication=true application_name="+name)
@@ -117,7 +136,9 @@ func (in *intake) relay(ctx context.Context, conn *pgconn.PgConn, opened era) er
 	}
 	defer relay.Close()
 	defer context.AfterFunc(ctx, relay.Close)()
-	e.announce(func() { e.server.relayFailures, e.relaying.relay, e.relaying.received = 0, relay, from })
+	e.announce(func() {
+		e.server.relayFailures, e.relaying.relay, e.relaying.received, e.relaying.told = 0, relay, from, acknowledgement{}
+	})
 	defer e.set(func() { e.relaying.relay = nil })
 	// An earlier stream may have ended before it passed on the latest commit.
 	if err := e.opts.Sched.Enter(e.acknowledge); err != nil {
@@ -127,6 +148,11 @@ func (in *intake) relay(ctx context.Context, conn *pgconn.PgConn, opened era) er
 		records, err := relay.Next()
 		if err == nil {
 			err = in.takeFlushed(ctx, records, relay.Received())
+		}
+		// The records may have had their write quorum before the server flushed them.
+		var owed bool
+		if e.get(func() { owed = e.streamedCommit() > e.relaying.told.commit }); owed && err == nil {
+			err = e.opts.Sched.Enter(e.acknowledge)
 		}
 		if err != nil {
 			return err

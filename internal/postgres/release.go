@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 
@@ -42,14 +43,53 @@ func OpenStopped(home *server.Home) (adopt.Stopped, error) {
 		_, end, err := stoppedTail(ctx, home, v)
 		return book.position(end), err
 	}
+	stopped.Complete = func(ctx context.Context) error { return completeStopped(ctx, home, v) }
 	return stopped, nil
 }
 
 // stoppedTail returns a stopped primary's own WAL, and where that ends.
 func stoppedTail(ctx context.Context, home *server.Home, v view) (*wal.Files, wal.LSN, error) {
-	tail := &wal.Files{Dir: home.Path(serverWALDir), Size: v.SegmentSize, Timeline: v.Eras[len(v.Eras)-1].Timeline}
-	end, err := tail.Walk(v.end, func([]byte) error { return ctx.Err() })
-	return tail, end, err
+	tail, from := stoppedWAL(home, v), v.end
+	if v.log == nil {
+		var err error
+		if from, err = ownRedo(ctx, home, v); err != nil {
+			return nil, 0, err
+		}
+	}
+	end, err := tail.Walk(from, func([]byte) error { return ctx.Err() })
+	return &tail, end, err
+}
+
+func stoppedWAL(home *server.Home, v view) wal.Files {
+	return wal.Files{Dir: home.Path(serverWALDir), Size: v.SegmentSize, Timeline: v.Eras[len(v.Eras)-1].Timeline}
+}
+
+// ownRedo is where a stopped primary's recovery would begin to read its own timeline.
+func ownRedo(ctx context.Context, home *server.Home, v view) (wal.LSN, error) {
+	start, err := home.ReadStart(ctx, currentData)
+	opened := v.opened()
+	return max(start.Redo, opened[len(opened)-1].Begin), err
+}
+
+// completeStopped gives a stopped primary's server the commits that were acknowledged before it had written them.
+func completeStopped(ctx context.Context, home *server.Home, v view) error {
+	written := stoppedWAL(home, v)
+	at, err := ownRedo(ctx, home, v)
+	if err != nil || at >= v.end {
+		return err
+	}
+	_, err = v.log.Walk(at, func(records []byte) error {
+		at += wal.LSN(len(records))
+		return walDir{home.Dir}.complete(written, records, at-wal.LSN(len(records)))
+	})
+	// Where the log is damaged, the server's own WAL must have the rest.
+	if err == nil && at < v.end {
+		at, err = written.Walk(at, func([]byte) error { return ctx.Err() })
+	}
+	if err == nil && at < v.end {
+		return fmt.Errorf("neither it nor the log has a sound record at %s", at)
+	}
+	return err
 }
 
 func stoppedDamage(ctx context.Context, home *server.Home, v view) (string, error) {

@@ -106,7 +106,9 @@ func (p portReplica) Defaults(ctx context.Context, client port.Client) (defaults
 	var leading bool
 	if p.e.get(func() { leading = p.e.leading }); leading && !isPeer(client) {
 		user, database := access.LoginNames(client)
-		defaults.WaitsForApply, err = p.e.commitDefaults.WaitsForApply(ctx, user, database)
+		var wait settings.Wait
+		wait, err = p.e.commitDefaults.Wait(ctx, user, database)
+		defaults.WaitsForApply, defaults.WaitsAtGate = wait == settings.ForApply, err == nil && wait == settings.Anywhere && p.e.gateSession(client)
 	}
 	return defaults, err
 }

@@ -250,7 +250,7 @@ func (r watchedReplica) Snapshot() (now supervisor.Snapshot) {
 			ReplayLimit: e.replayLimit, ResumeAt: s.resumeAt, Sent: s.sent, Flushed: s.flushed, Applied: s.Replayed, Withheld: s.feed.withholding,
 		}
 		if serving && e.relaying.relay != nil && !e.room.Holds() {
-			now.Received, now.Commit, now.RelaySteps = e.relaying.received, e.commit, e.relaying.steps
+			now.Received, now.Commit, now.RelaySteps = e.relaying.received, e.streamedCommit(), e.relaying.steps
 		}
 	})
 	return now

@@ -102,3 +102,36 @@ func (w walDir) dropUnfinished(written wal.Files, end wal.LSN) error {
 	_, err = file.WriteAt(make([]byte, len(head)), int64(end-written.Size.Floor(end)))
 	return errors.Join(err, file.Sync(), file.Close())
 }
+
+// complete durably makes a stopped server's WAL have some records, which begin at an address.
+func (w walDir) complete(written wal.Files, records []byte, at wal.LSN) error {
+	for len(records) > 0 {
+		offset := at - written.Size.Floor(at)
+		piece := records[:min(wal.LSN(len(records)), wal.LSN(written.Size)-offset)]
+		has, err := written.Read(at, at+wal.LSN(len(piece)))
+		if err == nil && !bytes.Equal(has, piece) {
+			err = w.overwrite(written, piece, at)
+		}
+		if err != nil {
+			return err
+		}
+		records, at = records[len(piece):], at+wal.LSN(len(piece))
+	}
+	return nil
+}
+
+// overwrite writes within one segment, and makes that if the piece begins it.
+func (w walDir) overwrite(written wal.Files, piece []byte, at wal.LSN) error {
+	name, offset := filepath.Join(serverWALDir, written.Name(at)), at-written.Size.Floor(at)
+	file, err := w.home.OpenFile(name, os.O_WRONLY, 0)
+	if errors.Is(err, fs.ErrNotExist) && offset == 0 {
+		content := make([]byte, written.Size)
+		copy(content, piece)
+		return w.home.Put(name, content)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(piece, int64(offset))
+	return errors.Join(err, file.Sync(), file.Close())
+}

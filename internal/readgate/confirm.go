@@ -20,6 +20,9 @@ type Ticket struct {
 	round, end uint64
 }
 
+// Precedes reports whether the request came before an index had joined the log.
+func (t Ticket) Precedes(index uint64) bool { return t != Ticket{} && t.end < index }
+
 // rounds are the questions to the followers. One runs only if an answer wants it. They overlap only if the followers are far.
 type rounds struct {
 	// These are the numbers of the latest that is wanted, that has begun, and that has succeeded.
@@ -53,10 +56,11 @@ func (g *Gate) owes(ticket Ticket, need Need) bool {
 
 // Want reports whether an answer would have to wait for a round, and if so has one run. A port that can
 // foresee the answer calls it as the request comes, so that the round runs beside the database's work. It does not wait.
+// It reports false for a write whose commit is still to come, since that will confirm it. Await has a round run if it does not.
 func (g *Gate) Want(ticket Ticket, need Need) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.want(ticket, need)
+	return (need != Commit || !g.log.CommitsFollow) && g.want(ticket, need)
 }
 
 // want is Want for a caller that holds mu.

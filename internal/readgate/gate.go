@@ -18,6 +18,8 @@ type Log struct {
 	// End is the last index in the log, and Commit the last that has a write quorum.
 	// The gate must be told of an End before any follower can be given its entry.
 	End, Commit uint64
+	// CommitsFollow says that the database answers a write before its entry has committed, and that the port then waits for that.
+	CommitsFollow bool
 }
 
 // Quorum is the guard's way to the followers. Its methods need the scheduler's turn, and are described in package engine.

@@ -49,6 +49,8 @@ type Stopped struct {
 	Position shard.Position
 	// Written is the same with the records that only a primary's server has, as after a loss of power.
 	Written func(context.Context) (shard.Position, error)
+	// Complete puts into a primary's pg_wal the records that only its log has.
+	Complete func(context.Context) error
 	// Term is the last that the data has been part of, or 0 if it has had none since it was made or adopted.
 	Term   uint64
 	Secret server.Secret
@@ -143,6 +145,11 @@ func (r *Release) releaseCurrent(ctx context.Context, stopped Stopped) (Released
 			return Released{}, fmt.Errorf("its log can't be put in pg_wal, so make this standby with pg_basebackup instead: %w", err)
 		}
 	}
+	if log.Led && log.Files != nil {
+		if err := stopped.Complete(ctx); err != nil {
+			return Released{}, fmt.Errorf("its last commits can't be put in pg_wal: %w", err)
+		}
+	}
 	// A server that was adopted here may find its old files again. A copy of it can't.
 	adoptedHere, err := r.home.Exists(outsideRulesFile)
 	if err == nil {
@@ -211,14 +218,14 @@ func (r *Release) releaseAbandoned(ctx context.Context, stopped Stopped, release
 // checkNotGoneBack refuses a primary whose disk has gone back in time, since its own files then agree with each other.
 // A promotion compares it with the other members instead.
 func (r *Release) checkNotGoneBack(ctx context.Context, stopped Stopped) (err error) {
-	if !stopped.Log.Led || r.Promotion != nil || r.Abandoned || stopped.Log.Files == nil {
+	if !stopped.Log.Led || r.Promotion != nil || r.Abandoned {
 		return nil
 	}
 	end := stopped.Position
-	if end.Before(r.Reached) {
+	if end.Before(r.Reached) || stopped.Log.Files == nil {
 		end, err = stopped.Written(ctx)
 	}
-	if err == nil && (r.LostData || end.Before(r.Reached)) {
+	if err == nil && (r.LostData && stopped.Log.Files != nil || end.Before(r.Reached)) {
 		return fmt.Errorf("its log ends at %s, and may have lost acknowledged writes: "+
 			"start the replicas and end the hold, so that the shard repairs itself, or use --promote", end)
 	}

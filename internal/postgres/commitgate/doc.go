@@ -30,6 +30,31 @@
 // What the server sends on connections of its own passes the same gate. An ALTER SYSTEM also waits for its note in the
 // log (package settings). A standby's answers need no release: package freshness bounds their age.
 //
+// # Commits that wait only here
+//
+// Under cellmend.commit_wait = guard, the port starts each session with synchronous_commit = off. Its backend then answers straight
+// after it has made the commit record, and step 8 does the work of steps 3 to 7: the gate reads the record from the server's memory
+// (pull.go), and the engine syncs it in the replica's own log while the followers sync theirs (gated.go in package postgres).
+// The server flushes by itself a few times a second, and its stream then brings the same bytes. Three things need an argument.
+//
+// No record is read torn. The gate takes only what the server's locks for inserting WAL show to be finished, by the rule that the
+// server's own flush follows, and takes from pg_wal any page that the server may have begun to reuse (wal.Finished). Checksums
+// and the comparison with the stream are only checks of that. If the locks are not found, or a backend stands still inside a record,
+// the gate has the server flush instead.
+//
+// The log may be ahead of pg_wal. Any finished record may be flushed by any backend at any time, so the log has only what pg_wal
+// could have had at a crash. The server writes no page before that page's WAL, so its files reflect a beginning of the log. It
+// starts again only as a standby, which is fed the rest of the log before it is promoted or takes a client, and a release
+// puts that rest in pg_wal. In the other direction nothing changes: a stopped server's WAL refills the log, and a record that
+// is in neither synced place was not acknowledged.
+//
+// A commit shows inside the server before it has a quorum. Any session could always bring that about, so no rule above rests
+// on the server's wait. Rows, errors, notifications, sequences' values and prepared transactions leave by the port, and
+// postgres_fdw, dblink and subscriptions by the filtered system calls, and all pass Release. Decoding, backups and the archive
+// read only what is flushed, and wait for its quorum. A transaction that builds on such a commit has a later record, so it can't
+// outlast that commit. A session that sets synchronous_commit = on also waits in the server, as workers do.
+// What passes neither way, such as a file that a function writes, can show a commit that is then lost. That is why this is a choice.
+//
 // # What is assumed of the server
 //
 // All this holds on versions 15 to 18, and must be checked again for a new one. Package server has the code, unless another is named.
@@ -58,6 +83,8 @@
 //   - XLogCtlData leads to the WAL buffers and to the position of the next record (package wal). The list of running
 //     transactions and the next transaction ID are where pg_shmem_allocations says (transactions.go). These are compared
 //     with SQL's answers at each promotion. If they differ, the gate flushes before each answer instead (memory.go here).
+//   - The eight locks for inserting WAL follow the array of the buffers' addresses, and the position up to which WAL has been
+//     written lies three words before the pointer to the buffers. These are checked at each promotion too.
 //   - Backends are forks, so each has the text of its statement at the address that the program exports.
 //
 // Its system calls, at which a seccomp filter stops the calling process until the guard lets it go on (syscallgate.go):

@@ -56,6 +56,7 @@ func (g *Gate) bringIn(ctx context.Context, goal wal.LSN) (failed error) {
 		switch {
 		case g.log.End >= goal:
 			return true
+		case g.pull(goal):
 		case f.ended >= needed:
 			failed = f.err
 			return true

@@ -25,8 +25,10 @@ type Log struct {
 	// Suspended keeps the server's WAL out of the log between two terms, and Resumed is when that last ended.
 	Suspended bool
 	Resumed   time.Time
-	// End is the last record in the log, and Commit the last that has a write quorum.
-	End, Commit wal.LSN
+	// Gated says that some sessions' commits wait only here, and not in the server.
+	Gated bool
+	// End is the last record in the log, Durable the last on this replica's disk, and Commit the last that has a write quorum.
+	End, Durable, Commit wal.LSN
 	// Received is how far the server's stream has got, which may be within the record after End.
 	Received wal.LSN
 	// Drawn is the last draw in the log, and Drawing has followed the log to its end.
@@ -44,6 +46,8 @@ type Replica interface {
 	ServingChanged()
 	// DropClients ends every session at the port.
 	DropClients()
+	// Take adds to the log what read gives after its end, unless the log is to take nothing now, and makes the log durable.
+	Take(read func(after wal.LSN) ([]byte, error)) error
 }
 
 // Slots is the keeper of the replication slots, whose changes are in no WAL of the server's own.
@@ -78,6 +82,7 @@ type Gate struct {
 	moved   sync.Cond
 	log     Log
 	flushes flushes
+	pulls   pulls
 	memory  memory
 	settled settled
 	// bulky is when the server was last seen to be over leastLead ahead of the write quorum.
@@ -89,7 +94,7 @@ type Gate struct {
 // New returns the Gate of a replica that does not lead.
 func New(opts Options) *Gate {
 	g := &Gate{opts: opts, stirred: make(chan struct{}, 1)}
-	g.moved.L = &g.mu
+	g.moved.L, g.pulls.wake = &g.mu, make(chan struct{}, 1)
 	g.Term = readgate.New(readgate.Options{
 		Sched: opts.Sched, Quorum: opts.Quorum, OpeningPatience: opts.OpeningPatience, DropClients: opts.Replica.DropClients,
 		ServingChanged: func() { g.set(func() {}); opts.Replica.ServingChanged() },
@@ -101,6 +106,7 @@ func New(opts Options) *Gate {
 func (g *Gate) Observe(log Log) {
 	g.Term.Observe(readgate.Log{
 		Leading: log.Leading, Suspended: log.Suspended, Resumed: log.Resumed, End: uint64(log.End), Commit: uint64(log.Commit),
+		CommitsFollow: log.Gated,
 	})
 	if g.set(func() { g.log = log }); log.Received > log.Commit+stirringLead {
 		sched.Nudge(g.stirred)
@@ -141,5 +147,5 @@ func (g *Gate) await(ctx context.Context, done func() bool) error {
 
 // awaitCommit waits until the log up to goal has a write quorum.
 func (g *Gate) awaitCommit(ctx context.Context, goal wal.LSN) error {
-	return g.await(ctx, func() bool { return g.log.Commit >= goal })
+	return g.await(ctx, func() bool { g.pull(goal); return g.log.Commit >= goal })
 }

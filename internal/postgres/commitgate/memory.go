@@ -2,6 +2,8 @@ package commitgate
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"time"
 
 	"cellmend/internal/postgres/server"
@@ -19,13 +21,21 @@ type memory struct {
 	// draws and transactions are nil until the memory has been read, and unreadable says why it was not.
 	draws        *wal.Draws
 	transactions *server.Transactions
-	unreadable   error
+	// finished is nil too if the locks for inserting WAL were not found.
+	finished   *wal.Finished
+	unreadable error
 }
 
 // ReadsMemory reports whether a primary's gate reads its server's memory, and why not if it has tried and failed. It does not wait.
 func (g *Gate) ReadsMemory() (bool, error) {
 	_, seen := g.now()
 	return seen.draws != nil, seen.unreadable
+}
+
+// MayPull reports false once it is known that a commit which does not wait in the server would need a flush. It does not wait.
+func (g *Gate) MayPull() bool {
+	_, seen := g.now()
+	return seen.finished != nil || seen.draws == nil && seen.unreadable == nil
 }
 
 // Written returns how far the server has made WAL, flushed or not, or 0 if its memory does not tell.
@@ -39,11 +49,11 @@ func (g *Gate) Written() wal.LSN {
 }
 
 // ForgetBuffers has the gate do without its server's WAL buffers from now on.
-func (g *Gate) ForgetBuffers() { g.set(func() { g.memory.draws = nil }) }
+func (g *Gate) ForgetBuffers() { g.set(func() { g.memory.draws, g.memory.finished = nil, nil }) }
 
 // keepMemory offers a primary's WAL buffers, and its list of transactions, to its sessions until ctx ends.
 func (g *Gate) keepMemory(ctx context.Context, process *server.Process, files wal.Files) {
-	defer g.set(func() { g.memory = memory{} })
+	defer g.set(func() { g.memory, g.pulls.wanted, g.pulls.givenUp = memory{}, 0, 0 })
 	for {
 		err := g.offerMemory(ctx, process, files)
 		if ctx.Err() != nil {
@@ -87,8 +97,24 @@ func (g *Gate) offerMemory(ctx context.Context, process *server.Process, files w
 	if err != nil {
 		return err
 	}
-	g.set(func() { g.memory = memory{draws: wal.NewDraws(buffers), transactions: transactions} })
+	finished, unfound := wal.OpenFinished(buffers, func() (written wal.LSN, err error) {
+		err = g.opts.Session.Numbers(ctx, "select pg_current_wal_lsn() - '0/0'", &written)
+		return written, err
+	})
+	if unfound != nil && !errors.Is(unfound, wal.ErrLayout) {
+		return unfound
+	}
+	g.set(func() {
+		g.memory = memory{draws: wal.NewDraws(buffers), transactions: transactions, finished: finished}
+	})
 	defer g.set(func() { g.memory = memory{} })
+	if unfound == nil {
+		var pulling sync.WaitGroup
+		defer pulling.Wait()
+		pulling.Go(func() { g.keepPulling(ctx, finished) })
+	} else {
+		g.opts.Log.Warn("every commit will wait in the server", "error", unfound)
+	}
 	if writers, err := process.OpenWriters(); err == nil {
 		g.keepPace(ctx, writers)
 	} else {

@@ -51,6 +51,9 @@ func (g *Gate) coverWAL(ctx context.Context, answer Answer) error {
 	drawn, unsure := everything, everything
 	var unlogged wal.Commits
 	if seen.draws != nil && (!answer.Values || !outrun(seen.transactions, &log.Drawing)) {
+		if log.Gated && answer.Need == readgate.Commit {
+			return g.coverAll(ctx, seen.draws)
+		}
 		var err error
 		if drawn, err = seen.draws.Last(ctx, log.End, log.Drawing); err != nil {
 			return err
@@ -72,6 +75,19 @@ func (g *Gate) coverWAL(ctx context.Context, answer Answer) error {
 	// One WAL record serves many of a sequence's values, and the transaction that made it may never commit.
 	log, _ = g.now()
 	return g.awaitCommit(ctx, min(drawn, log.Drawn))
+}
+
+// coverAll waits until all the WAL that the server has begun to make has a write quorum. An answer that most likely
+// has a commit of its own to wait for gains nothing from a search for the records that matter.
+func (g *Gate) coverAll(ctx context.Context, draws *wal.Draws) error {
+	end, err := draws.End()
+	if err == nil {
+		err = g.bringIn(ctx, end)
+	}
+	if err != nil {
+		return err
+	}
+	return g.awaitCommit(ctx, end)
 }
 
 // coverShown waits for each commit that the server shows without a write quorum, whatever let it do that: a session's

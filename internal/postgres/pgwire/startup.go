@@ -39,6 +39,9 @@ const Durably = "-c synchronous_commit=on"
 // Applied takes the place of Durably where the role's or the database's default is the stronger one.
 const Applied = "-c synchronous_commit=remote_apply"
 
+// Gated takes its place where commits wait for their write quorum in the guard. Its second setting tells such a session from one that chose the first.
+const Gated = "-c synchronous_commit=off -c cellmend.commit_wait=guard"
+
 // Greet settles encryption, and returns the startup or cancel packet. With a nil config it offers no TLS.
 func Greet(client *proxy.End, config *tls.Config) ([]byte, error) {
 	return GreetBy(client, config, tls.Server)

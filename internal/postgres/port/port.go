@@ -53,6 +53,8 @@ type Client struct {
 type Defaults struct {
 	// WaitsForApply says that synchronous_commit is remote_apply.
 	WaitsForApply bool
+	// WaitsAtGate says that synchronous_commit is off, so that commits wait for their write quorum only at the Gate.
+	WaitsAtGate bool
 }
 
 // Replica is what the port asks of the engine.

@@ -144,6 +144,8 @@ func (s *portSession) open(packet []byte) (net.Conn, error) {
 	s.login = &loginReader{client: client}
 	if defaults.WaitsForApply {
 		_, packet, _ = pgwire.ReadStartup(startup, pgwire.Applied) // it has been read once
+	} else if defaults.WaitsAtGate {
+		_, packet, _ = pgwire.ReadStartup(startup, pgwire.Gated)
 	}
 	server, err := s.send(packet)
 	if err != nil {

@@ -52,6 +52,7 @@ select kind, name, pg_catalog.left(value, $2::pg_catalog.int4), types from (
 	union all select 'has', 'a temporary slot', '', '', 6 from pg_catalog.pg_get_replication_slots() where active_pid = pg_catalog.pg_backend_pid()
 	union all select 'fraction', name, setting, '', 6 from own where vartype = 'real' and pg_catalog.strpos(name, '.') > 0
 	union all select 'asynchronous', '', '', '', 6 where pg_catalog.current_setting('synchronous_commit') in ('off', 'local')
+		and pg_catalog.current_setting('cellmend.commit_wait', true) is distinct from 'guard'
 	union all ` + markRows + `
 ) found (kind, name, value, types, rank) order by rank, name collate pg_catalog."C"`
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -56,22 +57,47 @@ type CommitDefaults struct {
 // NewCommitDefaults returns one that knows nothing yet.
 func NewCommitDefaults(asker LoginAsker) *CommitDefaults { return &CommitDefaults{asker: asker} }
 
-// WaitsForApply reports whether a new session's commits are to wait until standbys have applied them.
+// Wait is what the defaults of a session ask of its commits.
+type Wait int
+
+const (
+	// InServer is for a role or a database whose own default is on, and for any session whose defaults are not known.
+	InServer Wait = iota
+	// Anywhere leaves it to CommitWaitSetting where they wait for their write quorum.
+	Anywhere
+	// ForApply has them wait until standbys have applied them.
+	ForApply
+)
+
+// WaitsForApply reports whether a new session's Wait is ForApply.
 func (c *CommitDefaults) WaitsForApply(ctx context.Context, user, database string) (bool, error) {
+	wait, err := c.Wait(ctx, user, database)
+	return wait == ForApply, err
+}
+
+// Wait returns that of a new session.
+func (c *CommitDefaults) Wait(ctx context.Context, user, database string) (Wait, error) {
 	row, err := c.askUnlocked(ctx, fmt.Sprintf(defaultsQuery, user, database))
 	if server.Blocked(err) {
-		return false, errors.New("a catalog of roles or their settings is locked")
+		return InServer, errors.New("a catalog of roles or their settings is locked")
 	}
 	if err == nil {
 		c.readFiles(ctx, row[1])
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err != nil {
-		return c.someApply, nil // the guard's role may be what is wrong, and only a client can put that right
+	// After an error the guard's role may be what is wrong, and only a client can put that right.
+	known := err == nil
+	if known {
+		c.someApply = row[2] == "t" || c.filed == applyCommit
 	}
-	c.someApply = row[2] == "t" || c.filed == applyCommit
-	return cmp.Or(row[0], c.filed) == applyCommit, nil
+	switch {
+	case !known && c.someApply, known && cmp.Or(row[0], c.filed) == applyCommit:
+		return ForApply, nil
+	case !known, slices.Contains([]string{"on", "true", "yes", "1", "remote_write"}, row[0]):
+		return InServer, nil
+	}
+	return Anywhere, nil
 }
 
 // askUnlocked asks until no lock is in the way, as the server's own login would wait.

@@ -27,6 +27,9 @@ func (k *Keeper) Vet(ctx context.Context, request *api.VetRequest) ([]string, er
 		return nil, err
 	}
 	objections := slices.Concat(k.reserved(d), d.missingLibraries(row[1], row[2]), d.badAddresses())
+	if err := CheckCommitWait(d.Settings); err != nil {
+		objections = append(objections, err.Error())
+	}
 	if !request.GetForNewShard() {
 		var table string
 		if unlogged.GivenUp(k.ServerSettings()) && !unlogged.GivenUp(k.settingsUnder(d)) {

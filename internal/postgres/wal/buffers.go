@@ -27,9 +27,9 @@ type Control struct {
 type Buffers struct {
 	memory io.ReaderAt
 	files  Files
-	// reserved and pages are addresses in memory, and ring is the length of the pages.
-	reserved, pages int64
-	ring            LSN
+	// These are addresses in memory, and ring is the length of the pages.
+	reserved, pages, pagesPointer int64
+	ring                          LSN
 }
 
 // OpenBuffers finds the pages. The layout is private to the server, so the caller
@@ -39,18 +39,18 @@ func OpenBuffers(memory io.ReaderAt, control Control, files Files) (*Buffers, er
 	if _, err := memory.ReadAt(words, int64(control.Address)); err != nil {
 		return nil, err
 	}
-	ring, pages := control.Pages*PageSize, uint64(0)
+	ring, pages, pointer := control.Pages*PageSize, uint64(0), uint64(0)
 	// The pages come last, and their alignment leaves less than two more unused. What
 	// comes just before them can be aligned too.
 	for last := control.Address + control.Bytes - ring; len(words) > 0; words = words[8:] {
-		if word := binary.LittleEndian.Uint64(words); word%PageSize == 0 && word <= last && last-word < 2*PageSize {
-			pages = max(pages, word)
+		if word := binary.LittleEndian.Uint64(words); word%PageSize == 0 && word <= last && last-word < 2*PageSize && word > pages {
+			pages, pointer = word, control.Address+uint64(controlBytes-len(words))
 		}
 	}
 	if pages == 0 {
 		return nil, errors.New("nothing points to the WAL's pages")
 	}
-	return &Buffers{memory: memory, files: files, reserved: int64(control.Address + reservedAt), pages: int64(pages), ring: LSN(ring)}, nil
+	return &Buffers{memory: memory, files: files, reserved: int64(control.Address + reservedAt), pages: int64(pages), pagesPointer: int64(pointer), ring: LSN(ring)}, nil
 }
 
 // Check compares the buffers with the server's own word on where its next record goes.
@@ -100,17 +100,25 @@ func (s SegmentSize) endOf(usable uint64) LSN {
 	return segment + longPageHeader + left + pagesBegun*shortPageHeader
 }
 
+// copyRing fills window with whatever the ring has in the places of the bytes from an address on.
+func (b *Buffers) copyRing(window []byte, from LSN) error {
+	for done, length := LSN(0), LSN(len(window)); done < length; {
+		place := (from + done) % b.ring
+		n, err := b.memory.ReadAt(window[done:min(length, done+b.ring-place)], b.pages+int64(place))
+		if err != nil {
+			return err
+		}
+		done += LSN(n)
+	}
+	return nil
+}
+
 // read fills window from the start of a page on, and returns how much of it comes
 // before the pages that still wait for their places in the ring.
 func (b *Buffers) read(ctx context.Context, window []byte, from LSN) (placed LSN, err error) {
 	length := LSN(len(window))
-	for done := LSN(0); done < length; {
-		place := (from + done) % b.ring
-		n, err := b.memory.ReadAt(window[done:min(length, done+b.ring-place)], b.pages+int64(place))
-		if err != nil {
-			return 0, err
-		}
-		done += LSN(n)
+	if err := b.copyRing(window, from); err != nil {
+		return 0, err
 	}
 	var gone LSN
 	for page := LSN(0); page+shortPageHeader <= length; page += PageSize {

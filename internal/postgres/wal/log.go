@@ -175,7 +175,7 @@ func (l *Log) AppendSynced(records []byte, step func()) error {
 	from := l.End()
 	for piece := range slices.Chunk(records, LongAppend) {
 		step()
-		done, err := l.appendDirectly(piece)
+		done, err := l.appendDirectly(piece, nil)
 		if err == nil && !done {
 			if err = l.Append(piece); err == nil {
 				err = l.Sync()
@@ -188,9 +188,25 @@ func (l *Log) AppendSynced(records []byte, step func()) error {
 	return nil
 }
 
+// AppendOffering adds whole records and syncs the log. In between it calls offer, once the records can be read. After that they
+// can't be taken back, so any failure is ErrUnsynced. Another Append may begin as soon as offer has been called.
+func (l *Log) AppendOffering(records []byte, offer func()) error {
+	if len(records) > 0 {
+		if done, err := l.appendDirectly(records, offer); done || err != nil {
+			return err
+		}
+	}
+	if err := l.Append(records); err != nil {
+		return err
+	}
+	offer()
+	return l.note(l.Sync())
+}
+
 // appendDirectly is Append and Sync with no thread that waits. It reports false where those are needed: to
 // begin a segment, to write zeros ahead, to sync earlier records too, or for whatever the Appender declines.
-func (l *Log) appendDirectly(records []byte) (done bool, err error) {
+// offer is nil, or as in AppendOffering.
+func (l *Log) appendDirectly(records []byte, offer func()) (done bool, err error) {
 	l.syncing.Lock()
 	defer l.syncing.Unlock()
 	at := l.End()
@@ -198,15 +214,24 @@ func (l *Log) appendDirectly(records []byte) (done bool, err error) {
 	if at == segment || end > segment+LSN(l.Size) || l.needsZeros(segment, end) || l.Synced() != at || l.note(nil) != nil {
 		return false, nil
 	}
+	extend := func() {
+		l.inBulk.Store(len(records) > bulkAppend)
+		l.end.Store(uint64(end))
+	}
+	var begun func()
+	if offer != nil {
+		begun = func() { extend(); offer() }
+	}
 	err = l.forWrites.use(l.Files, at, os.O_RDWR, func(file *os.File) (err error) {
-		if done, err = l.appends.TryAppend(disk.Segment{File: file, Number: uint64(segment)}, records, int64(at-segment)); done {
+		if done, err = l.appends.TryOffering(disk.Segment{File: file, Number: uint64(segment)}, records, int64(at-segment), begun); done {
 			return l.note(err)
 		}
 		return nil
 	})
 	if done && err == nil {
-		l.inBulk.Store(len(records) > bulkAppend)
-		l.end.Store(uint64(end))
+		if offer == nil {
+			extend()
+		}
 		l.synced.Store(uint64(end))
 	}
 	return done, err

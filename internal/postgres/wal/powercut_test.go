@@ -131,3 +131,30 @@ func TestNoAppendIsBelievedAfterOneThatTheDiskFailed(t *testing.T) {
 		t.Errorf("it gave %v, and the log went from %s to %s", err, synced, f.End())
 	}
 }
+
+// offerNext is next for a primary, whose followers read a record while it is being synced.
+func (f *follower) offerNext() error {
+	n := f.records()
+	if n+1 == len(f.ends) {
+		return errors.New("the test has no more records")
+	}
+	record := f.data[f.ends[n]-testStart : f.ends[n+1]-testStart]
+	return f.AppendOffering(record, func() {
+		// A read may fail once the power is off, but must never give anything else.
+		if got, err := f.Read(f.ends[n], f.End()); err == nil && !bytes.Equal(got, record) {
+			f.Errorf("record %d was offered before it could be read", n)
+		}
+	})
+}
+
+func TestOfferedRecordsCanBeReadAtOnceAndSurvivePowerCuts(t *testing.T) {
+	disktest.Each(t, func(t *testing.T, d *disktest.Disk) {
+		f := newFollower(t, d, 20_000)
+		for range 4 {
+			acknowledged := f.records()
+			acknowledged += d.CutUnderLoad(f.offerNext)
+			d.Restore()
+			f.reopen(acknowledged)
+		}
+	})
+}
