@@ -57,26 +57,33 @@ type promotion struct {
 func (p *promotion) promote(ctx context.Context) (err error) {
 	// The server is about to replay entries that have no write quorum yet.
 	p.e.set(func() { p.e.leading, p.e.stage, p.e.replayLimit = true, termPromoting, p.from.end })
-	for _, step := range []func(context.Context) error{
-		p.endStandbySessions,
-		p.restoreSlots,
-		p.awaitFed,
-		p.e.files.VerifyForPromotion, // a record that names this replica may be older than the news of its damage
-		p.addEras,
-		p.prepareTimeline,
-		p.holdDatabases, // after addEras, so that a failure restarts the server, which frees its entrance
-		p.endRecovery,
-		p.prepareForClients,
-		p.takeOver,
-		p.e.slots.Open,
-		p.startLeading,
-		p.e.files.VerifyPromoted,
+	var took []any
+	for _, step := range []struct {
+		name string
+		take func(context.Context) error
+	}{
+		{"sessions", p.endStandbySessions},
+		{"slots", p.restoreSlots},
+		{"feed", p.awaitFed},
+		{"files", p.e.files.VerifyForPromotion}, // a record that names this replica may be older than the news of its damage
+		{"ledger", p.addEras},
+		{"timeline", p.prepareTimeline},
+		{"entrance", p.holdDatabases}, // after addEras, so that a failure restarts the server, which frees its entrance
+		{"recovery", p.endRecovery},
+		{"ids", p.prepareForClients},
+		{"settings", p.takeOver},
+		{"open-slots", p.e.slots.Open},
+		{"relay", p.startLeading},
+		{"more-files", p.e.files.VerifyPromoted},
 	} {
-		if err = step(ctx); err != nil {
+		began := time.Now()
+		err = step.take(ctx)
+		if took = append(took, step.name, time.Since(began).Round(100*time.Microsecond).String()); err != nil {
 			break
 		}
 		p.e.advance()
 	}
+	p.e.opts.Log.Info("the steps of the promotion took", took...)
 	p.warming.stop()
 	if p.login.stop(); p.relay != nil {
 		_ = p.relay.Conn().Close() // it was never used

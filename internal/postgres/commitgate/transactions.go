@@ -42,8 +42,11 @@ func (g *Gate) checkNextID(ctx context.Context, transactions *server.Transaction
 	return err
 }
 
-// abortLoop is several times quicker than as many statements.
-const abortLoop = `do $$ begin for n in 1..%d loop perform pg_current_xact_id(); rollback; end loop; end $$`
+// abortLoop draws IDs by the 64, in transactions that each have 63 subtransactions. One of those costs a quarter of a transaction,
+// and a standby keeps track of that many. It needs an ID only once it writes a record.
+const abortLoop = `do $$ declare at pg_lsn; begin for n in 1..%d / 64 loop
+	for sub in 1..63 loop begin at := pg_logical_emit_message(true, '', ''); exception when no_data_found then end; end loop;
+	rollback; end loop; end $$`
 
 // PassOverTransactions has a server that was just promoted abort every ID that a client may have heard from an
 // earlier primary, and that the log lacks. It would otherwise give one out again, and pg_xact_status would tell
@@ -64,7 +67,7 @@ func (g *Gate) PassOverTransactions(ctx context.Context, step func()) error {
 // abortTransactions draws and aborts as many IDs as a client may have heard of beyond the log.
 func (g *Gate) abortTransactions(ctx context.Context, step func()) error {
 	// The probes share the session, and take their turns between batches.
-	const batch = 128
+	const batch = 256
 	var err error
 	for left := wal.Stride + MaxUnlogged; left > 0 && err == nil; left -= batch {
 		// A database may have dropped the language.

@@ -70,7 +70,7 @@ func (c *Checker) Begin(ctx context.Context) (*Check, error) {
 		return nil, err
 	}
 	if k.extents != nil {
-		k.scrubber = newScrubber(k.extents)
+		k.scrubber = newScrubber(k.extents, k.changes)
 	}
 	return k, nil
 }
@@ -90,7 +90,7 @@ func (k *Check) Run(ctx context.Context, process *server.Process) {
 	var scrubbing sync.WaitGroup
 	defer scrubbing.Wait()
 	if k.scrubber != nil {
-		scrubbing.Go(func() { k.scrubber.run(ctx, process, k.changes) })
+		scrubbing.Go(func() { k.scrubber.run(ctx, process) })
 	}
 	rounds := k.checker.opts.Home.Lull.Rounds(server.FileCheckLoop, wholeLook|server.FilesWritten)
 	k.checker.locked(func() { k.checker.rounds = rounds })

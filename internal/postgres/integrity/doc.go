@@ -8,7 +8,8 @@
 //     (flaws.go), unless the server has yet to write it (recent.go), and believes only what a second reading shows and the log can't account for (inspect.go).
 //
 // What it finds becomes the [Losses], which are stored, since replay soon hides a loss by making the file anew. The [Checker] keeps them,
-// and a promotion or a copy first asks it to Verify the files. With many databases, a promotion leaves most until they are entered (entrance.go).
+// and a promotion or a copy first asks it to Verify the files. A promotion reads little beyond what nothing accounts for (promotion.go).
+// With many databases, it leaves most until they are entered (entrance.go).
 //
 // A Checker sees its engine only through [Replica], and never calls that with the lock of its findings held. So the engine may ask for the
 // Checker's findings under its lock.

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"time"
 
 	"cellmend/internal/postgres/wal"
 )
@@ -21,21 +20,6 @@ const entrancePages = 8192
 
 // promotionFiles is how many files of small databases a promotion reads itself. They are about those of 35 empty ones.
 const promotionFiles = 10_000
-
-// readForPromotion reads the shared files, those of every large database, and those of as many small ones as fit.
-// It leaves the rest to VerifyDatabase.
-func (s *scrubber) readForPromotion(ctx context.Context, others time.Duration) error {
-	files, pages, putOff := s.files.ListOf(0), s.pagesByDatabase(), map[uint32]bool{}
-	for _, database := range s.files.Databases() {
-		if putOff[database] = len(files) > promotionFiles && pages[database] <= entrancePages; !putOff[database] {
-			files = append(files, s.files.ListOf(database)...)
-		}
-	}
-	s.mu.Lock()
-	s.putOff = putOff
-	s.mu.Unlock()
-	return s.readWhole(ctx, files, func(database uint32) bool { return !putOff[database] }, others)
-}
 
 // pagesByDatabase goes by the log, which is quicker than a look at each file. It may count a page twice.
 func (s *scrubber) pagesByDatabase() map[uint32]uint64 {
@@ -61,11 +45,7 @@ func (s *scrubber) hasPutOff(database uint32) bool {
 
 // putsOff reports whether a promotion is under way that must not wait for a look at every database. There may be no extents.
 func (x *extents) putsOff() bool {
-	if x == nil || !x.many.Load() {
-		return false
-	}
-	now := x.c.opts.Replica.Snapshot()
-	return now.Leading && !now.Promoted
+	return x != nil && x.many.Load() && x.c.opts.Replica.Snapshot().promoting()
 }
 
 // filesOf needs mu.
@@ -85,10 +65,10 @@ func (x *extents) politely(cutShort func()) iter.Seq[wal.File] {
 	return func(yield func(wal.File) bool) {
 		for files := range slices.Chunk(slices.Collect(maps.Keys(x.least)), turn) {
 			x.mu.Unlock()
-			promoting := x.putsOff()
+			promoting := x.c.opts.Replica.Snapshot().promoting()
 			if x.mu.Lock(); promoting {
 				cutShort()
-				files = slices.AppendSeq(slices.Collect(x.filesOf(only(0))), maps.Keys(x.doubted))
+				files = slices.Collect(maps.Keys(x.doubted))
 			}
 			if slices.ContainsFunc(files, func(file wal.File) bool { return !yield(file) }) || promoting {
 				return
@@ -121,13 +101,13 @@ func only(database uint32) func(uint32) bool {
 	return func(other uint32) bool { return other == database }
 }
 
-// checkDatabases measures the files of the chosen ones, for somebody who waits.
-func (x *extents) checkDatabases(ctx context.Context, chosen func(database uint32) bool) error {
+// checkAwaited measures files for somebody who waits. It goes through them with mu held.
+func (x *extents) checkAwaited(ctx context.Context, files iter.Seq[wal.File]) error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.awaited = true
 	defer func() { x.awaited = false }()
-	short, err := x.shortfalls(ctx, x.filesOf(chosen), nil)
+	short, err := x.shortfalls(ctx, files, nil)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package integrity
 
 import (
 	"slices"
+	"time"
 
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
@@ -17,6 +18,13 @@ func (x *extents) settledAt() wal.LSN {
 	return x.settled
 }
 
+// measuredAt returns when the last measuring of every file began.
+func (x *extents) measuredAt() time.Time {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.allMeasured
+}
+
 // forgivenBefore returns forgiven.
 func (x *extents) forgivenBefore() wal.LSN {
 	x.mu.Lock()
@@ -25,10 +33,10 @@ func (x *extents) forgivenBefore() wal.LSN {
 	return x.forgiven
 }
 
-func (x *extents) newest(p part) wal.LSN {
+func (x *extents) newest(file wal.File, run wal.Run) wal.LSN {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return x.least[p.File].Newest(p.run())
+	return x.least[file].Newest(run)
 }
 
 // reach returns how many pages a file must have, to hold those that the log has changed.

@@ -52,6 +52,8 @@ type extents struct {
 	goal, earlierGoal wal.LSN
 	// forgiven is where the log ended when an operator last accepted damage. No page need have what was logged before that.
 	forgiven wal.LSN
+	// allMeasured is when the last measuring of every file began.
+	allMeasured time.Time
 	// storedBytes is how large they were when they were last stored.
 	storedBytes int
 	// behind says that there is more to settle, and learned that the scrubber has added pages in use.
@@ -165,6 +167,7 @@ func (x *extents) checkStopped(ctx context.Context, v Snapshot, start server.Sta
 			return nil, err
 		}
 	}
+	x.allMeasured = time.Now()
 	return x.shortfalls(ctx, maps.Keys(x.least), nil)
 }
 
@@ -281,7 +284,7 @@ func (x *extents) forgive() {
 	x.forgiven, x.unstored, x.storedBytes = before, true, 0
 }
 
-// settle takes in the records before a checkpoint's redo point, for about as long as limit.
+// settle takes in the records before a checkpoint's redo point, for about as long as limit. If there is one, it gives way to a promotion.
 func (x *extents) settle(ctx context.Context, v Snapshot, redo wal.LSN, limit time.Duration) error {
 	began := time.Now()
 	goal := min(v.Log.Size.Boundary(redo), v.End)
@@ -294,7 +297,7 @@ func (x *extents) settle(ctx context.Context, v Snapshot, redo wal.LSN, limit ti
 			x.settled, x.shrunk, x.unstored, x.allDoubted = at+wal.LSN(len(records)), 0, true, true
 		})
 		x.advance()
-		return time.Since(began) < limit
+		return limit == math.MaxInt64 || time.Since(began) < limit && !x.c.opts.Replica.Snapshot().promoting()
 	})
 	if errors.Is(err, wal.ErrInvalid) && x.c.unchanged(v) == nil {
 		x.c.opts.Log.Warn("what the server's files must hold is no longer known", "error", err)
@@ -310,6 +313,10 @@ func (x *extents) keepUp(ctx context.Context) error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	v := x.c.opts.Replica.Snapshot()
+	if v.promoting() {
+		x.behind, x.allDoubted = false, true // so that the Check neither hurries nor sleeps
+		return nil
+	}
 	// A closed server makes restartpoints, and can't be asked about them. No log is trimmed until they are known.
 	if v.Closed {
 		start, err := x.c.opts.Home.ReadStart(ctx, x.c.opts.Data)
@@ -386,12 +393,12 @@ func (x *extents) check(ctx context.Context, removed map[wal.File]string, asked 
 		}
 	}
 	files, all := maps.Keys(x.doubted), asked || x.allDoubted && !time.Now().Before(x.due)
-	if x.many.Store(len(x.least) > manyFiles); x.putsOff() {
-		all = false
-		x.doubt(false, x.filesOf(only(0)))
+	if x.many.Store(len(x.least) > manyFiles); x.c.opts.Replica.Snapshot().promoting() {
+		all = false // it measures those that have changed
 	} else if all {
 		files = x.politely(func() { all = false })
 	}
+	began := time.Now()
 	short, err := x.shortfalls(ctx, files, gone)
 	if all {
 		x.due = time.Now().Add(max(measureEvery, time.Duration(len(x.least))*measureEach) - LookEvery/2)
@@ -401,7 +408,9 @@ func (x *extents) check(ctx context.Context, removed map[wal.File]string, asked 
 	}
 	if err == nil {
 		clear(x.doubted)
-		x.allDoubted = x.allDoubted && !all
+		if all {
+			x.allDoubted, x.allMeasured = false, began
+		}
 	}
 	return err
 }

@@ -59,7 +59,7 @@ func (how inspection) over() bool { return !how.until.IsZero() && time.Now().Aft
 
 // readParts returns the flaws of each of the first so many parts, which are at least one.
 func (s *scrubber) readParts(ctx context.Context, parts []part, how inspection) (view, [][]flaw, error) {
-	v, err := s.takeView(ctx)
+	v, err := s.takeView(ctx, parts)
 	if err != nil {
 		return v, nil, err
 	}

@@ -34,7 +34,7 @@ func (c *Checker) Verify(ctx context.Context) (damage error) {
 		limited, cancel := context.WithTimeout(ctx, beforeLogin/2)
 		defer cancel()
 		until := time.Now().Add(beforeLogin)
-		due, _ := s.divide(s.surveyInSteps(limited, s.files.List()), 0)
+		due, _ := s.divide(s.surveyInSteps(limited, s.files.List(), nil), 0)
 		if err := s.hurry(ctx, due, until); err != nil && ctx.Err() == nil {
 			c.opts.Log.Warn("the server's pages can't be judged yet", "error", err)
 		}
@@ -51,7 +51,7 @@ func (c *Checker) VerifyAfterCopy(ctx context.Context) error {
 	return cmp.Or(c.conclude(ctx), unread)
 }
 
-// VerifyForPromotion is VerifyAfterCopy, unless an operator has accepted the files since the last promotion.
+// VerifyForPromotion is Verify, with the reading that promotion.go describes, unless an operator has accepted the files since the last promotion.
 // It may leave work to VerifyPromoted and VerifyDatabase, which must come before any client.
 func (c *Checker) VerifyForPromotion(ctx context.Context) error {
 	var accepted bool
@@ -62,7 +62,7 @@ func (c *Checker) VerifyForPromotion(ctx context.Context) error {
 	if s := c.running(); s != nil {
 		unasked := s.askServer(ctx) != nil || !c.opts.Replica.Snapshot().measurable()
 		c.locked(func() { c.unasked = unasked })
-		unread = s.readForPromotion(ctx, glance)
+		unread = s.readForPromotion(ctx)
 	}
 	return cmp.Or(c.conclude(ctx), unread, context.Cause(ctx))
 }
@@ -86,7 +86,7 @@ func (c *Checker) VerifyPromoted(ctx context.Context) error {
 		return err
 	}
 	// What followed the checkpoint is forgotten if the server stops meanwhile.
-	err := cmp.Or(s.readForPromotion(ctx, 0), unchecked(s.findBuffers(ctx, 0)))
+	err := cmp.Or(s.readForPromotion(ctx), unchecked(s.findBuffers(ctx, 0)))
 	if !c.Findings().Losses.Empty() {
 		err = cmp.Or(c.conclude(ctx), err)
 	}
@@ -131,11 +131,11 @@ func (s *scrubber) readWhole(ctx context.Context, listed []wal.File, chosen func
 	}
 	// The Check measures them too, but a lock on a catalog can hold that up.
 	if s.c.opts.Replica.Snapshot().measurable() {
-		if err := s.extents.checkDatabases(ctx, chosen); err != nil {
+		if err := s.extents.checkAwaited(ctx, s.extents.filesOf(chosen)); err != nil {
 			return unchecked(err)
 		}
 	}
-	due, unchanged := s.divide(s.surveyInSteps(ctx, s.withExpected(listed, chosen)), 0)
+	due, unchanged := s.divide(s.surveyInSteps(ctx, s.withExpected(listed, chosen), nil), 0)
 	if err := s.hurry(ctx, due, time.Time{}); err != nil || others == 0 {
 		return unchecked(cmp.Or(err, ctx.Err()))
 	}
@@ -155,9 +155,9 @@ func (s *scrubber) withExpected(listed []wal.File, chosen func(database uint32) 
 	})
 }
 
-func (s *scrubber) surveyInSteps(ctx context.Context, files []wal.File) (parts []part) {
+func (s *scrubber) surveyInSteps(ctx context.Context, files []wal.File, spared map[wal.Page]bool) (parts []part) {
 	for some := range slices.Chunk(files, manyFiles) {
-		parts = append(parts, s.survey(ctx, some)...)
+		parts = append(parts, s.survey(ctx, some, spared)...)
 		s.c.opts.Replica.Advance()
 	}
 	return parts
@@ -179,7 +179,7 @@ func (c *Checker) VerifyPages(ctx context.Context, redo wal.LSN, step func()) (d
 	if err := s.extents.awaitSettled(ctx, redo, step); err != nil {
 		return nil, err
 	}
-	if _, err := s.inspect(ctx, s.survey(ctx, s.files.List()), inspection{readers: 1, step: step}); err != nil {
+	if _, err := s.inspect(ctx, s.survey(ctx, s.files.List(), nil), inspection{readers: 1, step: step}); err != nil {
 		return nil, err
 	}
 	return c.conclude(ctx), context.Cause(ctx)

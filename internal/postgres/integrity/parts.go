@@ -6,15 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
 
 const (
 	// partPages makes a part 32 MiB.
-	partPages = 4096
-	// clockTick is more than the step of the clock that dates a file. A second write within one step may leave the date alone.
-	clockTick = 20 * time.Millisecond
-
+	partPages     = 4096
 	askAgainAfter = 30 * time.Second
 )
 
@@ -24,6 +22,8 @@ type part struct {
 	// last says that the file ends in it.
 	last  bool
 	state partState
+	// settled is how far the extents had got before the state was taken.
+	settled wal.LSN
 }
 
 func (p part) run() wal.Run { return wal.Run{From: p.Block, To: p.Block + partPages} }
@@ -40,24 +40,35 @@ type partState struct {
 
 // reading is when a part was read. It has the state that the part was in, if every page could be judged.
 type reading struct {
-	when  time.Time
-	state partState
-	// flawed says that it was reported. The catalog excuses a table whose creation is uncommitted, so it is reported again after askAgainAfter.
-	flawed bool
+	when    time.Time
+	state   partState
+	settled wal.LSN
+	// reported says that it had a flaw. The catalog excuses a table whose creation is uncommitted, so it is reported again after askAgainAfter.
+	reported bool
 }
 
-// survey divides files into parts.
-func (s *scrubber) survey(ctx context.Context, files []wal.File) (parts []part) {
+// survey divides files into parts, but for the segments that are spared.
+func (s *scrubber) survey(ctx context.Context, files []wal.File, spared map[wal.Page]bool) (parts []part) {
+	settled := s.extents.settledAt()
 	for _, file := range files {
 		if ctx.Err() != nil || !file.IsRelation() && file.Database == wal.Prepared {
 			continue // the server checks the sum of a prepared transaction's file
 		}
 		pages, _, _ := s.files.Pages(file) // its reading meets the error again
 		bits := s.mapOf(file, wal.Run{To: pages})
+		var touched time.Time
+		var steady bool
 		for from := uint32(0); from == 0 || from < pages; from += partPages {
-			p := part{Page: wal.Page{File: file, Block: from}, last: pages-from <= partPages}
-			if touched := s.files.Touched(p.Page); time.Since(touched).Abs() > clockTick {
-				p.state = partState{touched: touched, mapSum: crc32.ChecksumIEEE(bits.Within(p.run())), newest: s.extents.newest(p)}
+			p := part{Page: wal.Page{File: file, Block: from}, last: pages-from <= partPages, settled: settled}
+			if from == 0 || !s.files.SameSegment(from-partPages, from) {
+				touched = s.files.Touched(p.Page)
+				steady = time.Since(touched).Abs() > server.ClockTick
+			}
+			if spared[p.Segment()] {
+				continue
+			}
+			if steady {
+				p.state = partState{touched: touched, mapSum: crc32.ChecksumIEEE(bits.Within(p.run())), newest: s.extents.newest(file, p.run())}
 				p.state.recent, p.state.reach = s.recent.of(p)
 			}
 			parts = append(parts, p)
@@ -88,11 +99,12 @@ func (s *scrubber) divide(parts []part, flawsLast time.Duration) (due, unchanged
 	defer s.mu.Unlock()
 	for _, p := range parts {
 		last, lasts := s.read[p.Page], scrubEvery
-		if last.flawed {
+		if last.reported {
 			lasts = flawsLast
 		}
 		if p.state != (partState{}) && last.state == p.state && time.Since(last.when) < lasts {
-			unchanged = append(unchanged, p)
+			last.settled = max(last.settled, p.settled)
+			s.read[p.Page], unchanged = last, append(unchanged, p)
 		} else {
 			due = append(due, p)
 		}
@@ -110,11 +122,12 @@ func (s *scrubber) unfinished(parts []part) (files []wal.File) {
 	return files
 }
 
-// overdue reports whether a part has not been read since the server started, or for scrubEvery.
+// overdue reports whether a part that is due has not been read since the server started or was promoted, or for scrubEvery.
 func (s *scrubber) overdue(p part) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return time.Since(s.read[p.Page].when) >= scrubEvery
+	when := s.read[p.Page].when
+	return time.Since(when) >= scrubEvery || when.Before(s.promoted)
 }
 
 func (s *scrubber) noteRead(p part, judged, flawed bool) {
@@ -123,19 +136,25 @@ func (s *scrubber) noteRead(p part, judged, flawed bool) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.read[p.Page] = reading{time.Now(), p.state, flawed}
+	s.read[p.Page] = reading{time.Now(), p.state, p.settled, judged && flawed}
 }
 
-// forgetOthers drops the readings of files that have gone.
+// forgetOthers drops what is known of the files that have gone.
 func (s *scrubber) forgetOthers(parts []part) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.read) <= len(parts) {
-		return
+	if len(s.read) > len(parts) {
+		kept := make(map[wal.Page]reading, len(parts))
+		for _, p := range parts {
+			kept[p.Page] = s.read[p.Page]
+		}
+		s.read = kept
 	}
-	kept := make(map[wal.Page]reading, len(parts))
+	s.mu.Unlock()
+	files := make(map[wal.File]bool, len(parts))
 	for _, p := range parts {
-		kept[p.Page] = s.read[p.Page]
+		files[p.File] = true
 	}
-	s.read = kept
+	s.recent.mu.Lock()
+	defer s.recent.mu.Unlock()
+	s.recent.changes.KeepNames(files, s.recent.settled)
 }

@@ -135,7 +135,7 @@ type view struct {
 	forgiven wal.LSN
 }
 
-func (s *scrubber) takeView(ctx context.Context) (view, error) {
+func (s *scrubber) takeView(ctx context.Context, parts []part) (view, error) {
 	err := s.follow(ctx, Patience, func() {})
 	if err != nil {
 		return view{}, err
@@ -144,7 +144,11 @@ func (s *scrubber) takeView(ctx context.Context) (view, error) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if v.stretch = r.stretch; r.buffers != nil {
-		v.unwritten, err = r.buffers.Unwritten()
+		files := map[wal.File]bool{}
+		for _, p := range parts {
+			files[p.File] = true
+		}
+		v.unwritten, err = r.buffers.Unwritten(files)
 	}
 	v.primary = s.c.opts.Replica.Snapshot().Promoted
 	return v, err

@@ -28,38 +28,53 @@ type scrubber struct {
 	files   *server.Files
 	extents *extents
 	recent  recent
+	// changes is nil if the files can't be watched.
+	changes *server.Changes
+	// inherited has how many pages of each file the server started with.
+	inherited map[wal.File]uint32
 
 	mu sync.Mutex
 	// read has the last reading of each part.
 	read map[wal.Page]reading
 	// putOff has the databases whose pages a promotion did not read.
 	putOff map[uint32]bool
+	// backlog is as of the last routine turn, and promoted is when a promotion last read files.
+	backlog  backlog
+	promoted time.Time
 }
 
 // newScrubber returns one that takes the place of its Checker's last.
-func newScrubber(x *extents) *scrubber {
-	s := &scrubber{c: x.c, files: x.files, extents: x, read: map[wal.Page]reading{}}
+func newScrubber(x *extents, changes *server.Changes) *scrubber {
+	s := &scrubber{c: x.c, files: x.files, extents: x, changes: changes, inherited: map[wal.File]uint32{}, read: map[wal.Page]reading{}}
+	for file, extent := range x.least {
+		s.inherited[file] = extent.Pages
+	}
+	changes.Expect(len(x.least))
 	x.c.locked(func() { x.c.scrubber = s })
 	return s
 }
 
 // run reads what is due, until ctx ends. A file in which the server meets a bad page does not wait for its turn.
-// The changes are nil if the files can't be watched.
-func (s *scrubber) run(ctx context.Context, process *server.Process, changes *server.Changes) {
+func (s *scrubber) run(ctx context.Context, process *server.Process) {
 	c := s.c
 	defer s.recent.attach(c, process)()
 	if c.opts.Replica.Await(ctx, Snapshot.judgeable) != nil {
 		return
 	}
 	rounds := c.opts.Home.Lull.Rounds(server.ScrubLoop, server.PageAccused|server.FilesWritten|server.Unannounced)
-	list := &shortlist{changes: changes}
+	list := &shortlist{changes: s.changes}
+	var promoted time.Time
 	for next := (turn{due: true}); ctx.Err() == nil; next.due = next.due || rounds.Heard(server.FilesWritten) {
 		list.outdated = list.outdated || rounds.Heard(server.Unannounced)
+		if latest := s.promotedAt(); latest != promoted {
+			promoted, list.outdated = latest, true
+			next = turn{due: true, overdue: true, glances: true, after: latest.Add(clientsFirst)}
+		}
 		err := s.follow(ctx, LookEvery, func() {})
 		if accused := process.TakeAccused(); len(accused) > 0 {
 			err = s.readAccused(ctx, accused)
-		} else if next.due && !time.Now().Before(next.after) {
-			next, err = s.takeTurn(ctx, list)
+		} else if next.due && !time.Now().Before(next.after) && !c.opts.Replica.Snapshot().promoting() {
+			next, err = s.takeTurn(ctx, list, next.glances)
 		}
 		if err != nil && ctx.Err() == nil {
 			c.opts.Log.Warn("the server's pages can't be judged yet", "error", err)
@@ -72,8 +87,14 @@ func (s *scrubber) run(ctx context.Context, process *server.Process, changes *se
 	}
 }
 
+func (s *scrubber) promotedAt() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.promoted
+}
+
 func (s *scrubber) readAccused(ctx context.Context, accused map[wal.File]bool) error {
-	_, err := s.inspect(ctx, s.survey(ctx, slices.Collect(maps.Keys(accused))), inspection{readers: 1, failed: accused})
+	_, err := s.inspect(ctx, s.survey(ctx, slices.Collect(maps.Keys(accused)), nil), inspection{readers: 1, failed: accused})
 	return err
 }
 
@@ -81,24 +102,35 @@ func (s *scrubber) readAccused(ctx context.Context, accused map[wal.File]bool) e
 type turn struct {
 	// due says that there is something to read, and overdue that some of it has not been read since the start, or for scrubEvery.
 	due, overdue bool
+	// glances says that it goes on to parts that seem unchanged, since a disk can change a page and leave no trace.
+	glances bool
 	// after is when it may begin.
 	after time.Time
 }
 
 // takeTurn reads some of the parts that are due.
-func (s *scrubber) takeTurn(ctx context.Context, list *shortlist) (next turn, err error) {
+func (s *scrubber) takeTurn(ctx context.Context, list *shortlist, glances bool) (next turn, err error) {
 	began := time.Now()
 	files, all := list.take(s.files.List, s.recent.files(), s.extents.settledAt())
-	parts := s.survey(ctx, files)
+	parts := s.survey(ctx, files, nil)
 	if all {
 		s.forgetOthers(parts)
+		s.changes.Expect(len(files))
 	}
-	due, _ := s.divide(parts, askAgainAfter)
+	due, unchanged := s.divide(parts, askAgainAfter)
 	until := time.Now().Add(readingAfter(time.Since(began)))
 	left, err := s.inspect(ctx, due, inspection{readers: 1, until: until})
+	if glances && err == nil && left == 0 {
+		_, err = s.inspect(ctx, unchanged, inspection{readers: 1, until: until})
+	}
 	took := time.Since(began)
 	rest := scrubRest * took
 	list.unfinished = s.unfinished(parts)
+	s.mu.Lock()
+	if s.backlog.files = list.unfinished; all && ctx.Err() == nil {
+		s.backlog.since = began
+	}
+	s.mu.Unlock()
 	if next.overdue = slices.ContainsFunc(due, s.overdue); !next.overdue {
 		// Time that was spent waiting for a processor must not put the next turn off by fifty times as much.
 		survey := time.Duration(len(parts)) * usualSurvey

@@ -10,7 +10,7 @@ import (
 
 // shortlist chooses the files that a routine turn of the scrubber surveys. Even a new cluster has 900, and a survey of all of them
 // costs as much as ten writes, so a turn looks only at those whose state can have changed. It looks at all whenever that is not known.
-// A promotion or a copy never goes by this list. See journal/write-cost-engine.md.
+// A copy never goes by this list. See journal/write-cost-engine.md.
 type shortlist struct {
 	changes interface{ TakeRewritten() server.Rewritten }
 	// listed has every file whose pages are read, as of the last full survey. The extents had then got as far as settled.

@@ -64,8 +64,8 @@ func findLosses(ctx context.Context, home *server.Home, data string, now Snapsho
 			return Losses{}, err
 		}
 	}
-	s := newScrubber(x)
-	_, err = s.inspect(ctx, s.survey(ctx, x.files.List()), inspection{readers: pressedReaders})
+	s := newScrubber(x, nil)
+	_, err = s.inspect(ctx, s.survey(ctx, x.files.List(), nil), inspection{readers: pressedReaders})
 	return x.c.Findings().Losses, err
 }
 
@@ -81,8 +81,8 @@ func Describe(ctx context.Context, home *server.Home, data string, log *wal.Log,
 		return err
 	}
 	x.learnCommits(now, start, true)
-	s := newScrubber(x)
-	if _, err := s.inspect(ctx, s.survey(ctx, x.files.List()), inspection{readers: pressedReaders, step: step}); err != nil {
+	s := newScrubber(x, nil)
+	if _, err := s.inspect(ctx, s.survey(ctx, x.files.List(), nil), inspection{readers: pressedReaders, step: step}); err != nil {
 		return err
 	}
 	x.keepLearned()

@@ -37,7 +37,7 @@ func (p *Process) OpenBuffers(ctx context.Context, session *Session) (*Buffers, 
 	b := &Buffers{memory: memory}
 	if err = session.Numbers(ctx, descriptorsQuery, &b.address, &b.bytes); err == nil {
 		b.address += int64(memory.Segment)
-		_, err = b.Unwritten()
+		_, err = b.Unwritten(nil)
 	}
 	if err != nil {
 		return nil, errors.Join(err, b.Close())
@@ -48,9 +48,9 @@ func (p *Process) OpenBuffers(ctx context.Context, session *Session) (*Buffers, 
 // Close lets go of the server's memory.
 func (b *Buffers) Close() error { return b.memory.Close() }
 
-// Unwritten lists every page that was changed before the call, unless its file has the change when the call returns.
+// Unwritten lists every page of some files that was changed before the call, unless its file has the change when the call returns.
 // The layout is private to the server, so it checks that each buffer has its own number.
-func (b *Buffers) Unwritten() (Unwritten, error) {
+func (b *Buffers) Unwritten(files map[wal.File]bool) (Unwritten, error) {
 	found := Unwritten{Pages: map[wal.Page]bool{}, Maps: map[wal.Page]bool{}}
 	descriptors, window, id := io.NewSectionReader(b.memory, b.address, b.bytes), make([]byte, 1024*descriptorBytes), uint32(0)
 	for left := b.bytes - b.bytes%descriptorBytes; left > 0; left -= int64(len(window)) {
@@ -67,10 +67,11 @@ func (b *Buffers) Unwritten() (Unwritten, error) {
 				continue
 			}
 			page := wal.Page{File: wal.File{Space: field(0), Database: field(4), Number: field(8)}, Block: field(bufferBlockAt)}
-			switch field(bufferForkAt) {
-			case 0:
+			switch fork := field(bufferForkAt); {
+			case !files[page.File]:
+			case fork == 0:
 				found.Pages[page] = true
-			case wal.MapFork:
+			case fork == wal.MapFork:
 				found.Maps[page] = true
 			}
 		}

@@ -23,9 +23,9 @@ const (
 	removals     = unix.IN_DELETE | unix.IN_MOVED_FROM
 	nameChanges  = removals | unix.IN_CREATE | unix.IN_MOVED_TO | unix.IN_ATTRIB | unix.IN_DELETE_SELF | unix.IN_MOVE_SELF
 	watchOptions = unix.IN_DONT_FOLLOW | unix.IN_EXCL_UNLINK
-	// maxWrites is how many writes are heard between two calls of Take. A busier server's would cost more than measuring every file,
-	// and could crowd a removal out of the kernel's queue.
-	maxWrites = 256
+	// These bound how many writes are heard between two calls of Take. To hear more writes than there are files would cost more than
+	// measuring every file, and too many could crowd a removal out of the kernel's queue.
+	leastWrites, mostWrites = 256, 4096
 	// gatherFor lets events gather once they come closer together than that.
 	gatherFor = 10 * time.Millisecond
 )
@@ -53,6 +53,11 @@ type Changes struct {
 	writes         int
 	// rewritten is what the next call of TakeRewritten gives.
 	rewritten Rewritten
+	// changed has when an event last told of each file. Until deaf, some changes may have had none.
+	changed map[wal.File]time.Time
+	deaf    time.Time
+	// maxWrites is how many writes are heard between two calls of Take.
+	maxWrites int
 }
 
 // Rewritten is what has happened to the files that hold pages since the last call of TakeRewritten.
@@ -81,6 +86,7 @@ func (d *Dir) WatchChanges(data string) (*Changes, error) {
 	c := &Changes{
 		root: d.Path(data), lull: &d.Lull, events: os.NewFile(uintptr(events), "inotify"),
 		buffer: make([]byte, 4<<10), removed: map[wal.File]string{}, rewritten: Rewritten{Files: map[wal.File]bool{}},
+		changed: map[wal.File]time.Time{}, maxWrites: leastWrites,
 	}
 	if root := new(unix.Stat_t); unix.Stat(c.root, root) == nil {
 		c.owner = root.Uid
@@ -119,7 +125,7 @@ func (c *Changes) drain(events int) {
 			news |= c.note(c.dirs[watch], strings.TrimRight(string(rest[unix.SizeofInotifyEvent:end]), "\x00"), mask)
 			rest = rest[end:]
 		}
-		if c.writes > maxWrites && !c.since.AnyWritten {
+		if c.writes > c.maxWrites && !c.since.AnyWritten {
 			c.since.AnyWritten, c.stale, news = true, true, news|FilesWritten
 			for _, dir := range c.paged {
 				_, _ = unix.InotifyAddWatch(events, filepath.Join(c.root, dir), nameChanges|watchOptions) // it may have gone
@@ -184,6 +190,11 @@ func (c *Changes) noteRewritten(dir, name string, mask uint32) {
 		if c.rewritten.Any = c.rewritten.Any || mask&nameChanges != 0; !c.rewritten.Any {
 			c.rewritten.Files[file] = true
 		}
+		// Only a listing tells which files a new name makes logged or unlogged.
+		if c.changed[file] = time.Now(); mask&nameChanges != 0 {
+			c.deaf = time.Now()
+			clear(c.changed)
+		}
 	}
 }
 
@@ -201,6 +212,7 @@ func (c *Changes) mayBeStray(name string) bool {
 func (c *Changes) watchAll(events int, removed map[wal.File]string) {
 	old, hearing := c.dirs, true
 	c.dirs, c.rewritten.Any = map[int]string{}, true
+	defer func() { c.deaf = time.Now() }()
 	watch := func(dir string, mask uint32) {
 		// The same directory gets the same watch, and one that has gone needs none.
 		switch watch, err := unix.InotifyAddWatch(events, filepath.Join(c.root, dir), mask|watchOptions); {
@@ -276,6 +288,31 @@ func (c *Changes) TakeRewritten() (since Rewritten) {
 	since, c.rewritten = c.rewritten, Rewritten{Files: map[wal.File]bool{}}
 	since.Any = since.Any || c.stale || closed != nil
 	return since
+}
+
+// Since returns the files that have been written from a time on, unlogged ones too, and whether those are sure to be all that have changed.
+func (c *Changes) Since(then time.Time) (files []wal.File, complete bool) {
+	if c == nil {
+		return nil, false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	closed := c.raw.Control(func(events uintptr) { c.drain(int(events)) })
+	for file, when := range c.changed {
+		if !when.Before(then) {
+			files = append(files, file)
+		}
+	}
+	return files, closed == nil && !c.stale && c.deaf.Before(then)
+}
+
+// Expect says about how many files there are.
+func (c *Changes) Expect(files int) {
+	if c != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.maxWrites = min(max(files/2, leastWrites), mostWrites)
+	}
 }
 
 // Close ends the watch. It does not wait for the kernel to let go of each directory, since a fence would wait for that.

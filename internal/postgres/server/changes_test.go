@@ -77,7 +77,7 @@ func TestWritesAreNamedUntilTheyAreTooManyAndNeverCrowdOutARemoval(t *testing.T)
 		if heard := changes.Take(removed); heard.AnyWritten || len(heard.Written) != 1 || !heard.Written[file(1)] {
 			t.Errorf("of a file that was cut, it heard %+v", heard)
 		}
-		for n := range 4 * maxWrites {
+		for n := range 4 * leastWrites {
 			write(1 + n%2)
 		}
 		must(home.Remove("data/base/5/2"))
@@ -184,7 +184,7 @@ func TestAReaderOfPagesHearsWhichFilesWereRewrittenOrThatAnyMayHaveBeen(t *testi
 	}
 	write("1_init")
 	expectAny("a file was made")
-	for n := range 4 * maxWrites {
+	for n := range 4 * leastWrites {
 		write(names[n%2])
 	}
 	expectAny("too many writes")

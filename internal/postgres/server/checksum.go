@@ -10,7 +10,9 @@ import (
 const checksumAt, flagsAt, lowerAt, upperAt, specialAt, itemsAt, validFlags = 8, 10, 12, 14, 16, 24, 0x0007
 
 // IsZeros reports whether a page is all zeros. The server takes such a page for one that has yet to be used.
-func IsZeros(page []byte) bool { return [PageSize]byte(page) == [PageSize]byte{} }
+func IsZeros(page []byte) bool {
+	return binary.LittleEndian.Uint16(page[upperAt:]) == 0 && [PageSize]byte(page) == [PageSize]byte{}
+}
 
 // HasChange reports whether a page may have the change that a stamp names, or a later one.
 //
@@ -42,13 +44,9 @@ func checksum(page []byte, block uint32) uint16 {
 	}
 	row := [rowSize]byte(page)
 	row[checksumAt], row[checksumAt+1] = 0, 0
-	mix(&sums, &row)
-	for at := rowSize; at < PageSize; at += rowSize {
-		mix(&sums, (*[rowSize]byte)(page[at:]))
-	}
-	clear(row[:])
-	mix(&sums, &row)
-	mix(&sums, &row)
+	mixRows(&sums, row[:])
+	mixRows(&sums, page[rowSize:PageSize])
+	mixRows(&sums, make([]byte, 2*rowSize))
 	for _, sum := range sums {
 		block ^= sum
 	}
@@ -57,12 +55,15 @@ func checksum(page []byte, block uint32) uint16 {
 
 const checksumPrime, rowSize = 16777619, 4 * 32
 
-// mix adds one row of a page to the sums. Both are the caller's own, and the race detector would make a reading of every page many times slower.
+// mix adds whole rows of a page to the sums. Both are the caller's own, and the race detector would make a reading of every page many times slower.
 //
 //go:norace
-func mix(sums *[32]uint32, row *[rowSize]byte) {
-	for i := range sums {
-		mixed := sums[i] ^ binary.LittleEndian.Uint32(row[4*i:])
-		sums[i] = mixed*checksumPrime ^ mixed>>17
+func mix(sums *[32]uint32, rows []byte) {
+	for ; len(rows) >= rowSize; rows = rows[rowSize:] {
+		row := (*[rowSize]byte)(rows)
+		for i := range sums {
+			mixed := sums[i] ^ binary.LittleEndian.Uint32(row[4*i:])
+			sums[i] = mixed*checksumPrime ^ mixed>>17
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 	"testing"
 
@@ -24,5 +25,15 @@ func TestOnlyAnIndexMayEmptyAPageWithoutLoggingThat(t *testing.T) {
 		if binary.LittleEndian.PutUint16(page[lowerAt:], 28); c.lsn == 0 && HasChange(page, stamp) {
 			t.Errorf("it accepts %+v with an item", c)
 		}
+	}
+}
+
+func TestRowsAreMixedAlikeOnEveryProcessor(t *testing.T) {
+	page := make([]byte, PageSize+1)
+	rand.Read(page)
+	var plain, native [32]uint32
+	mix(&plain, page[1:])
+	if mixRows(&native, page[1:]); native != plain {
+		t.Errorf("the sums are %x, and not %x", native, plain)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"cellmend/internal/postgres/wal"
 )
@@ -23,6 +24,9 @@ import (
 const (
 	// PageSize is the only size of a table's pages that can be checked.
 	PageSize = 8192
+
+	// ClockTick is more than the step of the clock that dates a file. A second write within one step may leave the date alone.
+	ClockTick = 20 * time.Millisecond
 
 	defaultSpace, globalSpace = 1663, 1664
 	spacesDir                 = "pg_tblspc"
@@ -78,7 +82,7 @@ func (f *Files) Name(page wal.Page) string {
 	case globalSpace:
 		name = fmt.Sprint("global/", page.Number)
 	case defaultSpace:
-		name = fmt.Sprintf("base/%d/%d", page.Database, page.Number)
+		name = "base/" + strconv.Itoa(int(page.Database)) + "/" + strconv.Itoa(int(page.Number))
 	default:
 		name = fmt.Sprintf("%s/%d/%s/%d/%d", spacesDir, page.Space, f.spaceDir, page.Database, page.Number)
 	}
@@ -150,31 +154,66 @@ func (f *Files) Databases() (databases []uint32) {
 }
 
 // ListOf is List for one database. Those that all of them share, the files of statuses too, are of database 0.
-func (f *Files) ListOf(database uint32) []wal.File {
+func (f *Files) ListOf(database uint32) []wal.File { return f.listIn(f.dirsOf(database)) }
+
+func (f *Files) dirsOf(database uint32) []string {
 	if database == 0 {
-		return f.listIn(append([]string{"global"}, statusDirs[1:]...))
+		return append([]string{"global"}, statusDirs[1:]...)
 	}
 	dirs, _ := fs.Glob(os.DirFS(f.root), fmt.Sprint(spacesDir, "/*/*/", database)) // the pattern is sound
-	return f.listIn(append(dirs, fmt.Sprint("base/", database)))
+	return append(dirs, fmt.Sprint("base/", database))
 }
 
 func (f *Files) listIn(dirs []string) (files []wal.File) {
-	for _, dir := range dirs {
-		entries, _ := os.ReadDir(filepath.Join(f.root, dir)) // it may have gone
-		unlogged := map[string]bool{}
-		for _, entry := range entries {
-			if name, is := strings.CutSuffix(entry.Name(), initFork); is {
-				unlogged[name] = true
-			}
+	f.walk(dirs, func(file wal.File, first bool, _ *os.File, _ string) {
+		if first {
+			files = append(files, file)
 		}
-		for _, entry := range entries {
-			name := filepath.Join(dir, entry.Name())
-			if file, ok := ParseFile(name); ok && !unlogged[entry.Name()] && f.Name(wal.Page{File: file}) == name {
-				files = append(files, file)
-			}
-		}
-	}
+	})
 	return files
+}
+
+// ChangedIn is ListOf, and also returns those that have a segment or a visibility map which may have changed since a time.
+func (f *Files) ChangedIn(database uint32, since time.Time) (all, changed []wal.File) {
+	// The clock that dates files is a tick behind, and may have been set back.
+	now := time.Now()
+	since = now.Round(0).Add(-max(now.Sub(since), now.Round(0).Sub(since.Round(0)))).Add(-ClockTick)
+	f.walk(f.dirsOf(database), func(file wal.File, first bool, dir *os.File, name string) {
+		if first {
+			all = append(all, file)
+		}
+		var info unix.Stat_t
+		if unix.Fstatat(int(dir.Fd()), name, &info, 0) != nil || !time.Unix(info.Ctim.Unix()).Before(since) {
+			changed = append(changed, file)
+		}
+	})
+	return all, changed
+}
+
+// walk passes visit each segment and visibility map in some directories, of the files whose changes are logged. It says which is the first segment.
+func (f *Files) walk(dirs []string, visit func(file wal.File, first bool, dir *os.File, name string)) {
+	for _, path := range dirs {
+		dir, err := os.OpenFile(filepath.Join(f.root, path), os.O_RDONLY|syscall.O_DIRECTORY, 0)
+		if err != nil {
+			continue // it may have gone
+		}
+		names, _ := dir.Readdirnames(0) // as above
+		slices.Sort(names)
+		unlogged := map[string]bool{}
+		for _, name := range names {
+			if main, is := strings.CutSuffix(name, initFork); is {
+				unlogged[main] = true
+			}
+		}
+		for _, name := range names {
+			segment, _, _ := strings.Cut(name, ".")
+			main := strings.TrimSuffix(segment, mapFork)
+			if file, ok := ParseFile(path + "/" + main); ok && !unlogged[main] {
+				visit(file, name == main && f.Name(wal.Page{File: file}) == path+"/"+name, dir, name)
+			}
+		}
+		_ = dir.Close() // it was only read
+	}
 }
 
 // Measure returns what the files of a stopped server hold, once that is on disk.
@@ -224,13 +263,13 @@ func (f *Files) open(page wal.Page) (*os.File, error) { return f.openName(f.Name
 
 // openName follows no link that the server's user may have made in a file's place, and does not wait for a pipe.
 func (f *Files) openName(name string) (*os.File, error) {
-	return os.OpenFile(filepath.Join(f.root, name), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	return os.OpenFile(f.root+"/"+name, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
 }
 
 // Pages returns how many whole pages of a file the server would find, and whether it stopped at a file that is missing.
 func (f *Files) Pages(file wal.File) (pages uint32, missing bool, err error) {
 	for {
-		info, err := os.Stat(filepath.Join(f.root, f.Name(wal.Page{File: file, Block: pages})))
+		info, err := os.Stat(f.root + "/" + f.Name(wal.Page{File: file, Block: pages}))
 		if errors.Is(err, fs.ErrNotExist) {
 			return pages, true, nil
 		} else if err != nil {
@@ -246,10 +285,13 @@ func (f *Files) Pages(file wal.File) (pages uint32, missing bool, err error) {
 	}
 }
 
+// SameSegment reports whether two of a relation's pages are in one file.
+func (f *Files) SameSegment(a, b uint32) bool { return a/f.segmentPages == b/f.segmentPages }
+
 // Touched returns when the file that holds a page last changed, by the time that no program can set. It is zero if there is none.
 func (f *Files) Touched(page wal.Page) time.Time {
 	var info syscall.Stat_t
-	if syscall.Stat(filepath.Join(f.root, f.Name(page)), &info) != nil {
+	if syscall.Stat(f.root+"/"+f.Name(page), &info) != nil {
 		return time.Time{}
 	}
 	return time.Unix(info.Ctim.Unix())

@@ -22,16 +22,21 @@ type Recent struct {
 	// changed has only stamps. remapped has, for each page, the last record that changed what the visibility map says of it.
 	// imaged has, for each page of a map, the last record that wrote it whole.
 	changed, remapped, imaged Extents
+	// named has the last record that named any page of a segment, by the segment's first. It outlasts a checkpoint.
+	named map[Page]LSN
 }
 
 // Add takes whole records that begin at the boundary at.
 func (n *Recent) Add(s SegmentSize, records []byte, at LSN) {
 	if n.changed == nil {
-		n.changed, n.remapped, n.imaged = Extents{}, Extents{}, Extents{}
+		n.changed, n.remapped, n.imaged, n.named = Extents{}, Extents{}, Extents{}, map[Page]LSN{}
 	}
 	s.each(records, at, func(r *record, c cursor, head fields) {
 		n.changed.shrink(r, c, head, false)
-		r.blocks(head, func(page blockRef) { n.changed.stamp(page.Page, r.stamp(page, c.at)) })
+		r.blocks(head, func(page blockRef) {
+			n.changed.stamp(page.Page, r.stamp(page, c.at))
+			n.named[page.Segment()] = c.at
+		})
 		r.remapped(c, head, func(page Page) { n.remapped.stamp(page, Stamp(c.at)) }, func(page Page) { n.imaged.stamp(page, Stamp(c.at)) })
 	})
 }
@@ -52,6 +57,20 @@ func (n *Recent) Files() iter.Seq[File] { return maps.Keys(n.changed) }
 
 // Newest returns an address that rises whenever a record changes some pages of a file.
 func (n *Recent) Newest(file File, run Run) LSN { return n.changed[file].Newest(run) }
+
+// SegmentPages is how many pages a server usually keeps in one segment of a relation's file.
+const SegmentPages = 1 << 17
+
+// Segment returns the first page of this one's segment.
+func (p Page) Segment() Page { return Page{p.File, p.Block - p.Block%SegmentPages} }
+
+// Named returns where the last record begins that may have made the server write a segment, or 0.
+func (n *Recent) Named(segment Page) LSN { return n.named[segment] }
+
+// KeepNames has Named forget the records before an address, but for those of some files.
+func (n *Recent) KeepNames(files map[File]bool, before LSN) {
+	maps.DeleteFunc(n.named, func(segment Page, at LSN) bool { return at < before && !files[segment.File] })
+}
 
 // Remapped reports whether a record has changed what the visibility map says of a page.
 func (n *Recent) Remapped(page Page) bool {

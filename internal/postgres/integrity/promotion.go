@@ -1,0 +1,190 @@
+package integrity
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"cellmend/internal/postgres/wal"
+)
+
+// A shard takes no writes while its next primary is checked, so a promotion relies on the readings that were made before it.
+// It looks only at the files that have changed since all were last surveyed and measured, and of those it reads:
+//
+//   - each part that has not been read since the server started, which is when a disk's lost writes show;
+//   - each part whose file has changed though the log gave the server no cause to write it, or in which a flaw has been reported;
+//   - the files that the server has had cause to write, smallest first, up to busyPages.
+//
+// The other busy files are only measured. They are read first of all once the term is open. See journal/postgres-promotion.md.
+
+const (
+	// busyPages are 32 MiB. A file counts as leastPages at least, for the cost of opening it.
+	busyPages, leastPages = 4096, 16
+	// clientsFirst is how long after a promotion's check the routine readings begin again.
+	clientsFirst = 500 * time.Millisecond
+)
+
+// backlog is what the routine readings have yet to see to: some files, and all that has changed since a time.
+type backlog struct {
+	since time.Time
+	files []wal.File
+}
+
+// readForPromotion returns nil only if all that it should have found is in the losses.
+func (s *scrubber) readForPromotion(ctx context.Context) error {
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.promoted = time.Now()
+	}()
+	if err := s.follow(ctx, math.MaxInt64, s.c.opts.Replica.Advance); err != nil {
+		return unchecked(err)
+	}
+	files, spared := s.spareBusy(s.changedFiles())
+	// The Check measures them too, but a lock on a catalog can hold that up.
+	if s.c.opts.Replica.Snapshot().measurable() {
+		if err := s.extents.checkAwaited(ctx, slices.Values(files)); err != nil {
+			return unchecked(err)
+		}
+	}
+	due, _ := s.divide(s.surveyInSteps(ctx, files, spared), 0)
+	if len(spared) > 0 {
+		s.c.opts.Log.Info("some of the files that replay has been writing will be read only after the promotion", "segments", len(spared))
+	}
+	return unchecked(cmp.Or(s.hurry(ctx, due, time.Time{}), ctx.Err()))
+}
+
+// changedFiles returns those that may differ from their last reading or measurement: the shared ones, those of every large
+// database, and those of as many small ones as fit. It leaves the other databases to VerifyDatabase.
+func (s *scrubber) changedFiles() []wal.File {
+	s.mu.Lock()
+	left := s.backlog
+	s.mu.Unlock()
+	if measured := s.extents.measuredAt(); measured.Before(left.since) {
+		left.since = measured
+	}
+	// Events save a look at each of many files. Dates are surer, since a write through a mapping makes no event.
+	heard, complete := s.changes.Since(left.since)
+	if complete = complete && s.extents.many.Load(); !complete {
+		heard = nil
+	}
+	known := map[uint32][]wal.File{}
+	for _, file := range slices.Concat(heard, left.files) {
+		known[file.Owner()] = append(known[file.Owner()], file)
+	}
+	changed, putOff, work, pages := map[wal.File]bool{}, map[uint32]bool{}, 0, sync.OnceValue(s.pagesByDatabase)
+	listed := map[wal.File]bool{}
+	for _, database := range append([]uint32{0}, s.files.Databases()...) {
+		if putOff[database] = work > promotionFiles && pages()[database] <= entrancePages; putOff[database] {
+			continue
+		}
+		if work += len(known[database]); !complete {
+			all, redated := s.files.ChangedIn(database, left.since)
+			for _, file := range all {
+				listed[file] = true
+			}
+			known[database], work = append(known[database], redated...), work+len(all)
+		}
+		for _, file := range known[database] {
+			changed[file] = true
+		}
+	}
+	if !complete {
+		for _, file := range s.withExpected(nil, func(database uint32) bool { return !putOff[database] }) {
+			if !listed[file] {
+				changed[file] = true
+			}
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.putOff = putOff
+	return slices.Collect(maps.Keys(changed))
+}
+
+// spareBusy returns the files that a promotion must look into, and the segments that it need not read.
+func (s *scrubber) spareBusy(changed []wal.File) (files []wal.File, spared map[wal.Page]bool) {
+	type busyFile struct {
+		wal.File
+		pages    uint32
+		segments []wal.Page
+	}
+	var busy []busyFile
+	for _, file := range changed {
+		pages, _, err := s.files.Pages(file)
+		if err != nil || !file.IsRelation() || pages < s.leastPages(file) {
+			files = append(files, file)
+			continue
+		}
+		b := busyFile{File: file, pages: pages}
+		for at := (wal.Page{File: file}); at.Block < pages; at.Block += wal.SegmentPages {
+			if s.onlyBusy(at, pages) {
+				b.segments = append(b.segments, at)
+			}
+		}
+		if len(b.segments) == 0 {
+			files = append(files, file)
+		} else {
+			busy = append(busy, b)
+		}
+	}
+	slices.SortFunc(busy, func(a, b busyFile) int { return cmp.Or(cmp.Compare(a.pages, b.pages), cmp.Compare(a.Number, b.Number)) })
+	spared, taken := map[wal.Page]bool{}, uint64(0)
+	for _, b := range busy {
+		if taken += uint64(max(b.pages, leastPages)); taken <= busyPages {
+			b.segments = nil
+		}
+		for _, segment := range b.segments {
+			spared[segment] = true
+		}
+		if uint64(len(b.segments))*wal.SegmentPages < uint64(b.pages) {
+			files = append(files, b.File)
+		}
+	}
+	return files, spared
+}
+
+// leastPages is how many a file must have, unless a record has cut it short.
+func (s *scrubber) leastPages(file wal.File) uint32 {
+	s.extents.mu.Lock()
+	settled := s.extents.least[file].Pages
+	s.extents.mu.Unlock()
+	s.recent.mu.RLock()
+	defer s.recent.mu.RUnlock()
+	return max(settled, s.recent.changes.Stamps(file).Reach(func(wal.Stamp) bool { return true }))
+}
+
+// onlyBusy reports whether nothing calls for a reading of a segment, but that the server may have written it. Its file has so many pages.
+func (s *scrubber) onlyBusy(segment wal.Page, pages uint32) bool {
+	var lastRead wal.LSN
+	s.mu.Lock()
+	for at := segment; at.Block < pages && at.Block-segment.Block < wal.SegmentPages; at.Block += partPages {
+		last := s.read[at]
+		if last.reported || last.when.IsZero() && at.Block < s.inherited[at.File] {
+			s.mu.Unlock()
+			return false
+		}
+		// The parts are read in turn, so the oldest reading says how long the segment's date has gone unexplained.
+		if !last.when.IsZero() && (lastRead == 0 || last.settled < lastRead) {
+			lastRead = last.settled
+		}
+	}
+	s.mu.Unlock()
+	return s.mayHaveWritten(segment, lastRead)
+}
+
+// mayHaveWritten reports whether the server has had cause to write a segment, since it had written all that came before settled.
+func (s *scrubber) mayHaveWritten(segment wal.Page, settled wal.LSN) bool {
+	s.recent.mu.RLock()
+	named := s.recent.changes.Named(segment)
+	s.recent.mu.RUnlock()
+	// The extents may have taken in records before the scrubber had.
+	return named > 0 && named >= settled || s.extents.newest(segment.File, wal.Run{From: segment.Block, To: segment.Block + wal.SegmentPages}) > settled
+}
+
+// promoting reports whether a promotion is under way, which routine work must not hold up.
+func (s Snapshot) promoting() bool { return s.Leading && !s.Promoted }
