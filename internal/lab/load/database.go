@@ -47,6 +47,11 @@ type Direct interface {
 	Peek(ctx context.Context, keys []string) ([][]byte, error)
 }
 
+// BatchSetter is a Client that can write many keys in one transaction.
+type BatchSetter interface {
+	SetAll(ctx context.Context, shard string, keys []string, values [][]byte) error
+}
+
 // Starter is a Client that needs no goroutine for each request. Under a backlog, their stacks cost as much as the requests do.
 type Starter interface {
 	// Start does not wait. It calls ended with what a Get found, or an increment's sum.

@@ -124,6 +124,15 @@ func (d *myDirect) Set(ctx context.Context, _, key string, value []byte) error {
 	return err
 }
 
+func (d *myDirect) SetAll(ctx context.Context, _ string, keys []string, values [][]byte) error {
+	var args []any
+	for i, key := range keys {
+		args = append(args, key, values[i])
+	}
+	_, err := d.write(ctx, strings.Replace(mySetSQL, "(?, ?)", "(?, ?)"+strings.Repeat(", (?, ?)", len(keys)-1), 1), args...)
+	return err
+}
+
 func (d *myDirect) Increment(ctx context.Context, _, key string) (int64, error) {
 	return d.write(ctx, myIncrementSQL, key)
 }

@@ -19,6 +19,7 @@ const (
 
 	createSQL    = "create table if not exists drill (key text primary key, value bytea, sum bigint)"
 	setSQL       = "insert into drill (key, value) values ($1, $2) on conflict (key) do update set value = $2"
+	setAllSQL    = "insert into drill (key, value) select * from unnest($1::text[], $2::bytea[]) on conflict (key) do update set value = excluded.value"
 	incrementSQL = "insert into drill (key, sum) values ($1, 1) on conflict (key) do update set sum = drill.sum + 1 returning sum"
 	heldSQL      = "(select coalesce(value, sum::text::bytea) from drill where key = wanted)"
 	getSQL       = "select pg_is_in_recovery(), " + heldSQL + " from (select $1::text) w (wanted)"
@@ -134,6 +135,10 @@ func (d *pgDirect) timeline(ctx context.Context) (timeline string) {
 
 func (d *pgDirect) Set(ctx context.Context, _, key string, value []byte) error {
 	return d.write(ctx, nil, setSQL, key, value)
+}
+
+func (d *pgDirect) SetAll(ctx context.Context, _ string, keys []string, values [][]byte) error {
+	return d.write(ctx, nil, setAllSQL, keys, values)
 }
 
 func (d *pgDirect) Increment(ctx context.Context, _, key string) (sum int64, err error) {

@@ -5,10 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"cellmend/api"
 	"cellmend/internal/lab/history"
@@ -90,34 +87,6 @@ func (l *Load) Warm(ctx context.Context, shard string, loaded bool) error {
 type Bulk struct {
 	Bytes      int64
 	ValueBytes int
-}
-
-// Preload writes data to a shard, before Run. It goes on through a failover, whose failed writes are recorded like any other.
-func (l *Load) Preload(ctx context.Context, shard string, bulk Bulk) error {
-	const bytesAtOnce, mostAtOnce = 512 << 10, 512
-	const patience = time.Minute
-	var acknowledged atomic.Int64
-	acknowledged.Store(l.now())
-	size := bulk.ValueBytes
-	s := l.byName[shard]
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(max(bytesAtOnce/size, 2), mostAtOnce))
-	for left := bulk.Bytes; left > 0 && ctx.Err() == nil; left -= int64(size) {
-		op := history.Op{Family: history.Entry, Flags: history.Aside, Key: uint32(s.maxEntries + s.preloaded), Call: l.now()}
-		s.preloaded++
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-			defer cancel()
-			_, err := s.perform(ctx, l.prober, op, size)
-			if err == nil {
-				acknowledged.Store(l.now())
-			} else if time.Duration(l.now()-acknowledged.Load()) > patience {
-				return err
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }
 
 // written lists the keys of each family that any write was sent to.

@@ -25,6 +25,7 @@ const (
 // candidate is a server that may be its shard's primary.
 type candidate interface {
 	Direct
+	BatchSetter
 	// timeline is empty unless it is a primary. That of a later primary sorts later.
 	timeline(ctx context.Context) string
 	// prepare makes the drill's table, and can be repeated.
@@ -257,6 +258,10 @@ type routedClient struct{ router }
 
 func (c routedClient) Set(ctx context.Context, shard, key string, value []byte) error {
 	return c.do(ctx, shard, func(ctx context.Context, d candidate) error { return d.Set(ctx, shard, key, value) })
+}
+
+func (c routedClient) SetAll(ctx context.Context, shard string, keys []string, values [][]byte) error {
+	return c.do(ctx, shard, func(ctx context.Context, d candidate) error { return d.SetAll(ctx, shard, keys, values) })
 }
 
 func (c routedClient) Increment(ctx context.Context, shard, key string) (sum int64, err error) {
