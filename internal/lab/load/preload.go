@@ -12,14 +12,14 @@ import (
 
 // Preload writes data to a shard, before Run. It goes on through a failover, whose failed writes are recorded like any other.
 func (l *Load) Preload(ctx context.Context, shard string, bulk Bulk) error {
-	const bytesAtOnce, mostAtOnce = 512 << 10, 512
+	const bytesAtOnce, mostAtOnce, batchesAtOnce = 512 << 10, 512, 4
 	const patience = time.Minute
 	var acknowledged atomic.Int64
 	acknowledged.Store(l.now())
 	s, size := l.byName[shard], bulk.ValueBytes
 	requests, each := min(max(bytesAtOnce/size, 2), mostAtOnce), 1
 	if _, batches := l.prober.(BatchSetter); batches {
-		requests, each = poolSize, requests
+		requests, each = batchesAtOnce, requests
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requests)
