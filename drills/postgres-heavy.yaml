@@ -2,7 +2,7 @@ about: >
   A few heavy PostgreSQL shards under a heavy load, with servers that must write pages all the time. Standbys are broken and killed,
   and then primaries are killed. At the one-machine size each shard has 4 GiB, so put the lab on a disk with 100 GB free.
 seed: 1
-length: {small: 60s, one-machine: 120s}
+length: {small: 60s, one-machine: 75s}
 fleet:
   engine: postgres
   cells: [{name: a}, {name: b}, {name: c}]
@@ -23,7 +23,7 @@ timeline:
   - {at: 4s, for: 6s, do: measure, label: loaded}
   - {at: 11s, until: {small: 16s, one-machine: 21s}, per-second: 1, do: set, setting: source, value: none, target: {role: follower}, label: set}
   - {at: {small: 18s, one-machine: 24s}, do: kill, target: {role: follower, count: 1}, label: standby}
-  - {at: {small: 30s, one-machine: 45s}, every: {small: 12s, one-machine: 15s}, times: {small: 2, one-machine: 4}, do: kill, target: {role: primary, count: 1}, label: primary}
+  - {at: {small: 30s, one-machine: 35s}, every: {small: 12s, one-machine: 9s}, times: {small: 2, one-machine: 4}, do: kill, target: {role: primary, count: 1}, label: primary}
 expect:
   - {figure: labels.primary.outages.count, at-least: 2}
 goals:
