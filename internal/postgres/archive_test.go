@@ -227,7 +227,7 @@ func TestNoRewindRewritesAFileThatAnArchiveCommandHasYetToRead(t *testing.T) {
 	before, err := a.engine.home.Open(marker)
 	must(t, err)
 	defer before.Close()
-	must(t, a.do(func() error { return a.engine.Cut(cut) }))
+	a.cutForRewind(cut)
 	replicate(b, a)
 	query(t, b.connect(), "insert into t values ('later')")
 	a.shows("kept later")

@@ -103,7 +103,7 @@ func TestClosedServerThatHasDivergedIsRewound(t *testing.T) {
 	const marker = currentData + "/base/1/1259" // which a base backup would replace
 	before, err := a.engine.home.Stat(marker)
 	must(t, err)
-	must(t, a.do(func() error { return a.engine.Cut(parted) }))
+	a.cutForRewind(parted)
 	replicate(b, a)
 	b.run(insert("later"))
 	a.shows("kept kept too later")

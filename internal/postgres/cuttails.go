@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -62,4 +63,33 @@ func (c cutTails) dropOld() {
 			c.log.Warn("an old tail of the log was not removed", "error", err)
 		}
 	}
+}
+
+// shedTail takes the records after a boundary out of the server's data, if that needs no rewind, and then lowers the replay limit to it.
+// It stops a server that may have replayed them, and the result starts that again. The caller holds changing.
+func (r runner) shedTail(at wal.LSN) (resume func()) {
+	e, began := r.e, time.Now()
+	if v := e.look(); at >= v.replayLimit || v.Data != sound || v.Led {
+		return func() {}
+	}
+	resume = r.interrupt()
+	if err := e.rebuilder.Shed(e.life, at); err != nil {
+		e.opts.Log.Info("the tail that is cut takes a rewind", "why", err)
+		return resume
+	}
+	e.set(func() { e.replayLimit = at })
+	e.opts.Log.Info("the tail that is cut needs no rewind", "took", time.Since(began))
+	return resume
+}
+
+// interrupt kills the server, in a way that counts neither as a fault nor as the repair of one.
+func (r runner) interrupt() (resume func()) {
+	e := r.e
+	var fault supervisor.Fault
+	var starts supervisor.Starts
+	e.get(func() { fault, starts = e.server.fault, e.starts })
+	e.front.Drop()
+	e.supervision.stop()
+	e.set(func() { e.server, e.starts = serverState{fault: fault}, starts })
+	return func() { e.supervision.start(e.life, r.supervise) }
 }

@@ -50,7 +50,7 @@ func TestFailoverKeepsAcknowledgedWritesAndRewindsTheOldPrimary(t *testing.T) {
 	const marker = currentData + "/base/1/1259" // which a base backup would replace
 	before, err := a.engine.home.Stat(marker)
 	must(t, err)
-	must(t, a.do(func() error { return a.engine.Cut(parted) }))
+	a.cutForRewind(parted)
 	if state := a.state(); state.Applied != 0 || state.Why(engine.Unready) == "" {
 		t.Errorf("diverged data reports %d as applied, and %q", state.Applied, state.Why(engine.Unready))
 	}

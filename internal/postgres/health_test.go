@@ -189,7 +189,7 @@ func TestUsersSettingsStopNoStandbyFromStartingLeadingOrRewinding(t *testing.T) 
 	must(t, b.do(b.engine.Yield))
 	eventually(t, "it has recovered", func() bool { return b.state().Applied > cut })
 	a.lead(3)
-	must(t, b.do(func() error { return b.engine.Cut(cut) }))
+	b.cutForRewind(cut)
 	replicate(a, b)
 	b.shows("kept")
 }

@@ -98,6 +98,7 @@ func (e *Engine) closeTerm(v view) error {
 	}
 	end := v.log.End()
 	e.set(func() { e.end, e.replayLimit, e.relaying = end, end, relaying{} })
+	e.rebuilder.NoteTermEnd(e.life)
 	if err := e.settings.EndTerm(); err != nil {
 		e.opts.Log.Warn("an ALTER SYSTEM that the failover has lost may stay on this replica", "error", err)
 	}

@@ -183,7 +183,7 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 // setBusy gives the start of a write that the guard may find stalled, or the zero time once that has ended.
 func (e *Engine) setBusy(since time.Time) { e.get(func() { e.busySince = since }) }
 
-// Cut implements engine.Engine. If the server has seen the tail, its data is
+// Cut implements engine.Engine. If the server's files may show the tail, its data is
 // rebuilt in the background, while the log goes on following.
 func (e *Engine) Cut(index uint64) error {
 	v, at := e.look(), wal.LSN(index)
@@ -200,6 +200,7 @@ func (e *Engine) Cut(index uint64) error {
 		// Upkeep must not seal the tail again between the ledger and the log.
 		e.set(func() { e.rewrites, e.commit = e.rewrites+1, min(e.commit, at) })
 		defer e.holdLog()()
+		defer runner{e}.shedTail(at)()
 		err := e.amend(func(l *ledger) {
 			l.Sealed, l.Reviewed = min(l.Sealed, at), min(l.Reviewed, at)
 			switch {

@@ -34,7 +34,7 @@ func TestACatalogLockWhoseCommitWaitsDoesNotKeepOutTheReplicaThatWouldGiveItAQuo
 			must(t, holder.Frontend().Flush())
 			eventually(t, "the commit is logged", func() bool { return b.state().End.Index > before })
 			b.unconfirmed.Store(true)
-			must(t, a.do(func() error { return a.engine.Cut(parted) }))
+			a.cutForRewind(parted)
 			replicate(b, a)
 			a.onceOpen("the data is rebuilt", func() bool { return a.state().Why(engine.Unready) == "" })
 			b.unconfirmed.Store(false)

@@ -49,7 +49,7 @@ func testRewindThatHangs(t *testing.T, mode testMode) {
 	holder := b.connect()
 	query(t, holder, "insert into t values ('kept')")
 	query(t, holder, "begin; lock pg_tablespace")
-	must(t, a.do(func() error { return a.engine.Cut(parted) }))
+	a.cutForRewind(parted)
 	replicate(b, a)
 	eventually(t, "the rewind hangs", func() bool {
 		return b.inside("select count(*) from pg_stat_get_activity(null) where wait_event_type = 'Lock' and query like '%pg_ls_dir%'") == "1"

@@ -39,7 +39,7 @@ func deposeWithTail(old, next *node, stop func(), term uint64, tail string) (sto
 	old.stop()
 	next.lead(term)
 	old.start()
-	must(t, old.do(func() error { return old.engine.Cut(parted) }))
+	old.cutForRewind(parted)
 	return replicate(next, old)
 }
 

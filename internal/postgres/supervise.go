@@ -141,7 +141,7 @@ func (r runner) diagnose(ctx context.Context, said error) error {
 }
 
 // run runs the server until it has a fault or its data needs rebuilding. With
-// no fault, diverged data has been shut down cleanly, as pg_rewind needs. The fallback may be nil.
+// no fault, diverged data is as pg_rewind needs it. The fallback may be nil.
 func (r runner) run(ctx context.Context, fallback *settings.Fallback) (fault supervisor.Fault, err error) {
 	e := r.e
 	var failed bool
@@ -164,6 +164,9 @@ func (r runner) run(ctx context.Context, fallback *settings.Fallback) (fault sup
 	}
 	if errors.Is(err, integrity.ErrUnfit) {
 		return e.giveUpData(err)
+	}
+	if err == nil && e.rebuilder.SpareReplay(ctx) {
+		return "", nil
 	}
 	if err == nil {
 		err = walDir{e.home.Dir}.alignTimelines(e.look())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cellmend/internal/postgres/server"
@@ -99,6 +100,8 @@ type Options struct {
 // Rebuilder rewinds or replaces the data of one replica's server. It outlasts a run of the server.
 type Rebuilder struct {
 	opts Options
+	// left is nil unless the present data has been a primary's since this process began.
+	left atomic.Pointer[leftCheckpoint]
 	// mu guards the rest, and is never held across I/O.
 	mu       sync.Mutex
 	failure  error

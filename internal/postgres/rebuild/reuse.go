@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 
 	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/server"
@@ -64,6 +66,31 @@ func (r *Rebuilder) fitToLog(ctx context.Context, v Snapshot, start server.Start
 		}
 	}
 	return clones, errors.Join(r.clearStopped(&clones.Created), r.dropRemadePrepared(ctx, v, checkpoint))
+}
+
+// SpareReplay readies diverged data for pg_rewind with no run of its server, if it can. That program fetches every page that the WAL
+// has changed since the last checkpoint before the fork, so replay adds nothing unless the data lacks what came before that checkpoint.
+func (r *Rebuilder) SpareReplay(ctx context.Context) bool {
+	v := r.opts.Replica.Snapshot()
+	if !v.Diverged {
+		return false
+	}
+	start, err := r.opts.Home.ReadStart(ctx, r.opts.Data)
+	if err != nil || start.Copied || start.InBackup {
+		return false
+	}
+	names, err := os.ReadDir(r.serverWAL())
+	if err != nil || slices.ContainsFunc(names, func(name os.DirEntry) bool {
+		timeline, _, isSegment := v.Log.Size.ParseName(name.Name())
+		return isSegment && timeline > start.Timeline
+	}) {
+		return false
+	}
+	end, err := wal.Files{Dir: r.serverWAL(), Size: v.Log.Size, Timeline: start.Timeline}.PlainEnd(start.Checkpoint, func() error {
+		r.opts.Replica.Advance(1)
+		return ctx.Err()
+	})
+	return err == nil && end > start.Checkpoint && end >= start.Reached && r.opts.Home.MarkStoppedAt(r.opts.Data, end, start.Timeline) == nil
 }
 
 // HasReplayedOwnWAL reports whether a server that has replayed up to at has no change left in its pg_wal.

@@ -169,6 +169,7 @@ func (r *Rebuilder) rewind(ctx context.Context, source *Source, before Snapshot)
 
 // install makes data the server's, unless the log was cut since before.
 func (r *Rebuilder) install(data string, before Snapshot, barrier wal.LSN) error {
+	r.left.Store(nil)
 	if data != r.opts.Data {
 		if err := r.opts.Replica.MarkLost(); err != nil {
 			return err

@@ -23,6 +23,8 @@ type Start struct {
 	ReachedTimeline uint32
 	// Copied says that no server has started on the data since it was copied or rewound.
 	Copied bool
+	// InBackup says that one has, and has not replayed as far as the copy's end.
+	InBackup bool
 	// OldestTransaction and NextTransaction are as in the checkpoint that the control file has.
 	OldestTransaction, NextTransaction uint32
 }
@@ -55,6 +57,7 @@ func (l *Launcher) ReadStart(ctx context.Context, data string) (start Start, err
 		return uint32(n)
 	}
 	start.Checkpoint, start.Redo, start.Reached = address(checkpoint), address(redo), address(field["Minimum recovery ending location"])
+	start.InBackup = address(field["Backup start location"]) != 0
 	start.ReachedTimeline = number(field["Min recovery ending loc's timeline"])
 	_, next, _ := strings.Cut(field["Latest checkpoint's NextXID"], ":") // without its epoch
 	start.OldestTransaction, start.NextTransaction = number(field["Latest checkpoint's oldestXID"]), number(next)
