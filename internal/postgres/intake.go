@@ -174,6 +174,9 @@ func (in *intake) publish(appended []byte, received wal.LSN) bool {
 	e, end := in.e, in.log.End()
 	at := end - wal.LSN(len(appended))
 	in.code.Take(in.log.Size, appended, at, in.majorVersion, e.front.Code.Note)
+	if newest, changed := in.code.Changed(); changed {
+		e.front.Code.Restamp(newest)
+	}
 	drawn, commits := in.drawing.Last(in.log.Size, appended, at)
 	e.announce(func() {
 		r := &e.relaying

@@ -26,6 +26,8 @@ type Request[L any] struct {
 	Route
 	// Affinity orders the followers that are equally near. Requests with the same one try them in the same order.
 	Affinity string
+	// First may name a member that is tried before the others, if it suits.
+	First string
 	// Login says who asks, as far as the gateway knows. Each has its own queue, so that one whose logins are slow or refused holds up no other.
 	Login string
 	// Open begins the session on a new connection that has had any handshake, and is closed if that fails or takes too long. After a failure it is called
@@ -91,7 +93,7 @@ func (t *trial[L]) run(ctx context.Context) (last outcome[L]) {
 	defer trying.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	untried := t.finder.rank(t.at.Record, t.Route, t.Affinity)
+	untried := t.finder.rank(t.at.Record, t.Route, t.First, t.Affinity)
 	candidates, full := len(untried), map[*api.Member]bool{}
 	var latest *queue
 	var nextDue <-chan time.Time

@@ -89,11 +89,14 @@ type Place struct {
 }
 
 // rank lists the members that may serve a route, the best first.
-func (f *Finder) rank(record *api.Record, route Route, affinity string) []*api.Member {
+func (f *Finder) rank(record *api.Record, route Route, first, affinity string) []*api.Member {
 	members := slices.DeleteFunc(slices.Clone(record.GetCohort()), func(m *api.Member) bool { return !route.suits(record, m.GetId()) })
 	draw := func(m *api.Member) uint64 { return maphash.Comparable(f.seed, [...]string{affinity, m.GetId()}) }
 	slices.SortFunc(members, func(a, b *api.Member) int {
-		return cmp.Or(shard.Prefer(a.GetCell() == f.options.Cell, b.GetCell() == f.options.Cell), cmp.Compare(draw(a), draw(b)))
+		return cmp.Or(
+			shard.Prefer(a.GetId() == first, b.GetId() == first),
+			shard.Prefer(a.GetCell() == f.options.Cell, b.GetCell() == f.options.Cell), cmp.Compare(draw(a), draw(b)),
+		)
 	})
 	return members
 }

@@ -115,6 +115,9 @@ func (s *carriedSession) Request(request []byte) error {
 	if s.closing || s.rejected {
 		return nil
 	}
+	if hasAside(s.requests.Frames, request) {
+		return errAside
+	}
 	s.answers.Idle = false
 	if s.screen != nil && s.requests.AtBoundary() {
 		if rejection := s.screen(request); rejection != nil {

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 
@@ -22,11 +23,25 @@ import (
 
 const bufferSize = 16 << 10
 
+// maxReadWhole is above any answer to a login, or to the restoring of a state.
+const maxReadWhole = 4 << 20
+
 // link is a connection on which a replica has given its verdict on a client, which is still unread.
 type link struct {
 	member *api.Member
 	conn   *tls.Conn
 	in     *bufio.Reader
+	// refusal is the verdict instead, if that has been read and was against a pooled session.
+	refusal []byte
+}
+
+// newLink takes a connection from Secure.
+func newLink(member *api.Member, conn net.Conn) (*link, error) {
+	secured, ok := conn.(*tls.Conn)
+	if !ok {
+		return nil, errors.ErrUnsupported
+	}
+	return &link{member: member, conn: secured, in: bufio.NewReaderSize(secured, bufferSize)}, nil
 }
 
 // close does not wait for a replica that has stopped reading.
@@ -35,7 +50,7 @@ func (l *link) close() { _ = l.conn.NetConn().Close() }
 // connect waits until a replica takes the session or refuses it for good, and sets its link.
 func (s *session) connect(ctx context.Context) (upstream.Place, error) {
 	link, place, err := upstream.Connect(ctx, s.finder, upstream.Request[*link]{
-		Route: upstream.Route{Shard: s.to.shard, Follower: s.to.standby}, Affinity: s.socket.RemoteAddr().String(), Login: s.login, Open: s.introduce,
+		Route: s.route(), Affinity: s.socket.RemoteAddr().String(), Login: s.login, Open: s.introduce,
 	})
 	switch full, isFull := errors.AsType[upstream.FullError](err); {
 	case err == nil:
@@ -46,29 +61,39 @@ func (s *session) connect(ctx context.Context) (upstream.Place, error) {
 	case isFull:
 		return place, refusal{pgwire.TooManyConnections, string(full)}
 	}
-	role := map[bool]string{false: "primary", true: "standby"}[s.to.standby]
-	return place, refusal{pgwire.CannotConnectNow, fmt.Sprintf("no %s of shard %s took the session within %v (%v)", role, s.to.shard, s.Wait, err)}
+	return place, refusal{pgwire.CannotConnectNow, fmt.Sprintf("%s (%v)", s.notTaken("the session"), err)}
 }
 
-// introduce tells a replica who the client is and what it wants, and waits for the verdict.
-func (s *session) introduce(member *api.Member, conn net.Conn) (*link, error) {
-	introduction, err := pgwire.Introduce(&api.Introduction{
+func (s *session) route() upstream.Route {
+	return upstream.Route{Shard: s.to.shard, Follower: s.to.standby}
+}
+
+func (s *session) notTaken(what string) string {
+	role := map[bool]string{false: "primary", true: "standby"}[s.to.standby]
+	return fmt.Sprintf("no %s of shard %s took %s within %v", role, s.to.shard, what, s.Wait)
+}
+
+// visit returns the packets that tell a replica who the client is and what it wants.
+func (s *session) visit(member *api.Member) pgwire.Attachment {
+	introduction, _ := pgwire.Introduce(&api.Introduction{ // the generated encoder does not fail
 		Target: shard.Identity(s.Fleet, s.to.shard, member), Asked: []byte(s.to.asked), StrayRestore: s.announces,
 		Client: s.socket.RemoteAddr().String(), Tls: s.greeting.TLS, MaxStalenessMs: uint32(s.MaxStaleness.Milliseconds()),
-		Standby: s.to.standby, Moves: s.greeting.Mover != nil, Ticket: s.ticket,
+		Standby: s.to.standby, Moves: s.greeting.Mover != nil, Pools: s.poolKey != "", Ticket: s.ticket,
 		Certificates: s.greeting.Certificates, Handshake: s.greeting.Handshake,
 	})
+	return pgwire.Attachment{Introduction: introduction, Startup: s.greeting.With("database", s.to.database)}
+}
+
+// introduce begins a login, and waits for the replica's verdict.
+func (s *session) introduce(member *api.Member, conn net.Conn) (*link, error) {
+	l, err := newLink(member, conn)
 	if err != nil {
 		return nil, err
 	}
-	secured, ok := conn.(*tls.Conn)
-	if !ok {
-		return nil, errors.ErrUnsupported
-	}
-	if _, err := secured.Write(append(introduction, s.greeting.With("database", s.to.database)...)); err != nil {
+	visit := s.visit(member)
+	if _, err := conn.Write(slices.Concat(visit.Introduction, visit.Startup)); err != nil {
 		return nil, err
 	}
-	l := &link{member: member, conn: secured, in: bufio.NewReaderSize(secured, bufferSize)}
 	return l, l.awaitVerdict()
 }
 
@@ -117,18 +142,39 @@ func (l *link) awaitVerdict() error {
 	if err != nil || kind != 'E' {
 		return err
 	}
-	var refused pgproto3.ErrorResponse
 	body, err := l.body(size)
-	if err == nil {
-		err = refused.Decode(body)
+	if err != nil {
+		return err
 	}
-	if err == nil && slices.Contains([]string{pgwire.CannotConnectNow, pgwire.AdminShutdown, crashShutdown}, refused.Code) {
-		err = errors.New(refused.Message)
+	return passingRefusal(body)
+}
+
+// passingRefusal takes the body of an ErrorResponse, and returns nil if that would be the same later, or elsewhere.
+func passingRefusal(body []byte) error {
+	var refused pgproto3.ErrorResponse
+	switch err := refused.Decode(body); {
+	case err != nil:
+		return err
+	case slices.Contains([]string{pgwire.CannotConnectNow, pgwire.AdminShutdown, crashShutdown}, refused.Code):
+		return errors.New(refused.Message)
+	case refused.Code == pgwire.TooManyConnections:
+		return upstream.FullError(refused.Message)
 	}
-	if err == nil && refused.Code == pgwire.TooManyConnections {
-		err = upstream.FullError(refused.Message)
+	return nil
+}
+
+// read returns the next message.
+func (l *link) read() ([]byte, error) {
+	_, size, err := l.peek()
+	if err != nil {
+		return nil, err
 	}
-	return err
+	if size < pgwire.HeaderBytes || size > maxReadWhole {
+		return nil, fmt.Errorf("the server sent a message of %d bytes", size)
+	}
+	message := make([]byte, size)
+	_, err = io.ReadFull(l.in, message)
+	return message, err
 }
 
 // crashShutdown is the SQLSTATE with which a server that has crashed ends its sessions.

@@ -21,7 +21,7 @@ func TestNoDemandForThePasswordItselfReachesAClient(t *testing.T) {
 		s := &session{gateway: new(gateway), socket: socket, greeting: greeting{Conn: socket}, log: slog.New(slog.DiscardHandler)}
 		s.meters = s.newMeters()
 		s.link = &link{in: bufio.NewReader(bytes.NewReader(slices.Concat(scram, demand, []byte(readyIdle))))}
-		_, err := s.carryLogin()
+		_, _, err := s.carryLogin()
 		must(t, socket.Close())
 		if got, _ := io.ReadAll(client); !errors.Is(err, errWantsPassword) || !bytes.Equal(got, slices.Concat(scram, errWantsPassword.encode())) {
 			t.Errorf("for %q the client got %q, and the login gave %v", demand, got, err)

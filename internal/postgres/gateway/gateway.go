@@ -11,6 +11,9 @@
 //
 // When a shard's primary changes, a session that is between transactions goes on at the new one.
 // moving.go decides when it may, and move.go logs it in there.
+//
+// A session that its replica has pooled goes to a lane instead (lane.go), where it shares a few links with the others of its login.
+// It has no goroutine, and nothing at any replica while it is idle (pooled.go).
 package gateway
 
 import (
@@ -86,12 +89,17 @@ type gateway struct {
 	lobby   *lobby.Lobby
 
 	places *places
+	// life ends once the gateway has drained, and running has the goroutines that end with it.
+	life    context.Context
+	running sync.WaitGroup
 
 	mu sync.Mutex
 	// keys has the sessions by the key that cancels their queries.
-	keys map[string]*session
+	keys  map[string]cancellable
+	lanes map[laneKey]*lane
 
 	surveys surveyBudget
+	shelf   markShelf
 	strays  stray.Expected
 }
 
@@ -99,7 +107,7 @@ type gateway struct {
 func Serve(stopping context.Context, listener net.Listener, options Options) {
 	g := &gateway{
 		Options: options, carrier: newCarrier(options.TLS), lobby: lobby.New(maxGreeting),
-		places: newPlaces(options.Sessions, lobby.GatewayFiles()), keys: map[string]*session{}, surveys: newSurveyBudget(),
+		places: newPlaces(options.Sessions, lobby.GatewayFiles()), keys: map[string]cancellable{}, lanes: map[laneKey]*lane{}, surveys: newSurveyBudget(),
 	}
 	g.finder = upstream.NewFinder(upstream.Options{
 		Router: g.Router, Dialer: g.Dialer, Cell: g.Cell, Wait: g.Wait, NextAfter: upstream.DoubtAfter, MaxSilence: g.MaxStaleness,
@@ -107,16 +115,16 @@ func Serve(stopping context.Context, listener net.Listener, options Options) {
 	})
 	g.meters = g.newMeters()
 	defer g.carrier.Close()
-	var running sync.WaitGroup
-	defer running.Wait()
+	defer g.running.Wait()
 	ctx, stop := context.WithCancel(context.WithoutCancel(stopping))
 	defer stop()
+	g.life = ctx
 	// The listener stays open during the drain, for cancel requests.
 	defer context.AfterFunc(stopping, func() { g.drain(ctx); stop() })()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	running.Go(func() { g.finder.KeepSpares(ctx) })
+	g.running.Go(func() { g.finder.KeepSpares(ctx) })
 	if g.Monitor != nil {
-		running.Go(func() { g.serveMonitor(ctx) })
+		g.running.Go(func() { g.serveMonitor(ctx) })
 	}
 	for {
 		conn, err := listener.Accept()
@@ -129,7 +137,7 @@ func Serve(stopping context.Context, listener net.Listener, options Options) {
 			continue
 		}
 		g.lobby.Enter(conn)
-		running.Go(proxy.Contained(func() { g.serve(ctx, conn) }, func() { _ = conn.Close() }))
+		g.running.Go(proxy.Contained(func() { g.serve(ctx, conn) }, func() { _ = conn.Close() }))
 	}
 }
 
@@ -138,6 +146,7 @@ func (g *gateway) drain(ctx context.Context) {
 	g.places.drain()
 	g.Log.Info("draining", "sessions", g.places.count().sessions)
 	g.carrier.Drain()
+	g.eachLane(func(n *lane) { n.eachSession((*pooledSession).Settle) })
 	ctx, cancel := context.WithTimeout(ctx, g.Drain)
 	defer cancel()
 	for g.places.count().sessions > 0 && ctx.Err() == nil {
@@ -153,19 +162,33 @@ func (g *gateway) serve(ctx context.Context, conn net.Conn) {
 		_ = conn.Close()
 		return
 	}
-	defer greeting.Conn.Close() // this ends TLS in good order, without which libpq reports that a cancel request failed
+	var pooled bool
+	defer func() {
+		if !pooled {
+			_ = greeting.Conn.Close() // this ends TLS in good order, without which libpq reports that a cancel request failed
+		}
+	}()
 	if key, ok := greeting.CancelKey(); ok {
 		g.cancel(ctx, key, greeting.Packet)
 		return
 	}
 	s := &session{gateway: g, socket: conn, greeting: greeting, log: g.Log.With("client", conn.RemoteAddr().String())}
-	s.run(ctx)
+	pooled = s.run(ctx)
 }
 
-func (g *gateway) forget(key string) {
+// cancellable is a session, pooled or not.
+type cancellable interface {
+	// cancelTarget returns where a cancel request goes now, which may be nowhere.
+	cancelTarget() backend
+}
+
+// redirectCancels gives a key that has been remembered to another owner, or to none.
+func (g *gateway) redirectCancels(key string, to cancellable) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	delete(g.keys, key)
+	if g.keys[key] = to; to == nil {
+		delete(g.keys, key)
+	}
 }
 
 // remember refuses a key that is another session's, since two servers may draw the same one.
@@ -183,16 +206,18 @@ func (g *gateway) remember(s *session, key string) error {
 func (g *gateway) cancel(ctx context.Context, key string, packet []byte) {
 	g.mu.Lock()
 	s := g.keys[key]
+	g.mu.Unlock()
 	if s == nil {
-		g.mu.Unlock()
 		return // a server gives no answer to a wrong key either
 	}
-	now := s.backend
-	g.mu.Unlock()
+	now := s.cancelTarget()
+	if now.member == nil {
+		return
+	}
 	packet = append(packet[:len(packet)-len(key)], now.key...)
 	binary.BigEndian.PutUint32(packet, uint32(len(packet)))
 	if err := g.sendCancel(ctx, now.member, packet); err != nil {
-		s.log.Warn("can't pass on a cancel request", "error", err)
+		g.Log.Warn("can't pass on a cancel request", "replica", now.member.GetId(), "error", err)
 	}
 }
 

@@ -39,6 +39,9 @@ type rejection func(context.Context) []byte
 // Read takes what the client sends before a carrier has its session.
 func (g greeting) Read(p []byte) (int, error) {
 	n, err := g.Conn.Read(p)
+	if hasAside(g.requests.Frames, p[:n]) {
+		return 0, errAside
+	}
 	g.tracker.take(p[:n], g.requests)
 	g.requests.Take(p[:n])
 	return n, err

@@ -37,6 +37,12 @@ func (g *gateway) newMeters() meters {
 	}
 	gauge("sessions", "Open sessions, those that wait included.", func() float64 { return float64(g.places.count().sessions) })
 	gauge("waiting_sessions", "Sessions that no replica has taken yet.", func() float64 { return float64(g.places.count().waiting) })
+	gauge("pooled_sessions", "Sessions that share links to their replicas.", func() float64 { return float64(g.places.count().pooled) })
+	gauge("pooled_links", "Connections to replicas for pooled sessions.", func() float64 { return float64(g.places.count().links) })
+	gauge("waiting_requests", "Pooled sessions that wait for a link.", func() (waiting float64) {
+		g.eachLane(func(n *lane) { waiting += float64(n.queue.Len()) })
+		return waiting
+	})
 	gauge("spare_links", "Connections to replicas that are kept for later sessions.", func() float64 { return float64(g.finder.Spares()) })
 	gauge("max_sessions", "The most sessions that it takes.", func() float64 { return float64(g.places.count().limit) })
 	gauge("certificate_seconds_left", "Time until the certificate that clients are shown runs out.", func() float64 {

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -18,9 +17,6 @@ import (
 	"cellmend/internal/postgres/sessionstate"
 	"cellmend/internal/sched"
 )
-
-// maxMoveMessage is above any answer to a login, or to the restoring of a state.
-const maxMoveMessage = 4 << 20
 
 // movePause comes between two tries to move a session.
 const movePause = 10 * time.Millisecond
@@ -44,7 +40,8 @@ func (s *session) Move(ctx context.Context, ticket []byte, state *sessionstate.S
 		case <-time.After(fencePatience):
 		}
 	}
-	s.ticket = ticket
+	// Its state is a whole backend's, which no pool could take.
+	s.ticket, s.poolKey = ticket, ""
 	s.unwatch()
 	limited, cancel := context.WithTimeout(ctx, s.Wait)
 	defer cancel()
@@ -146,16 +143,11 @@ func (a *nextLogin) Send(requests []byte) {
 
 // Receive notes what a message says of the backend, and returns it.
 func (a *nextLogin) Receive() (kind byte, body []byte, err error) {
-	kind, size, err := a.peek()
+	message, err := a.read()
 	if err != nil {
 		return 0, nil, err
 	}
-	if size < pgwire.HeaderBytes || size > maxMoveMessage {
-		return 0, nil, fmt.Errorf("the server sent a message of %d bytes", size)
-	}
-	message := make([]byte, size)
-	_, err = io.ReadFull(a.in, message)
-	switch body = message[pgwire.HeaderBytes:]; kind {
+	switch kind, body = message[0], message[pgwire.HeaderBytes:]; kind {
 	case 'K':
 		a.key = body
 	case 'S':

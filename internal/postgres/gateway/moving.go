@@ -16,17 +16,18 @@ import (
 	"cellmend/internal/transport/proxy"
 )
 
-const (
-	// idleAfter is how often a session that is in use is looked at. If it has sent nothing since the last look, its state is read.
-	idleAfter = 400 * time.Millisecond
-	// maxGathered is above any message that a survey, an aside or an idle server sends.
-	maxGathered = 8 << 20
-)
+// idleAfter is how often a session that is in use is looked at. If it has sent nothing since the last look, its state is read.
+const idleAfter = 400 * time.Millisecond
 
 // mover is what a carrier needs to take a session to its shard's next primary.
 type mover interface {
 	// MaySurvey reports whether the state of a session that has merely been idle for some time may be read now. It must not wait.
 	MaySurvey(idleFor time.Duration) bool
+	// MayHaveMarks reports whether the session's stamp is worth waiting for, and MarksAt gives the marks that another session of its
+	// login has shared under a stamp. None of the three may wait.
+	MayHaveMarks() bool
+	MarksAt(sessionstate.Stamp) (sessionstate.Marks, bool)
+	ShareMarks(sessionstate.Stamp, sessionstate.Marks)
 	// Move logs in at the shard's primary with a ticket, and gives the new backend a state. It may wait for that primary.
 	// In a planned move, planned is closed once the next primary is known. Otherwise it is nil.
 	Move(ctx context.Context, ticket []byte, state *sessionstate.State, planned <-chan struct{}) (newPlace, error)
@@ -78,6 +79,9 @@ type movingSession struct {
 	stays    error
 	// marked says that the session's marks have been asked for, or can no longer be, and marking that the survey is for those alone.
 	marked, marking bool
+	// stamp is that of its login. stampDue says that the port is about to give it.
+	stamp    sessionstate.Stamp
+	stampDue bool
 	// library is nil once the port has said, during the latest survey, that the backend has none which keeps the session from moving.
 	library error
 	// arrived says that the session has moved, and missesDraw that it has since asked for a draw which stayed behind.
@@ -90,9 +94,7 @@ type movingSession struct {
 	// waiting has the requests that no server has been given.
 	waiting []byte
 
-	// sifted follows all that the port sends. gathered is the start of a message that is not, or not yet, the client's to hear.
-	sifted   pgwire.Frames
-	gathered []byte
+	sifter sifter
 
 	// timing says that idle is set, and used that there has been a request since.
 	idle         *time.Timer
@@ -105,7 +107,11 @@ func newMovingSession(carried *carriedSession, client greeting) *movingSession {
 	s := &movingSession{carriedSession: carried, mover: client.Mover, tracker: client.tracker, stays: errStateUnknown}
 	s.answers.Outside = true
 	s.idle = time.AfterFunc(time.Hour, func() { s.pump.Step(s.lookWhetherIdle) })
-	s.idle.Stop()
+	if s.stampDue = s.mover.MayHaveMarks(); s.stampDue {
+		s.idle.Reset(idleAfter) // The replica may have gone back to a release that gives none.
+	} else {
+		s.idle.Stop()
+	}
 	return s
 }
 
@@ -133,48 +139,17 @@ func (s *movingSession) give(request []byte) error {
 }
 
 // Answer implements proxy.Policy.
-func (s *movingSession) Answer(answer []byte) error {
-	passed := 0
-	for at := 0; at < len(answer); {
-		gathers := len(s.gathered) > 0 || s.sifted.AtBoundary() && s.intercepts(answer[at])
-		_, rest, _ := s.sifted.Next(answer[at:])
-		end := len(answer) - len(rest)
-		if gathers {
-			if err := s.tell(answer[passed:at]); err != nil {
-				return err
-			}
-			if err := s.gather(answer[at:end]); err != nil {
-				return err
-			}
-			passed = end
-		}
-		at = end
-	}
-	return s.tell(answer[passed:])
-}
+func (s *movingSession) Answer(answer []byte) error { return s.sifter.sift(answer, s) }
 
 func (s *movingSession) intercepts(kind byte) bool {
 	watched := s.survey != nil || s.state != nil || kind == 'E' && s.arrived
 	return kind == pgwire.AsideKind || kind == 'S' || watched
 }
 
-func (s *movingSession) tell(answer []byte) error {
-	if len(answer) == 0 {
-		return nil
-	}
-	return s.carriedSession.Answer(answer)
-}
+func (s *movingSession) tell(answer []byte) error { return s.carriedSession.Answer(answer) }
 
-func (s *movingSession) gather(part []byte) error {
-	if s.gathered = append(s.gathered, part...); len(s.gathered) > maxGathered {
-		return errors.New("the port sent a message that is too long")
-	}
-	if !s.sifted.AtBoundary() {
-		return nil
-	}
-	message := s.gathered
+func (s *movingSession) take(message []byte) error {
 	kind, body := message[0], message[pgwire.HeaderBytes:]
-	s.gathered = nil
 	if kind == 'S' {
 		name, _, _ := bytes.Cut(body, []byte{0})
 		s.tracker.Reported(string(name))
@@ -209,6 +184,8 @@ func (s *movingSession) gather(part []byte) error {
 func (s *movingSession) takeAside(body []byte) {
 	switch {
 	case len(body) == 0:
+	case body[0] == pgwire.StampAside:
+		s.stamp, s.stampDue = sessionstate.ReadStamp(body[1:]), false
 	case body[0] == pgwire.TicketAside:
 		s.ticket = body[1:]
 	case body[0] == pgwire.HoldAside:
@@ -249,6 +226,9 @@ func (s *movingSession) takeFinding(kind byte, body []byte) error {
 	}
 	questions, done := s.survey.Take(kind, body)
 	if done && s.marking {
+		if marks, shared := s.survey.SharedMarks(s.stamp); shared {
+			s.mover.ShareMarks(s.stamp, marks)
+		}
 		s.survey, s.marking = nil, false
 	} else if done {
 		s.state, s.stays = s.survey.Result()
@@ -269,7 +249,9 @@ func (s *movingSession) maySurvey() bool {
 }
 
 func (s *movingSession) lookWhetherIdle() error {
-	s.timing = false
+	if s.timing, s.stampDue = false, false; !s.marked {
+		return nil
+	}
 	ending := s.closing || s.rejected || s.lost()
 	if ending || s.used || !s.maySurvey() {
 		return nil
@@ -301,17 +283,24 @@ func (s *movingSession) Stepped() (err error) {
 		s.waiting = nil
 	}
 	// A client may send a request and leave. A mere survey must not lose that.
-	briefly := s.survey != nil && s.hold == nil
+	briefly := (s.survey != nil || s.stampDue) && s.hold == nil
 	s.pump.PauseRequests(len(s.waiting) >= pgwire.MaxWaiting || briefly && len(s.waiting) > 0)
 	return err
 }
 
 // goOn gives the server what it may have, and then sees to a session that is between transactions.
 func (s *movingSession) goOn() error {
+	if !s.marked && s.stampDue {
+		return nil
+	}
 	if !s.marked {
 		// A client that has sent requests along with its login gets no marks, and never moves.
 		if s.marked = true; s.requests.Asked == 0 && pgwire.BetweenTransactions(&s.requests, &s.answers) {
-			return s.beginMarking()
+			marks, shared := s.mover.MarksAt(s.stamp)
+			if !shared {
+				return s.beginMarking()
+			}
+			s.tracker.Arrive(marks)
 		}
 	}
 	n := len(s.waiting)
@@ -382,7 +371,7 @@ func (s *movingSession) arrive(moved newPlace) error {
 		return errors.ErrUnsupported
 	}
 	s.superseded, s.portLeft, s.hold = moved.Superseded, false, nil
-	s.sifted, s.gathered, s.arrived = pgwire.Frames{}, nil, true
+	s.sifter, s.arrived = sifter{}, true
 	s.tracker.Arrive(moved.Marks)
 	context.AfterFunc(s.superseded, s.pump.Wake)
 	return errors.Join(s.Answer(moved.News), s.pump.ReplaceServer(proxy.End{Socket: socket, Conn: moved.Port}))

@@ -24,6 +24,8 @@ type places struct {
 	mu sync.Mutex
 	// pooled counts those of the sessions that have no connection of their own to a replica.
 	sessions, pooled int
+	// links counts the descriptors that pooled sessions share.
+	links int
 	// draining refuses new sessions.
 	draining bool
 	// waiting counts, by shard, the sessions that have no replica yet.
@@ -42,7 +44,7 @@ func newPlaces(most, files int) *places {
 }
 
 // limit is how many sessions there may be now. One that is not pooled has two descriptors. The caller holds mu.
-func (p *places) limit() int { return min(p.most, (p.files+p.pooled)/2) }
+func (p *places) limit() int { return min(p.most, (p.files-p.links+p.pooled)/2) }
 
 // enter counts a session, as one that waits for its shard until placed is called.
 func (p *places) enter(shard string) error {
@@ -88,6 +90,25 @@ func (p *places) pool() {
 	p.pooled++
 }
 
+// takeFile reports whether there is a descriptor for one more link. One that is needed is had even if a stranger then goes without.
+func (p *places) takeFile(needed bool) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	// The sessions may have taken all their share, so links always get a little besides.
+	const leastLinks = 16
+	if !needed && 2*p.sessions-p.pooled+p.links >= p.files && p.links >= p.files/leastLinks {
+		return false
+	}
+	p.links++
+	return true
+}
+
+func (p *places) returnFile() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.links--
+}
+
 // leave ends a session, and is told whether a replica had taken it, and whether it was pooled.
 func (p *places) leave(shard string, taken, pooled bool) {
 	p.mu.Lock()
@@ -108,14 +129,14 @@ func (p *places) drain() {
 
 // counts is the gateway at one instant.
 type counts struct {
-	sessions, waiting, pooled, limit int
-	draining                         bool
+	sessions, waiting, pooled, links, limit int
+	draining                                bool
 }
 
 func (p *places) count() counts {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	c := counts{sessions: p.sessions, pooled: p.pooled, limit: p.limit(), draining: p.draining}
+	c := counts{sessions: p.sessions, pooled: p.pooled, links: p.links, limit: p.limit(), draining: p.draining}
 	for _, n := range p.waiting {
 		c.waiting += n
 	}

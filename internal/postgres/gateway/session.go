@@ -35,7 +35,11 @@ type session struct {
 	to       destination
 	// login has the role and the database that the client has named.
 	login string
+	// poolKey is "" if it must not be pooled.
+	poolKey string
+	// link is nil once it is pooled, and place is where that leads.
 	link  *link
+	place upstream.Place
 	// announces says that this is no client's session, but only tells a shard that a stray restore is coming.
 	announces bool
 	// key is "" until the server has given it one. The gateway's lock guards it.
@@ -44,7 +48,7 @@ type session struct {
 	backend backend
 	// reported has the settings that its present server reported at the login.
 	reported map[string]string
-	// ticket is set once it has had to move.
+	// ticket is set once it is pooled, or has had to move.
 	ticket []byte
 	// watch returns what ends when the link's replica loses its role or falls silent, and unwatch ends the latest such watch.
 	watch   func(upstream.Place) (superseded context.Context)
@@ -56,16 +60,48 @@ type backend struct {
 	key    []byte
 }
 
-func (s *session) run(ctx context.Context) {
+// cancelTarget implements cancellable.
+func (s *session) cancelTarget() backend {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.backend
+}
+
+// vacate gives up the session's place and its key.
+func (s *session) vacate(pooled bool) {
+	s.redirectCancels(s.key, nil)
+	s.places.leave(s.to.shard, s.place.Member != nil, pooled)
+}
+
+// run returns once the session has ended, or a lane has taken it over with its connections, and says which.
+func (s *session) run(ctx context.Context) (pooled bool) {
 	if err := s.begin(); err != nil {
 		s.refuse(err)
-		return
+		return false
 	}
-	var taken bool
 	defer func() {
-		s.forget(s.key)
-		s.places.leave(s.to.shard, taken, false)
+		if pooled {
+			return
+		}
+		if s.link != nil {
+			s.link.close()
+		}
+		s.vacate(false)
 	}()
+	state := s.carry(ctx)
+	if state == nil {
+		return false
+	}
+	s.watch, s.unwatch = nil, nil
+	err := s.pool(*state)
+	if err != nil {
+		s.log.Warn("can't carry a session", "error", err)
+	}
+	return err == nil
+}
+
+// carry takes the client through its login. It returns the state of a session that is pooled, and carries any other to its end.
+func (s *session) carry(ctx context.Context) *pgwire.PooledState {
 	s.lobby.Leave(s.socket)
 	_ = s.socket.SetDeadline(time.Time{}) // if it is closed, the read says so
 
@@ -84,15 +120,10 @@ func (s *session) run(ctx context.Context) {
 		_ = s.socket.SetReadDeadline(time.Now()) // if it is closed, the read says so
 		<-requestsStopped
 	}
-	defer func() {
-		if s.link != nil {
-			s.link.close()
-		}
-	}()
 	s.watch = func(at upstream.Place) (superseded context.Context) {
 		superseded, supersede := context.WithCancelCause(ctx)
 		trust := s.Creds.OnRevoked(s.link.conn.ConnectionState(), end)
-		s.unwatch = func() { supersede(nil) }
+		s.place, s.unwatch = at, func() { supersede(nil) }
 		running.Go(func() {
 			defer trust()
 			why := s.finder.Watch(superseded, at)
@@ -105,8 +136,7 @@ func (s *session) run(ctx context.Context) {
 	}
 	var superseded context.Context
 	at, err := s.connect(ctx)
-	taken = err == nil
-	if s.places.placed(s.to.shard, taken); taken {
+	if s.places.placed(s.to.shard, err == nil); err == nil {
 		superseded, err = s.open(ctx, at, early)
 	}
 	if err != nil {
@@ -115,14 +145,14 @@ func (s *session) run(ctx context.Context) {
 		}
 		end()
 		stopRequests()
-		return
+		return nil
 	}
 	close(linked)
 	keep := context.AfterFunc(superseded, func() {
 		_ = s.link.conn.SetDeadline(time.Now())
 		_ = s.socket.SetWriteDeadline(time.Now().Add(farewellTimeout))
 	})
-	ready, err := s.carryLogin()
+	ready, pooled, err := s.carryLogin()
 	if err != nil {
 		end()
 	}
@@ -132,14 +162,17 @@ func (s *session) run(ctx context.Context) {
 	if stopRequests(); err == nil {
 		_, _ = s.greeting.Conn.Write(ready) // if the client has left, the carrier finds that
 	}
-	if !keep() {
-		return
+	if !keep() || err != nil {
+		return nil
 	}
-	s.meters.logins.Inc()
+	if s.meters.logins.Inc(); pooled != nil {
+		return pooled
+	}
 	read, _ := s.link.in.Peek(s.link.in.Buffered())
 	if err := s.carrier.Carry(ctx, superseded, s.greeting, s.link.conn, read); err != nil {
 		s.log.Warn("can't carry a session", "error", err)
 	}
+	return nil
 }
 
 // begin reads what the client asks for, and takes a place for it.
@@ -150,16 +183,18 @@ func (s *session) begin() error {
 	}
 	user, database := parameters["user"], cmp.Or(parameters["database"], parameters["user"])
 	user, database = user[:min(len(user), maxQuoted)], database[:min(len(database), maxQuoted)]
-	s.login = user + "\x00" + database
 	s.log = s.log.With("tls", s.greeting.TLS, "user", user, "database", database)
 	if s.to, err = findDestination(parameters, s.greeting.ServerName, s.ShardDomains); err != nil {
 		return err
 	}
+	s.login = user + "\x00" + s.to.database[:min(len(s.to.database), maxQuoted)]
 	if s.to.asked != "" {
 		s.greeting.Screen = (&restoreScreen{session: s, login: stray.Login{User: parameters["user"], Database: s.to.asked}}).screen
 	}
-	if _, replicates := parameters["replication"]; !replicates && !s.to.standby {
-		s.greeting.Mover = s
+	if _, replicates := parameters["replication"]; !replicates {
+		if s.poolKey = s.login + poolKey(parameters); !s.to.standby {
+			s.greeting.Mover = s
+		}
 	}
 	s.reported = map[string]string{}
 	return s.places.enter(s.to.shard)
@@ -208,8 +243,9 @@ func (s *session) carryRequests(ctx context.Context, early chan<- []byte, linked
 	}
 }
 
-// carryLogin passes on the server's messages before its first ReadyForQuery, which it returns. It notes how the login went.
-func (s *session) carryLogin() (ready []byte, _ error) {
+// carryLogin passes on the server's messages before its first ReadyForQuery, which it returns. It notes how the login went,
+// and also returns the session's state if the port has pooled it.
+func (s *session) carryLogin() (ready []byte, pooled *pgwire.PooledState, _ error) {
 	log := s.log.With("replica", s.link.member.GetId())
 	out := bufio.NewWriter(s.greeting.Conn)
 	for refused := false; ; {
@@ -228,7 +264,12 @@ func (s *session) carryLogin() (ready []byte, _ error) {
 		if err == nil && kind == 'Z' {
 			ready = make([]byte, pgwire.HeaderBytes+1)
 			_, err = io.ReadFull(s.link.in, ready)
-			return ready, errors.Join(err, out.Flush())
+			return ready, pooled, errors.Join(err, out.Flush())
+		}
+		if err == nil && kind == pgwire.AsideKind {
+			if pooled, err = s.takeLoginAside(pooled); err == nil {
+				continue
+			}
 		}
 		if err == nil && (kind == 'K' || kind == 'E' || kind == 'S') {
 			err = s.note(log, kind, size)
@@ -241,8 +282,32 @@ func (s *session) carryLogin() (ready []byte, _ error) {
 			err = errors.Join(err, out.Flush())
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
+	}
+}
+
+// takeLoginAside reads the next message, and returns the session's state after it, which is nil unless it is pooled.
+func (s *session) takeLoginAside(pooled *pgwire.PooledState) (*pgwire.PooledState, error) {
+	message, err := s.link.read()
+	if err != nil {
+		return nil, err
+	}
+	switch body := message[pgwire.HeaderBytes:]; {
+	case len(body) == 0:
+	case body[0] == pgwire.PooledAside:
+		s.ticket, pooled = body[1:], new(pgwire.PooledState)
+	case body[0] == pgwire.StateAside && pooled != nil:
+		err = pooled.Take(body[1:])
+	}
+	return pooled, err
+}
+
+// noteRefusalBy logs and counts a replica's refusal, given the body of its message.
+func (s *session) noteRefusalBy(log *slog.Logger, body []byte) {
+	if refused := new(pgproto3.ErrorResponse); refused.Decode(body) == nil {
+		log.Info("refused", "reason", refused.Message)
+		s.meters.refusals.WithLabelValues(refused.Code).Inc()
 	}
 }
 
@@ -252,10 +317,8 @@ func (s *session) note(log *slog.Logger, kind byte, size int) error {
 	if err != nil {
 		return err
 	}
-	var refused pgproto3.ErrorResponse
-	if kind == 'E' && refused.Decode(body) == nil {
-		log.Info("refused", "reason", refused.Message)
-		s.meters.refusals.WithLabelValues(refused.Code).Inc()
+	if kind == 'E' {
+		s.noteRefusalBy(log, body)
 	}
 	if kind == 'S' {
 		noteReported(s.reported, body)

@@ -17,6 +17,8 @@ const (
 	LibraryAside = 'l'
 	// CodeAside comes before that answer if functions or views have changed since the session's login, and lists those commits.
 	CodeAside = 'c'
+	// StampAside follows a login with a password, and has the sessionstate.Stamp of the catalogs.
+	StampAside = 'm'
 )
 
 // Aside returns the message with that subject and body.

@@ -326,10 +326,11 @@ func (s *heldSession) timeTransaction(present *hold) {
 func (s *heldSession) tellGateway(present *hold) error {
 	var words []byte
 	if s.recorder != nil {
+		words = pgwire.Aside(pgwire.StampAside, s.port.Code.Stamp()...)
 		// A session with no ticket works as ever, and does not move.
 		if proof, err := s.recorder.Proof(); err == nil || s.who.Shown.Suffices {
 			if ticket, err := s.sealTicket(proof); err == nil {
-				words = pgwire.Aside(pgwire.TicketAside, []byte(ticket)...)
+				words = append(words, pgwire.Aside(pgwire.TicketAside, []byte(ticket)...)...)
 			}
 		}
 	}

@@ -18,6 +18,7 @@ type CodeLog struct {
 	recent []codeChange
 	// forgotten has, for each database, the number of its last change that is no longer among the recent ones.
 	forgotten map[uint32]uint64
+	stamp     Stamp
 }
 
 type codeChange struct {

@@ -58,6 +58,8 @@ type Survey struct {
 	// codeChanges is from the port's CodeLog, and codeGone says that what one of those made is no longer there.
 	codeChanges string
 	codeGone    bool
+	// horizon is from horizonQuery.
+	horizon string
 }
 
 // Mark begins a survey that reads only a session's Marks, before its first request. It has no Result.
@@ -68,7 +70,7 @@ func (t *Tracker) Mark() (*Survey, []byte) {
 		t.marks = s.state.marks
 		return nil
 	}
-	return s, encode(appendQuery(opening(), marksQuery), &pgproto3.Sync{})
+	return s, encode(appendQuery(appendQuery(opening(), horizonQuery), marksQuery), &pgproto3.Sync{})
 }
 
 // Survey begins one, in a session that is between transactions. It takes the fate of the message that UnnamedAt gives,
@@ -170,6 +172,8 @@ func (s *Survey) takeRow(kind, name, value, types string) error {
 		return errAsynchronous
 	case "code":
 		s.state.marks.code = value
+	case "horizon":
+		s.horizon = value
 	case "gone":
 		s.codeGone = true
 	case "defaults":

@@ -21,6 +21,15 @@ type Code struct {
 	open map[uint32]*coder
 	// What was known of the transactions up to forgotten has been dropped, if that is not 0.
 	forgotten, latest uint32
+	// newest is the highest transaction ID in any record. unchanged says that no commit has invalidated anything since Changed was called.
+	newest    uint32
+	unchanged bool
+}
+
+// Changed reports whether any catalog may have changed since the last call, as is so at the first, and gives the newest transaction.
+func (k *Code) Changed() (newest uint32, changed bool) {
+	changed, k.unchanged = !k.unchanged, true
+	return k.newest, changed
 }
 
 // coder is what a transaction has done to those catalogs.
@@ -39,7 +48,9 @@ func (k *Code) Take(s SegmentSize, records []byte, at LSN, version func() int, v
 			return
 		}
 		c, xid := cursor{size: s, data: records[end-at:], at: end}, binary.LittleEndian.Uint32(r.header[recordTransactionAt:])
-		end = r.end
+		if end = r.end; xid != 0 && (k.newest == 0 || int32(xid-k.newest) > 0) {
+			k.newest = xid
+		}
 		switch info := r.header[recordInfoAt]; r.header[recordManagerAt] {
 		case heapManager:
 			k.takeRow(&r, c, xid)
@@ -93,12 +104,14 @@ func (k *Code) takeCommit(body fields, xid uint32, version int, visit func(CodeC
 	info.skipHeaders()
 	info.take(8) // the time
 	known := t != nil && !t.mixed && info.number()&hasSubtransactions == 0
-	invalidates(body, func() int { return version }, func(m invalidation) bool {
+	unread := invalidates(body, func() int { return version }, func(m invalidation) bool {
+		k.unchanged = false
 		if function, rule := cachesCode(m.kind, version); m.database != 0 && (function || rule) {
 			change.Database, known = m.database, known && (t.functions || !function) && (t.rules || !rule)
 		}
 		return false
 	})
+	k.unchanged = k.unchanged && !unread
 	switch {
 	case change.Database == 0 || known && !t.made:
 		return

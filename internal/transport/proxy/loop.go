@@ -32,8 +32,13 @@ type eventLoop struct {
 	stopped bool
 
 	mu sync.Mutex
-	// pumps has each under the descriptors that are watched.
-	pumps map[int32]*Pump
+	// handlers has each under the descriptors that are watched.
+	handlers map[int32]handler
+}
+
+// handler is a Pump or a Line.
+type handler interface {
+	handle(fd int, buffer []byte) (from side)
 }
 
 func newEventLoop() (*eventLoop, error) {
@@ -41,7 +46,7 @@ func newEventLoop() (*eventLoop, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	l := &eventLoop{epoll: epoll, stop: -1, again: -1, pumps: map[int32]*Pump{}}
+	l := &eventLoop{epoll: epoll, stop: -1, again: -1, handlers: map[int32]handler{}}
 	for bell, events := range map[*int]uint32{&l.stop: unix.EPOLLIN, &l.again: unix.EPOLLIN | unix.EPOLLET} {
 		if *bell, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err == nil {
 			err = unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, *bell, &unix.EpollEvent{Events: events, Fd: int32(*bell)})
@@ -61,7 +66,7 @@ func (l *eventLoop) close() error {
 }
 
 // watch sets the events for which the loop calls a session. It must be none before the socket is closed.
-func (l *eventLoop) watch(pump *Pump, socket *Socket, events uint32) error {
+func (l *eventLoop) watch(owner handler, socket *Socket, events uint32) error {
 	if events == socket.events {
 		return nil
 	}
@@ -71,9 +76,9 @@ func (l *eventLoop) watch(pump *Pump, socket *Socket, events uint32) error {
 	switch {
 	case events == 0: // or a hang-up would be reported without end
 		op = unix.EPOLL_CTL_DEL
-		delete(l.pumps, fd)
+		delete(l.handlers, fd)
 	case socket.events == 0:
-		op, l.pumps[fd] = unix.EPOLL_CTL_ADD, pump
+		op, l.handlers[fd] = unix.EPOLL_CTL_ADD, owner
 	}
 	socket.events = events
 	return unix.EpollCtl(l.epoll, op, socket.fd, &unix.EpollEvent{Events: events, Fd: fd})
@@ -143,10 +148,10 @@ func (l *eventLoop) carry() bool {
 	for _, event := range l.ready[:n] {
 		l.stopped = l.stopped || int(event.Fd) == l.stop
 		l.mu.Lock()
-		pump := l.pumps[event.Fd]
+		owner := l.handlers[event.Fd]
 		l.mu.Unlock()
-		if pump != nil {
-			last = pump.handle(int(event.Fd), l.buffer)
+		if owner != nil {
+			last = owner.handle(int(event.Fd), l.buffer)
 		}
 	}
 	now := time.Now()
