@@ -771,6 +771,8 @@ type Status struct {
 	ShutOut string `protobuf:"bytes,190,opt,name=shut_out,json=shutOut,proto3" json:"shut_out,omitempty"`
 	// Why some of its clients have lately been kept waiting or turned away. It asks for no repair.
 	ClientsWait string `protobuf:"bytes,610,opt,name=clients_wait,json=clientsWait,proto3" json:"clients_wait,omitempty"`
+	// Absent if its engine does not count them. It does not raise the version.
+	Sessions *Sessions `protobuf:"bytes,650,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	// From a primary: what log must be kept and is filling its disk or its followers', with the remedy.
 	FillingDisk string `protobuf:"bytes,210,opt,name=filling_disk,json=fillingDisk,proto3" json:"filling_disk,omitempty"`
 	// From a primary: why it holds its commits, so that such log does not fill those disks. That is an outage, and asks for no repair.
@@ -1273,6 +1275,13 @@ func (x *Status) GetClientsWait() string {
 		return x.ClientsWait
 	}
 	return ""
+}
+
+func (x *Status) GetSessions() *Sessions {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
 }
 
 func (x *Status) GetFillingDisk() string {
@@ -2424,7 +2433,7 @@ var File_replica_proto protoreflect.FileDescriptor
 const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\vcellmend.v1\x1a\n" +
-	"copy.proto\x1a\fbackup.proto\x1a\x11declaration.proto\x1a\vshard.proto\"\x97\x01\n" +
+	"copy.proto\x1a\fbackup.proto\x1a\x11declaration.proto\x1a\x0esessions.proto\x1a\vshard.proto\"\x97\x01\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05fetch\x18\x01 \x01(\bR\x05fetch\x12\x14\n" +
 	"\x05apply\x18\x02 \x01(\bR\x05apply\x12\x10\n" +
@@ -2458,7 +2467,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x11record_age_micros\x18Z \x01(\x04R\x0frecordAgeMicros\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xed\x15\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa1\x16\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12,\n" +
 	"\x06member\x18\xe6\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x17\n" +
@@ -2530,7 +2539,8 @@ const file_replica_proto_rawDesc = "" +
 	"misordered\x12\x1b\n" +
 	"\bunbroken\x18\xab\x01 \x01(\bR\bunbroken\x12\x1a\n" +
 	"\bshut_out\x18\xbe\x01 \x01(\tR\ashutOut\x12\"\n" +
-	"\fclients_wait\x18\xe2\x04 \x01(\tR\vclientsWait\x12\"\n" +
+	"\fclients_wait\x18\xe2\x04 \x01(\tR\vclientsWait\x122\n" +
+	"\bsessions\x18\x8a\x05 \x01(\v2\x15.cellmend.v1.SessionsR\bsessions\x12\"\n" +
 	"\ffilling_disk\x18\xd2\x01 \x01(\tR\vfillingDisk\x12\x1f\n" +
 	"\vout_of_room\x18\xd3\x01 \x01(\tR\toutOfRoom\x12\x1e\n" +
 	"\n" +
@@ -2709,10 +2719,11 @@ var file_replica_proto_goTypes = []any{
 	(*Record)(nil),        // 24: cellmend.v1.Record
 	(*Position)(nil),      // 25: cellmend.v1.Position
 	(*Declared)(nil),      // 26: cellmend.v1.Declared
-	(*Backups)(nil),       // 27: cellmend.v1.Backups
-	(*CopyProgress)(nil),  // 28: cellmend.v1.CopyProgress
-	(*Change)(nil),        // 29: cellmend.v1.Change
-	(*Refusal)(nil),       // 30: cellmend.v1.Refusal
+	(*Sessions)(nil),      // 27: cellmend.v1.Sessions
+	(*Backups)(nil),       // 28: cellmend.v1.Backups
+	(*CopyProgress)(nil),  // 29: cellmend.v1.CopyProgress
+	(*Change)(nil),        // 30: cellmend.v1.Change
+	(*Refusal)(nil),       // 31: cellmend.v1.Refusal
 }
 var file_replica_proto_depIdxs = []int32{
 	5,  // 0: cellmend.v1.Vitals.links:type_name -> cellmend.v1.Link
@@ -2734,33 +2745,34 @@ var file_replica_proto_depIdxs = []int32{
 	10, // 16: cellmend.v1.Status.bench:type_name -> cellmend.v1.Bench
 	11, // 17: cellmend.v1.Status.recall:type_name -> cellmend.v1.Recall
 	9,  // 18: cellmend.v1.Status.unshared:type_name -> cellmend.v1.Unshared
-	27, // 19: cellmend.v1.Status.backups:type_name -> cellmend.v1.Backups
-	28, // 20: cellmend.v1.Status.copy:type_name -> cellmend.v1.CopyProgress
-	23, // 21: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
-	25, // 22: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
-	22, // 23: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
-	12, // 24: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
-	11, // 25: cellmend.v1.StatusRequest.recall:type_name -> cellmend.v1.Recall
-	24, // 26: cellmend.v1.StatusRequest.record:type_name -> cellmend.v1.Record
-	29, // 27: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
-	21, // 28: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
-	29, // 29: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
-	21, // 30: cellmend.v1.FenceRequest.peers:type_name -> cellmend.v1.Member
-	29, // 31: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
-	21, // 32: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
-	25, // 33: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
-	22, // 34: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
-	24, // 35: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
-	25, // 36: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
-	3,  // 37: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
-	22, // 38: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
-	23, // 39: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
-	30, // 40: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	27, // 19: cellmend.v1.Status.sessions:type_name -> cellmend.v1.Sessions
+	28, // 20: cellmend.v1.Status.backups:type_name -> cellmend.v1.Backups
+	29, // 21: cellmend.v1.Status.copy:type_name -> cellmend.v1.CopyProgress
+	23, // 22: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
+	25, // 23: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
+	22, // 24: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
+	12, // 25: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
+	11, // 26: cellmend.v1.StatusRequest.recall:type_name -> cellmend.v1.Recall
+	24, // 27: cellmend.v1.StatusRequest.record:type_name -> cellmend.v1.Record
+	30, // 28: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
+	21, // 29: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
+	30, // 30: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
+	21, // 31: cellmend.v1.FenceRequest.peers:type_name -> cellmend.v1.Member
+	30, // 32: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
+	21, // 33: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
+	25, // 34: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
+	22, // 35: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
+	24, // 36: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
+	25, // 37: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
+	3,  // 38: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
+	22, // 39: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
+	23, // 40: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
+	31, // 41: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -2771,6 +2783,7 @@ func file_replica_proto_init() {
 	file_copy_proto_init()
 	file_backup_proto_init()
 	file_declaration_proto_init()
+	file_sessions_proto_init()
 	file_shard_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

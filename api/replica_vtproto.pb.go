@@ -183,6 +183,7 @@ func (m *Status) CloneVT() *Status {
 	r.Unbroken = m.Unbroken
 	r.ShutOut = m.ShutOut
 	r.ClientsWait = m.ClientsWait
+	r.Sessions = m.Sessions.CloneVT()
 	r.FillingDisk = m.FillingDisk
 	r.OutOfRoom = m.OutOfRoom
 	r.HostUnfit = m.HostUnfit
@@ -956,6 +957,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.ClientsWait != that.ClientsWait {
+		return false
+	}
+	if !this.Sessions.EqualVT(that.Sessions) {
 		return false
 	}
 	if this.Founder != that.Founder {
@@ -1835,6 +1839,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2d
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.Sessions != nil {
+		size, err := m.Sessions.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0xd2
 	}
 	if len(m.ClientsWait) > 0 {
 		i -= len(m.ClientsWait)
@@ -3903,6 +3919,10 @@ func (m *Status) SizeVT() (n int) {
 	}
 	l = len(m.ClientsWait)
 	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Sessions != nil {
+		l = m.Sessions.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Founder {
@@ -7021,6 +7041,42 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ClientsWait = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 650:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sessions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Sessions == nil {
+				m.Sessions = &Sessions{}
+			}
+			if err := m.Sessions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 720:
 			if wireType != 0 {

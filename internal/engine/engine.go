@@ -110,6 +110,13 @@ type State struct {
 	Complaint string
 	// Version is the database server's, or empty.
 	Version string
+	// Sessions is nil if the engine does not count them. It is asked only for a status.
+	Sessions SessionCounter
+}
+
+// SessionCounter says how much of its server a database's clients take. It does not yield.
+type SessionCounter interface {
+	CountSessions() *api.Sessions
 }
 
 // Gate is the guard as its engine sees it.

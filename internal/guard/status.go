@@ -63,6 +63,9 @@ func (r *reporter) status() *api.Status {
 	status.SourceIndex, status.Bench = r.follower.SourceIndex(), r.notes.List()
 	status.PrimaryShutOut = r.follower.PrimaryShutOut()
 	status.Copy = r.catchup.CopyProgress()
+	if state.Sessions != nil {
+		status.Sessions = state.Sessions.CountSessions()
+	}
 	r.describeOpening(status)
 	open := r.promise.InOpenTerm()
 	if open {

@@ -19,6 +19,7 @@ func (r reporter) reportHealth(state *engine.State) {
 		state.NeedsCopy = e.adoption == nil
 		return
 	}
+	state.Sessions = sessionCount{e}
 	if state.Version = e.home.ServerVersion(); len(e.alerts) > 0 && s.process != nil {
 		state.Complaint = s.process.ArchiveFailure()
 	}

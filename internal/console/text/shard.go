@@ -58,6 +58,7 @@ func (p *page) shard(r *api.ShardReport) {
 	}
 	p.table("REPLICA CELL HOST ROLE TERM POSITION LAG STATE", rows)
 	p.vitals(r)
+	p.sessions(r)
 	p.farReplicas(r)
 }
 

@@ -50,6 +50,17 @@ function vitalsPart(replicas) {
     facts(Object.fromEntries(answering.map(r => [r.member.id, complaints(r)]))));
 }
 
+// sessionsPart shows how full each replica's server is, and its pools.
+function sessionsPart(replicas) {
+  const used = replicas.filter(r => r.status?.sessions?.used > 0);
+  const pools = used.flatMap(({member, status}) => status.sessions.pools.map(pool => [
+    member.id, `${pool.user} in ${pool.database}`, `${pool.backends} of ${pool.size}`, `${pool.busy + pool.pinned}`, `${pool.waiting}`,
+    Number(pool.waits) > 0 ? span(pool.waited_micros / pool.waits / 1e3) : '', `${pool.refusals}`]));
+  return el('section', {},
+    used.length > 0 && table(['Replica', 'Connections'], used.map(({member, status: {sessions}}) => [member.id, `${sessions.used} of ${sessions.limit}`])),
+    pools.length > 0 && table(['Replica', 'Pool', 'Backends', 'In use', 'Waiting', 'Mean wait', 'Refused'], pools));
+}
+
 function faultPart(overview, open) {
   const {fault, explanation} = open;
   return [el('h3', {class: 'bad'}, `${fault.name} on ${fault.replica || fault.shard}, for ${age(overview, fault.since_unix_ms)}`),
@@ -109,6 +120,7 @@ export function shardPanel(overview, detail) {
     table(['Replica', 'Host', 'Role', 'Term', 'Lag', 'State'], replicas.map(r =>
       [r.member.id, link(r.member.host), r.role, r.status ? term(r.status.token?.term) : '', r.lag, r.condition])),
     vitalsPart(replicas),
+    sessionsPart(replicas),
     el('section', {}, report.faults.map(open => faultPart(overview, open))),
     el('div', {}, holdsPart(overview, report.holds)),
     historyPart(detail, false),
