@@ -82,8 +82,8 @@ func TestLoopStopsWatchingASessionAsItEnds(t *testing.T) {
 	pump.Step(func() error { return io.EOF })
 	pump.loop.mu.Lock()
 	defer pump.loop.mu.Unlock()
-	if len(pump.loop.pumps) > 0 {
-		t.Errorf("%d descriptors are still watched", len(pump.loop.pumps))
+	if len(pump.loop.handlers) > 0 {
+		t.Errorf("%d descriptors are still watched", len(pump.loop.handlers))
 	}
 }
 
