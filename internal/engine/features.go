@@ -19,6 +19,7 @@ type Features struct {
 	Greeter          Greeter
 	BackupKeeper     BackupKeeper
 	Streamer         Streamer
+	Spooler          Spooler
 	LogKeeper        LogKeeper
 	VerifierTaker    VerifierTaker
 }

@@ -48,7 +48,7 @@ func assemble(opts Options) *Guard {
 	g.links = &health.LinkProbes{Env: e, Promise: g.promise, Peers: g.peers, Disk: g.disk, Parent: w}
 	g.db = &database.Database{Env: e, Promise: g.promise, Disk: g.disk, Parent: w}
 	g.sender = &transfer.Sender{Env: e, DB: g.db, Parent: w}
-	g.receiver = &transfer.Receiver{Env: e, Peers: g.peers, Flow: g.flow, Parent: w}
+	g.receiver = &transfer.Receiver{Env: e, DB: g.db, Peers: g.peers, Flow: g.flow, Parent: w}
 	g.detector = &detector.Detector{Env: e, Promise: g.promise, Peers: g.peers, Disk: g.disk, Parent: w, BootedAt: e.Sched.Now()}
 	g.port = &detector.Port{Env: e, Promise: g.promise, Peers: g.peers, Detector: g.detector, Links: g.links, Parent: w}
 	g.confirmer = &confirm.Confirmer{Env: e, Promise: g.promise, Peers: g.peers, Detector: g.detector}

@@ -14,7 +14,6 @@ import (
 	"cellmend/internal/engine"
 	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/compare"
-	"cellmend/internal/mysql/txlog"
 )
 
 func claiming(o *Options) { o.ClaimDelay = time.Millisecond }
@@ -33,16 +32,12 @@ func (p *pair) awaitClaims() {
 func (n *node) claimedRows(after uint64) map[string]int {
 	n.t.Helper()
 	claimed := map[string]int{}
-	must(n.t, n.currentLog().Each(after, n.State().End.Index, func(frames []byte) error {
-		for entry := range txlog.Entries(frames) {
-			contents, err := binlog.Open(entry.Transaction)
+	must(n.t, n.currentLog().Transactions(after, n.State().End.Index, func(_ uint64, t *binlog.Transaction) error {
+		if claim, found := compare.ClaimIn(t.Contents); found && claim.Range != "" {
+			var count int
+			_, err := fmt.Sscan(claim.Rows, &count)
 			must(n.t, err)
-			if claim, found := compare.ClaimIn(contents); found && claim.Range != "" {
-				var count int
-				_, err := fmt.Sscan(claim.Rows, &count)
-				must(n.t, err)
-				claimed[claim.Table.Name] += count
-			}
+			claimed[claim.Table.Name] += count
 		}
 		return nil
 	}))

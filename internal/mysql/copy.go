@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -82,7 +83,11 @@ func (c *outgoing) fill(ctx context.Context, offer *fileset.Offer) error {
 // recoveries from backups need the older entries too. Those are left out if they can't be read, since the copy is sound without them.
 func (c *outgoing) keptAfter(ctx context.Context, flushed uint64) uint64 {
 	start := c.log.State().Start
-	if err := c.log.Each(start, flushed, func([]byte) error { return ctx.Err() }); err != nil {
+	readable := func(b txlog.Batch) error {
+		_, err := io.Copy(io.Discard, b.Frames())
+		return errors.Join(err, ctx.Err())
+	}
+	if err := c.log.Each(start, flushed, readable); err != nil {
 		c.e.opts.Log.Warn("a copy goes without the older log", "error", err)
 		return flushed
 	}

@@ -307,6 +307,8 @@ type pair struct {
 	// unlink stops that goroutine. While holding is set it carries entries, but commits none.
 	unlink  func()
 	holding atomic.Bool
+	// spooled is how much the follower has of a long entry. It is given no more once that has reached spoolLimit, unless that is 0.
+	spooled, spoolLimit atomic.Uint64
 }
 
 const rows = "select id from d.t order by id"
@@ -340,6 +342,7 @@ func (p *pair) link() {
 	var carrying sync.WaitGroup
 	p.unlink = func() { cancel(); carrying.Wait() }
 	p.holding.Store(false)
+	p.spooled.Store(0)
 	carrying.Go(func() {
 		for sched.Rest(ctx, time.Millisecond) {
 			if err := p.carry(); err != nil {
@@ -351,8 +354,10 @@ func (p *pair) link() {
 }
 
 func (p *pair) carry() error {
-	var chunk *api.Chunk
-	err := p.primary.try(func() (err error) { chunk, err = p.primary.Read(p.follower.State().End.Index, 1<<20); return err })
+	chunk, long, err := p.carryPiece()
+	if err == nil && !long {
+		err = p.primary.try(func() (err error) { chunk, err = p.primary.Read(p.follower.State().End.Index, 1<<20); return err })
+	}
 	if err == nil && len(chunk.GetData()) > 0 {
 		err = p.follower.try(func() error { return p.follower.Append(chunk) })
 	}

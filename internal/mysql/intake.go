@@ -1,6 +1,7 @@
 package mysql
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,7 +62,10 @@ type intake struct {
 // arrival is a transaction that has passed its check. Text says that it is a statement which each follower runs by itself.
 type arrival struct {
 	stream.Transaction
-	text bool
+	// checked is what followers are to get, or nil at the beginning of a file. It can be read until done is called.
+	checked *binlog.Transaction
+	done    func()
+	text    bool
 	// revives is as mayRevive has it.
 	revives bool
 }
@@ -111,15 +115,32 @@ func (in *intake) read() error {
 	defer e.get(func() { in.dump = nil })
 	for {
 		in.heedBrake()
-		batch, err := in.gather(dump)
-		if err == nil {
-			err = in.appendWhenRoom(batch)
-		}
-		if err != nil {
+		if err := in.takeBatch(dump); err != nil {
 			return err
 		}
 	}
 }
+
+func (in *intake) takeBatch(dump *stream.Dump) error {
+	batch, err := in.gather(dump)
+	if err != nil {
+		return err
+	}
+	// Only the last can be long, and it goes into the log by itself.
+	last := len(batch) - 1
+	if batch[last].done != nil {
+		defer batch[last].done()
+	}
+	if last > 0 && batch[last].isLong() {
+		if err := in.appendWhenRoom(batch[:last]); err != nil {
+			return err
+		}
+		batch = batch[last:]
+	}
+	return in.appendWhenRoom(batch)
+}
+
+func (t arrival) isLong() bool { return t.checked != nil && t.checked.Bytes > binlog.LongBytes }
 
 func (in *intake) heedBrake() {
 	const noticeable = 5 * time.Millisecond
@@ -137,7 +158,7 @@ func (in *intake) heedBrake() {
 // gather waits for a transaction, and returns those that have arrived and that an earlier dump has not brought.
 func (in *intake) gather(dump *stream.Dump) (batch []arrival, err error) {
 	due := binlog.GTID{Source: in.uuid, Number: in.number + 1}
-	for size := 0; batch == nil || size < txlog.BatchBytes && dump.More(); {
+	for size := uint64(0); batch == nil || size < txlog.BatchBytes && dump.More(); {
 		var t arrival
 		t.Transaction, err = dump.Next(func() { in.stirs.Add(1) })
 		switch {
@@ -147,26 +168,46 @@ func (in *intake) gather(dump *stream.Dump) (batch []arrival, err error) {
 			// An acknowledgement may have been lost while this dump was being opened.
 			in.e.get(in.tellServer)
 			continue
-		case t.Events == nil:
+		case t.Number == 0:
 		case t.GTID != due:
 			return nil, fmt.Errorf("%w: %s came where %s was due", stream.ErrUnfit, t.GTID, due)
 		default:
-			if err := in.check(&t); err != nil {
+			if err := in.open(&t); err != nil {
 				return nil, fmt.Errorf("%w: %w", stream.ErrUnfit, err)
 			}
-			due.Number++
+			due.Number, size = due.Number+1, size+max(t.Bytes, t.checked.Bytes)
 		}
-		batch, size = append(batch, t), size+len(t.Events)
+		batch = append(batch, t)
 	}
 	return batch, nil
 }
 
-// check makes a transaction as followers are to get it, or says why they must not.
-func (in *intake) check(t *arrival) error {
-	contents, err := binlog.Open(t.Events)
+// open checks a transaction that has just arrived. A long one is read from the server's own file.
+func (in *intake) open(t *arrival) (err error) {
+	var logged *binlog.Transaction
+	if t.Events != nil {
+		logged, err = binlog.Open(t.Events)
+	} else {
+		logged, t.done, err = in.process.OpenTransaction(t.End, t.Bytes)
+	}
 	if err != nil {
 		return err
 	}
+	logged.Watch(func() error { in.stirs.Add(1); return in.ctx.Err() })
+	if t.checked = logged; logged.GTID != t.GTID {
+		err = fmt.Errorf("the server's file has %s in the place of %s", logged.GTID, t.GTID)
+	} else {
+		err = in.check(t)
+	}
+	if err = cmp.Or(logged.Err(), err); err != nil && t.done != nil {
+		t.done()
+	}
+	return err
+}
+
+// check makes a transaction as followers are to get it, or says why they must not.
+func (in *intake) check(t *arrival) (err error) {
+	contents := t.checked.Contents
 	t.revives = mayRevive(contents)
 	thread, zone := contents.Session()
 	switch statement, found := contents.Statement(); {
@@ -176,7 +217,8 @@ func (in *intake) check(t *arrival) error {
 		in.screen.NoteStatement(t.GTID, statement)
 		in.noteRedefinition(statement.Text)
 		err = in.briefly(func(ctx context.Context) (err error) {
-			t.Events, err = in.screen.Check(ctx, t.Events, contents)
+			checked, err := in.screen.Check(ctx, t.checked)
+			t.checked = cmp.Or(checked, t.checked)
 			return err
 		})
 	case found && contents.Prepares():
@@ -184,16 +226,15 @@ func (in *intake) check(t *arrival) error {
 	case found:
 		in.e.get(func() { delete(in.prepared, statement.XID()) })
 	}
-	if err != nil || !binlog.ChangesRows(t.Events) {
+	if err != nil || !t.checked.ChangesRows() {
 		return err
 	}
 	needed, err := in.screen.CheckRows(thread, contents, in.briefly)
 	if needed != "" && zone == "" {
-		t.Events = binlog.WithZone(t.Events, contents, needed)
-		contents, _ = binlog.Open(t.Events) // It is no longer compressed.
+		t.checked = t.checked.WithZone(needed)
 	}
 	if err == nil {
-		t.Events, err = in.screen.CheckKeys(t.Events, contents)
+		t.checked, err = in.screen.CheckKeys(t.checked)
 	}
 	return err
 }
@@ -213,13 +254,21 @@ func (in *intake) appendWhenRoom(batch []arrival) error {
 	defer in.storing.Store(false)
 	for {
 		err := in.e.noteDisk(in.append(batch))
-		if in.e.tellGuard(); !disk.IsFull(err) || !sched.Rest(in.ctx, retryEvery) {
+		if in.e.tellGuard(); !disk.IsFull(err) && !errors.Is(err, txlog.ErrOutrun) || !sched.Rest(in.ctx, retryEvery) {
 			return err
 		}
 	}
 }
 
-func (in *intake) append(batch []arrival) error {
+func (in *intake) append(batch []arrival) (err error) {
+	// A long transaction is spooled without the permit, for which a term change would wait. It is spooled again if one comes between.
+	var frames []byte
+	long, before := batch[0].isLong(), in.log.State().End
+	if long {
+		if frames, err = in.log.SpoolTransaction(shard.Position{Term: before.Term, Index: before.Index + 1}, batch[0].checked); err != nil {
+			return err
+		}
+	}
 	var at shard.Position
 	select {
 	case at.Term = <-in.permit:
@@ -229,12 +278,18 @@ func (in *intake) append(batch []arrival) error {
 	}
 	end := in.log.State().End.Index
 	at.Index = end
-	var frames []byte
+	var carried int
 	entries := make([]waitingEntry, len(batch))
 	for i, t := range batch {
-		if t.Events != nil {
-			at.Index++
-			frames = txlog.Entry{Position: at, Transaction: t.Events}.AppendTo(frames)
+		if t.checked != nil {
+			at.Index, carried = at.Index+1, carried+int(t.Bytes)
+		}
+		if t.checked != nil && !long {
+			events, err := t.checked.Whole()
+			if err != nil {
+				return err
+			}
+			frames = txlog.Entry{Position: at, Transaction: events}.AppendTo(frames)
 		}
 		entries[i] = waitingEntry{at.Index, t.End}
 	}
@@ -251,7 +306,7 @@ func (in *intake) append(batch []arrival) error {
 		}
 	}
 	in.number, in.taken = in.number+at.Index-end, batch[len(batch)-1].End
-	in.carry(len(frames))
+	in.carry(carried)
 	in.e.set(func() {
 		in.waiting = append(in.waiting, entries...)
 		in.acknowledge(in.e.commit)

@@ -3,6 +3,7 @@ package mysql
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -26,12 +27,8 @@ func (e *Engine) Read(after uint64, maxBytes int) (*api.Chunk, error) {
 	var last txlog.Entry
 	var err error
 	e.opts.Sched.Outside(func() { chunk.Data, last, err = log.Read(after, end, maxBytes) })
-	switch {
-	case errors.Is(err, txlog.ErrTrimmed):
-		return nil, engine.ErrNeedsCopy
-	case e.noteDisk(err) != nil:
-		e.gate.Changed()
-		return nil, err
+	if err != nil {
+		return nil, e.readFailure(err)
 	}
 	chunk.Last = last.Proto()
 	return chunk, nil
@@ -44,6 +41,49 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 		return engine.ErrNeedsCopy
 	}
 	return e.outside(func() error { return log.AppendSynced(chunk.GetData()) })
+}
+
+// ReadLong implements engine.Spooler.
+func (e *Engine) ReadLong(after uint64) (*engine.LongEntry, error) {
+	var log *txlog.Log
+	var end uint64
+	if e.get(func() { log, end = e.log, e.observe() }); after == 0 || after >= end || !log.MayBeLong(after) {
+		return nil, nil
+	}
+	var long *txlog.Long
+	var err error
+	if e.opts.Sched.Outside(func() { long, err = log.Long(after) }); long == nil {
+		return nil, e.readFailure(err)
+	}
+	read := func(into []byte, offset uint64) (err error) {
+		e.opts.Sched.Outside(func() { _, err = long.ReadAt(into, int64(offset)) })
+		return e.readFailure(err)
+	}
+	return &engine.LongEntry{At: long.Position, Size: uint64(long.Size), Checksum: long.Checksum, Read: read}, nil
+}
+
+// readFailure words the outcome of a read of the log for the guard.
+func (e *Engine) readFailure(err error) error {
+	if errors.Is(err, txlog.ErrTrimmed) {
+		return engine.ErrNeedsCopy
+	}
+	if e.noteDisk(err) != nil {
+		e.gate.Changed()
+	}
+	return err
+}
+
+// LongBytes implements engine.Spooler.
+func (*Engine) LongBytes() uint64 { return txlog.LongBytes }
+
+// Spool implements engine.Spooler.
+func (e *Engine) Spool(after, offset, size uint64, piece []byte) (standIn []byte, err error) {
+	log := e.currentLog()
+	if log == nil {
+		return nil, engine.ErrNeedsCopy
+	}
+	err = e.outside(func() (err error) { standIn, err = log.Spool(after, int64(offset), int64(size), piece); return err })
+	return standIn, err
 }
 
 // Commit implements engine.Engine.
@@ -93,7 +133,7 @@ func (e *Engine) keepTail(log *txlog.Log, after uint64) error {
 		return err
 	}
 	defer file.Close()
-	if err := log.Each(after, end.Index, func(frames []byte) error { _, err := file.Write(frames); return err }); err != nil {
+	if err := log.Each(after, end.Index, func(b txlog.Batch) error { _, err := io.Copy(file, b.Frames()); return err }); err != nil {
 		return err
 	}
 	tails, _ := filepath.Glob(e.home.Path("cut-*")) // An odd path only leaves more of them.

@@ -18,7 +18,7 @@ const (
 
 // Features implements engine.Engine.
 func (e *Engine) Features() engine.Features {
-	return engine.Features{Declarer: e, FileKeeper: e, Quiescer: e, RoomKeeper: e}
+	return engine.Features{Declarer: e, FileKeeper: e, Quiescer: e, RoomKeeper: e, Spooler: e}
 }
 
 // RoomUntil implements engine.RoomKeeper, as an index of the log.

@@ -64,13 +64,13 @@ func (e *Engine) isOwnLastStatement(log *txlog.Log, index uint64) bool {
 	if e.note(home.Author).Load(&author) != nil || author.Source != history.GTIDAt(index).Source || author.Source != history.LastSource() {
 		return false
 	}
-	_, entry, err := log.Read(index-1, index, 0)
-	contents, unread := binlog.Open(entry.Transaction)
-	if err != nil || unread != nil {
+	t, err := log.TransactionAt(index)
+	if err != nil {
 		return false
 	}
-	statement, found := contents.Statement()
-	return found && statement.XID() == "" || !found && author.SyncsRevivals && mayRevive(contents)
+	statement, found := t.Statement()
+	own := found && statement.XID() == "" || !found && author.SyncsRevivals && mayRevive(t.Contents)
+	return own && t.Err() == nil
 }
 
 // mayRevive reports whether a statement updates one table after it has deleted from another. If the deletion has cascaded to the

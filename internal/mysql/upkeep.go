@@ -77,6 +77,7 @@ func (e *Engine) checkLog() {
 	}
 	defer e.changing.Unlock()
 	if log := e.currentLog(); log != nil {
+		log.DropOutrunSpool()
 		_ = e.noteDisk(log.CheckPresent()) // Only damage matters.
 	}
 }

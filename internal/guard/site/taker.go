@@ -120,12 +120,11 @@ func (t *Taker) takeNext(f *feed) error {
 	if batch.GetDiverged() || batch.GetNeedsCopy() {
 		return errCannotGoOn
 	}
-	data, whole, err := t.Receiver.Accept(&f.intake, made, batch.GetChunk().GetData(), batch.GetPart(), batch.GetHeldMicros())
+	whole, err := t.Receiver.AssembleIn(&f.intake, made, batch)
 	if err != nil || !whole {
 		return errors.Join(err, allowed())
 	}
 	if chunk := batch.GetChunk(); chunk != nil {
-		chunk.Data = data
 		t.Lag.Weigh(chunk)
 	}
 	if err := t.DB.Exclusively(allowed, func() error { return t.DB.Take(position, batch, allowed) }); err != nil {

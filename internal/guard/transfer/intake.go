@@ -50,9 +50,9 @@ type Intake struct {
 	// patience is a timeout that lost or slow answers have lengthened.
 	patience  time.Duration
 	bulkUntil time.Time
-	// partial is the start of the data that whole describes.
+	// have is the data that is coming in parts, with the offset of the next. Partial has those so far, unless they are spooled.
+	have    *api.Part
 	partial []byte
-	whole   *api.Part
 }
 
 // Request is a call for data.
@@ -99,11 +99,7 @@ func (in *Intake) BeginAmong(depth int, t timing.Guard, made peer.Call, roundTri
 	if bulk && depth > 1 {
 		made.Timeout *= 2 // its connection may be new, and its loss would waste all the answers after it
 	}
-	var have *api.Part
-	if in.whole != nil {
-		have = &api.Part{Checksum: in.whole.GetChecksum(), Size: in.whole.GetSize(), Offset: uint64(len(in.partial))}
-	}
-	return Request{made, uint32(size), have, in.arrivedBytes}
+	return Request{made, uint32(size), in.have, in.arrivedBytes}
 }
 
 // transferTime is how long the window's bytes should take. A long link needs a few round trips to fill, and a few more to repeat lost packets.
@@ -134,33 +130,44 @@ func (in *Intake) arrived(now time.Time, made Request, size int, onLink, roundTr
 
 // join returns the whole of the data, once this is its last part.
 func (in *Intake) join(data []byte, part *api.Part) (all []byte, whole bool, err error) {
-	switch {
-	case part == nil:
+	if part == nil {
 		if len(data) > 0 {
 			in.Drop()
 		}
 		return data, true, nil
-	case part.GetSize() > maxChunkBytes:
-		return nil, false, fmt.Errorf("a chunk of %d bytes is over the limit of %d", part.GetSize(), maxChunkBytes)
-	case part.GetOffset() == 0:
-		in.partial, in.whole = make([]byte, 0, part.GetSize()), part
-	}
-	if !sameData(part, in.whole) || part.GetOffset() != uint64(len(in.partial)) || len(data) > cap(in.partial)-len(in.partial) {
-		in.Drop()
-		return nil, false, errors.New("a part does not continue those before it")
-	}
-	if in.partial = append(in.partial, data...); !final(data, part) {
-		return nil, false, nil
 	}
 	all = in.partial
-	in.Drop()
+	if err := in.advance(data, part); err != nil {
+		return nil, false, err
+	}
+	if part.GetOffset() == 0 {
+		all = make([]byte, 0, part.GetSize())
+	}
+	if all = append(all, data...); !final(data, part) {
+		in.partial = all
+		return nil, false, nil
+	}
 	return all, true, nil
 }
 
+// advance counts a part that continues those before it, or begins some data again. It drops them all after the last.
+func (in *Intake) advance(data []byte, part *api.Part) error {
+	have, end := in.have, part.GetOffset()+uint64(len(data))
+	switch in.Drop(); {
+	case part.GetSize() > maxChunkBytes:
+		return fmt.Errorf("a chunk of %d bytes is over the limit of %d", part.GetSize(), maxChunkBytes)
+	case part.GetOffset() > 0 && (!sameData(part, have) || part.GetOffset() != have.GetOffset()) || end > part.GetSize():
+		return errors.New("a part does not continue those before it")
+	case end < part.GetSize():
+		in.have = &api.Part{Checksum: part.GetChecksum(), Size: part.GetSize(), Offset: end}
+	}
+	return nil
+}
+
 // Drop forgets the parts that have come.
-func (in *Intake) Drop() { in.partial, in.whole = nil, nil }
+func (in *Intake) Drop() { in.partial, in.have = nil, nil }
 
 // Outstanding returns how many bytes have yet to come of data that comes in parts, and whether there is any such data.
 func (in *Intake) Outstanding() (bytes int, inParts bool) {
-	return cap(in.partial) - len(in.partial), in.whole != nil
+	return int(in.have.GetSize() - in.have.GetOffset()), in.have != nil
 }

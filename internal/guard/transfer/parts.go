@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 
 	"cellmend/api"
+	"cellmend/internal/engine"
 )
 
 // divisible is data at the sending end of a transfer, which may go in parts.
@@ -27,19 +28,31 @@ func limitOf(want *api.Want) int { return int(min(cmp.Or(want.GetMaxBytes(), Bat
 
 // part returns the next bytes that an asker wants, and their place unless they are all the data.
 func (d *divisible) part(want *api.Want) ([]byte, *api.Part) {
-	have := want.GetHave()
-	if d.fits(want) && have.GetSize() != uint64(len(d.data)) || len(d.data) == 0 {
+	if d.fits(want) && want.GetHave().GetSize() != uint64(len(d.data)) || len(d.data) == 0 {
 		return d.data, nil
 	}
 	if d.checksum == 0 {
 		d.checksum = checksumOf(d.data)
 	}
-	part := &api.Part{Checksum: d.checksum, Size: uint64(len(d.data))}
-	if sameData(part, have) && have.GetOffset() < part.Size {
+	part, length := nextPart(d.checksum, uint64(len(d.data)), want)
+	return d.data[part.GetOffset():][:length], part
+}
+
+// nextPart returns the place and the length of what an asker wants next of some data.
+func nextPart(checksum, size uint64, want *api.Want) (_ *api.Part, length uint64) {
+	part, have := &api.Part{Checksum: checksum, Size: size}, want.GetHave()
+	if sameData(part, have) && have.GetOffset() < size {
 		part.Offset = have.GetOffset()
 	}
-	rest := d.data[part.Offset:]
-	return rest[:min(len(rest), limitOf(want))], part
+	return part, min(size-part.Offset, uint64(limitOf(want)))
+}
+
+// longPart reads what an asker wants next of an entry that stays in the log. It yields.
+func longPart(entry *engine.LongEntry, want *api.Want) ([]byte, *api.Part, error) {
+	// An asker only compares checksums, to tell one entry from another.
+	part, length := nextPart(uint64(entry.Checksum)<<32|uint64(uint32(entry.At.Term)), entry.Size, want)
+	data := make([]byte, length)
+	return data, part, entry.Read(data, part.GetOffset())
 }
 
 func sameData(a, b *api.Part) bool {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/guard/database"
 	"cellmend/internal/guard/env"
 	"cellmend/internal/guard/health"
 	"cellmend/internal/guard/peer"
@@ -21,6 +22,7 @@ type Parent interface {
 // Receiver is the taking end of a replica's transfers.
 type Receiver struct {
 	*env.Env
+	DB     *database.Database
 	Peers  *peer.Peers
 	Flow   *health.Flow
 	Parent Parent
@@ -55,19 +57,39 @@ func (r *Receiver) awaitSource(more int) {
 
 // Accept takes the data of an answer that has just come. It returns the whole of the data once this is its last part.
 func (r *Receiver) Accept(in *Intake, made Request, data []byte, part *api.Part, heldMicros uint32) (all []byte, whole bool, err error) {
-	now := r.Sched.Now()
-	in.arrived(now, made, len(data), now.Sub(made.Began)-env.FromMicros(heldMicros), r.Peers.RoundTrip())
-	if len(data) > 0 {
-		r.received, r.receivedAt = r.received+uint64(len(data)), now
-	}
+	r.noteAnswer(in, made, len(data), heldMicros)
 	return in.join(data, part)
 }
 
-// Assemble reports whether a batch can be taken, and if so gives its chunk all its data.
+func (r *Receiver) noteAnswer(in *Intake, made Request, bytes int, heldMicros uint32) {
+	now := r.Sched.Now()
+	in.arrived(now, made, bytes, now.Sub(made.Began)-env.FromMicros(heldMicros), r.Peers.RoundTrip())
+	if bytes > 0 {
+		r.received, r.receivedAt = r.received+uint64(bytes), now
+	}
+}
+
+// Assemble is AssembleIn, for the LogIntake.
 func (r *Receiver) Assemble(made Request, batch *api.Batch) (bool, error) {
-	data, whole, err := r.Accept(&r.LogIntake, made, batch.GetChunk().GetData(), batch.GetPart(), batch.GetHeldMicros())
-	if whole && batch.GetChunk() != nil {
-		batch.Chunk.Data = data
+	return r.AssembleIn(&r.LogIntake, made, batch)
+}
+
+// AssembleIn reports whether a batch can be taken, and if so gives its chunk all its data, or what stands for that.
+// It yields while the engine spools a part of a long entry.
+func (r *Receiver) AssembleIn(in *Intake, made Request, batch *api.Batch) (whole bool, err error) {
+	chunk, part, spooler := batch.GetChunk(), batch.GetPart(), r.DB.Features.Spooler
+	data := chunk.GetData()
+	r.noteAnswer(in, made, len(data), batch.GetHeldMicros())
+	if part == nil || spooler == nil || part.GetSize() <= spooler.LongBytes() {
+		data, whole, err = in.join(data, part)
+	} else if err = in.advance(data, part); err == nil {
+		if data, err = spooler.Spool(chunk.GetAfter(), part.GetOffset(), part.GetSize(), data); err != nil {
+			in.Drop()
+		}
+		whole = err == nil && data != nil
+	}
+	if whole && chunk != nil {
+		chunk.Data = data
 	}
 	return whole, err
 }

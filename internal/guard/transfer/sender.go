@@ -58,8 +58,10 @@ type read struct {
 	done      bool
 	ready     sched.Signal
 	chunk     *api.Chunk
+	// Its data is in divisible, unless it is a long entry.
 	divisible
-	err error
+	long *engine.LongEntry
+	err  error
 	// takers counts those that have had its first part and not its last.
 	takers int
 	used   time.Time
@@ -73,6 +75,13 @@ func (s *Sender) readChunk(after shard.Position, want *api.Want, into *api.Chunk
 	}
 	sched.Until(s.Sched, &r.ready, sched.Forever, func() bool { return r.done })
 	data, part := r.part(want)
+	if r.long != nil {
+		var err error
+		if data, part, err = longPart(r.long, want); err != nil {
+			s.reads = slices.DeleteFunc(s.reads, func(other *read) bool { return other == r })
+			return nil, nil, err
+		}
+	}
 	if part.GetOffset() == 0 {
 		r.takers++
 	}
@@ -111,7 +120,15 @@ func (s *Sender) beginRead(after shard.Position, want *api.Want) *read {
 	}
 	r := &read{after: after, leadingIn: s.Parent.LeadingTerm(), used: s.Sched.Now()}
 	s.reads = append(s.reads, r)
-	if r.chunk, r.err = s.DB.Engine.Read(after.Index, limitOf(want)); r.err == nil {
+	if spooler := s.DB.Features.Spooler; spooler != nil {
+		r.long, r.err = spooler.ReadLong(after.Index)
+	}
+	if r.long != nil {
+		r.chunk = &api.Chunk{After: after.Index, Last: r.long.At.Proto()}
+	} else if r.err == nil {
+		r.chunk, r.err = s.DB.Engine.Read(after.Index, limitOf(want))
+	}
+	if r.err == nil {
 		r.data = r.chunk.GetData()
 	}
 	if data := r.data; len(data) > longChecksum {

@@ -207,6 +207,17 @@ func HeadOf(transaction []byte) (head Head, err error) {
 	return head, nil
 }
 
+// LengthOf takes the first bytes of an event. It returns the length of the transaction that begins there, or else that of the event, or 0.
+func LengthOf(start []byte) (length int64, isTransaction bool) {
+	if head, err := HeadOf(start); err == nil {
+		return int64(head.Bytes), true
+	}
+	if len(start) < headerBytes {
+		return 0, false
+	}
+	return int64(binary.LittleEndian.Uint32(start[lengthAt:])), false
+}
+
 // After returns a transaction's first event, changed so that no applier begins it until all up to a sequence number have committed.
 func (e Event) After(sequence uint64) Event {
 	const dependsAt = 26
@@ -216,14 +227,4 @@ func (e Event) After(sequence uint64) Event {
 	e = slices.Clone(e)
 	binary.LittleEndian.PutUint64(e.body()[dependsAt:], sequence)
 	return e.seal()
-}
-
-// ChangesRows reports whether a transaction has any row events.
-func ChangesRows(transaction []byte) bool {
-	for e := range Events(transaction) {
-		if e.Type() == tableMap || e.Type() == compressed {
-			return true
-		}
-	}
-	return false
 }

@@ -6,12 +6,11 @@ import (
 	"cellmend/internal/mysql/wire"
 )
 
-// MajorVersion is that of the server which wrote a transaction, such as 8.
-func MajorVersion(transaction []byte) int {
+// MajorVersion is that of the server which wrote it, such as 8.
+func (t *Transaction) MajorVersion() int {
 	const hasSecond, perMajor = 1 << 31, 10_000
-	first, _ := First(transaction) // It has been read before.
-	body := wire.Fields{Rest: first.body()}
-	body.Take(bytesAt(first.body()))
+	body := wire.Fields{Rest: t.first.body()}
+	body.Take(bytesAt(t.first.body()))
 	body.Packed()
 	var version [4]byte
 	copy(version[:], body.Rest)

@@ -23,17 +23,20 @@ type Generated struct {
 // event of its own, since an applier takes every column for written from an event's second row on.
 //
 // It also reports whether it has pinned every row of those tables.
-func Pinned(transaction []byte, contents Contents, tables map[Table]Generated) (_ []byte, complete bool) {
-	mapped, complete := mappings{}, true
-	pinned, fits := expand(transaction, contents, func(kind Type, body []byte, put putEvent) {
-		m, writes := mapped.note(kind, body)
-		if generated, wanted := tables[m.table]; writes && wanted {
-			if len(m.columns) == generated.Width && generated.split(kind, readRows(kind, body, m.columns), put) {
-				return
+func (t *Transaction) Pinned(tables map[Table]Generated) (_ *Transaction, complete bool) {
+	complete = true
+	pinned, fits := t.expand(func() expander {
+		mapped := mappings{}
+		return func(kind Type, body []byte, put putEvent) {
+			m, writes := mapped.note(kind, body)
+			if generated, wanted := tables[m.table]; writes && wanted {
+				if len(m.columns) == generated.Width && generated.split(kind, readRows(kind, body, m.columns), put) {
+					return
+				}
+				complete = false
 			}
-			complete = false
+			put(kind, body)
 		}
-		put(kind, body)
 	})
 	return pinned, complete && fits
 }

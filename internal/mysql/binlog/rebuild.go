@@ -8,51 +8,77 @@ import (
 	"cellmend/internal/mysql/wire"
 )
 
-// rebuild returns a transaction uncompressed, with each event after its first as change gives its body, or without it if that is nil.
-func rebuild(transaction []byte, contents Contents, change func(kind Type, body []byte) []byte) []byte {
-	rebuilt, _ := expand(transaction, contents, func(kind Type, body []byte, put putEvent) {
-		if body = change(kind, body); body != nil {
-			put(kind, body)
+// rewriter gives the body that is to take the place of an event's, or nil to leave the event out.
+type rewriter func(kind Type, body []byte) []byte
+
+// expander puts any number of events in the place of one.
+type expander func(kind Type, body []byte, put putEvent)
+
+// putEvent adds one to a transaction.
+type putEvent func(kind Type, body []byte)
+
+// rebuild returns a transaction uncompressed, with each event after its first rewritten.
+// The result takes no memory, since each pass over it rewrites the events again, with a rewriter that begin has just made.
+func (t *Transaction) rebuild(begin func() rewriter) *Transaction {
+	rebuilt, _ := t.expand(func() expander {
+		change := begin()
+		return func(kind Type, body []byte, put putEvent) {
+			if body = change(kind, body); body != nil {
+				put(kind, body)
+			}
 		}
 	})
 	return rebuilt
 }
 
-// putEvent adds one to a transaction.
-type putEvent func(kind Type, body []byte)
+// rewrite is rebuild, for a rewriter that remembers nothing.
+func (t *Transaction) rewrite(change rewriter) *Transaction {
+	return t.rebuild(func() rewriter { return change })
+}
 
-// expand is rebuild, with any number of events in the place of each. If the result would be too long, it returns the original and false.
-func expand(transaction []byte, contents Contents, change func(kind Type, body []byte, put putEvent)) (_ []byte, fits bool) {
-	const longNumber, slack = 0xfe, 128
-	first, _ := First(transaction) // It has been read before.
-	at := headerBytes + bytesAt(first.body())
+// expand is rebuild, with an expander. If the result would be too long, it returns the original and false.
+func (t *Transaction) expand(begin func() expander) (_ *Transaction, fits bool) {
+	const longNumber = 0xfe
+	at := headerBytes + bytesAt(t.first.body())
 	// The length of the whole is in its first event, so that gets room for any.
-	rebuilt := slices.Concat(first[:at], []byte{longNumber, 8: 0}, first[at+wire.NumberBytes(first[at]):])
-	firstBytes := len(rebuilt)
-	rebuilt = slices.Grow(rebuilt, len(transaction)+slack)
-	for header, body := range contents {
-		if header.Type() == Begin {
-			continue
+	first := slices.Concat(t.first[:at], []byte{longNumber, 8: 0}, t.first[at+wire.NumberBytes(t.first[at]):])
+	rebuilt := &Transaction{Head: t.Head, first: first, reader: t.reader}
+	rebuilt.Contents = func(yield func(Event, []byte) bool) {
+		change, own, more := begin(), make(Event, headerBytes), yield(first[:headerBytes], first.body())
+		put := func(kind Type, body []byte) {
+			own[typeAt] = byte(kind)
+			more = more && yield(own, body)
 		}
-		change(header.Type(), body, func(kind Type, body []byte) {
-			start := len(rebuilt)
-			rebuilt = append(append(append(rebuilt, header...), body...), 0, 0, 0, 0)
-			rebuilt[start+typeAt] = byte(kind)
-			rebuilt[start:].seal()
+		t.Contents(func(header Event, body []byte) bool {
+			if copy(own, header); more && header.Type() != Begin {
+				change(header.Type(), body, put)
+			}
+			return more
 		})
 	}
-	if len(rebuilt) > MaxTransaction {
-		return transaction, false
+	rebuilt.events = func(yield func(Event) bool) {
+		var e Event
+		rebuilt.Contents(func(header Event, body []byte) bool {
+			e = append(append(append(e[:0], header...), body...), 0, 0, 0, 0)
+			return yield(e.seal())
+		})
 	}
-	binary.LittleEndian.PutUint64(rebuilt[at+1:], uint64(len(rebuilt)))
-	rebuilt[:firstBytes].seal()
+	rebuilt.Bytes = 0
+	for _, body := range rebuilt.Contents {
+		rebuilt.Bytes += uint64(headerBytes + len(body) + checksumBytes)
+	}
+	if rebuilt.Bytes > MaxTransaction {
+		return t, false
+	}
+	binary.LittleEndian.PutUint64(first[at+1:], rebuilt.Bytes)
+	first.seal()
 	return rebuilt, true
 }
 
 // Emptied returns a transaction of rows with only its GTID, its beginning and its commit.
-func Emptied(transaction []byte, contents Contents) []byte {
+func (t *Transaction) Emptied() *Transaction {
 	const commit = 16
-	return rebuild(transaction, contents, func(kind Type, body []byte) []byte {
+	return t.rewrite(func(kind Type, body []byte) []byte {
 		if kind != query && kind != commit {
 			return nil
 		}
@@ -61,12 +87,12 @@ func Emptied(transaction []byte, contents Contents) []byte {
 }
 
 // WithExplicitDefaults returns a statement's transaction with its session's explicit_defaults_for_timestamp.
-func WithExplicitDefaults(transaction []byte, contents Contents, explicit bool) []byte {
+func (t *Transaction) WithExplicitDefaults(explicit bool) *Transaction {
 	value := []byte{explicitCode, 0}
 	if explicit {
 		value[1] = 1
 	}
-	return rebuild(transaction, contents, func(kind Type, body []byte) []byte {
+	return t.rewrite(func(kind Type, body []byte) []byte {
 		if kind != query {
 			return body
 		}
@@ -76,12 +102,12 @@ func WithExplicitDefaults(transaction []byte, contents Contents, explicit bool) 
 
 // WithExplicitDefaultsFirst returns a CREATE TABLE ... SELECT with its explicit_defaults_for_timestamp only at its BEGIN, and any other
 // transaction as it is. mysqlbinlog prints a SET for each event that has the value, and a server refuses that within a transaction.
-func WithExplicitDefaultsFirst(transaction []byte, contents Contents) []byte {
-	if statement, _ := contents.Statement(); !statement.Framed {
-		return transaction
+func (t *Transaction) WithExplicitDefaultsFirst() *Transaction {
+	if statement, _ := t.Statement(); !statement.Framed {
+		return t
 	}
 	var value []byte
-	for header, body := range contents {
+	for header, body := range t.Contents {
 		if header.Type() == query {
 			if _, found := cutValue(body, explicitCode); found != nil {
 				value = found
@@ -89,20 +115,23 @@ func WithExplicitDefaultsFirst(transaction []byte, contents Contents) []byte {
 		}
 	}
 	if value == nil {
-		return transaction
+		return t
 	}
-	return rebuild(transaction, contents, func(kind Type, body []byte) []byte {
-		if kind == query {
-			body, _ = cutValue(body, explicitCode)
-			body, value = withValue(body, statusEnd(body), value), nil
+	return t.rebuild(func() rewriter {
+		value := value
+		return func(kind Type, body []byte) []byte {
+			if kind == query {
+				body, _ = cutValue(body, explicitCode)
+				body, value = withValue(body, statusEnd(body), value), nil
+			}
+			return body
 		}
-		return body
 	})
 }
 
 // WithText returns a transaction of one statement with another text.
-func WithText(transaction []byte, contents Contents, text string) []byte {
-	return rebuild(transaction, contents, func(kind Type, body []byte) []byte {
+func (t *Transaction) WithText(text string) *Transaction {
+	return t.rewrite(func(kind Type, body []byte) []byte {
 		if kind != query {
 			return body
 		}

@@ -1,12 +1,8 @@
 package binlog
 
 import (
-	"encoding/binary"
-	"fmt"
 	"iter"
 	"strings"
-
-	"github.com/klauspost/compress/zstd"
 
 	"cellmend/internal/mysql/wire"
 )
@@ -35,42 +31,8 @@ type Change struct {
 	Kind  Type
 }
 
-// Contents yields the header and the body of each event of a transaction.
+// Contents yields the header and the body of each event of a transaction, whether that is compressed or not.
 type Contents iter.Seq2[Event, []byte]
-
-// Open returns a transaction's contents, whether it is compressed or not.
-func Open(transaction []byte) (Contents, error) {
-	events, trailer := transaction, checksumBytes
-	for e := range Events(transaction) {
-		if e.Type() == compressed {
-			var err error
-			if events, err = zstd.DecodeTo(nil, payloadOf(e.body())); err != nil {
-				return nil, fmt.Errorf("a compressed transaction can't be read: %w", err)
-			}
-			trailer = 0 // The events within have no checksums of their own.
-		}
-		if e.Type() != Begin {
-			break
-		}
-	}
-	return func(yield func(Event, []byte) bool) {
-		for rest := events; len(rest) >= headerBytes; {
-			length := int(binary.LittleEndian.Uint32(rest[lengthAt:]))
-			if length < headerBytes+trailer || length > len(rest) || !yield(rest[:headerBytes], rest[headerBytes:length-trailer]) {
-				return
-			}
-			rest = rest[length:]
-		}
-	}, nil
-}
-
-// payloadOf passes over the fields of a compressed event. Each is a type, a length and a packed number, and a zero ends them.
-func payloadOf(body []byte) []byte {
-	for len(body) > 2 && body[0] != 0 {
-		body = body[min(len(body), 2+wire.NumberBytes(body[2])):]
-	}
-	return body[min(len(body), 1):]
-}
 
 // A table map and an event with rows begin alike, with the id that the map gives its table, and then with flags.
 const rowFlagsAt, rowsHeadBytes, endsStatement = 6, 8, 0x01

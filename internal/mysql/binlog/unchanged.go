@@ -7,21 +7,23 @@ import (
 
 // WithoutUnchanged returns a transaction whose updates write some columns, given by their places from 0, only in the rows where those change.
 // If the result would be too long, it returns the original.
-func WithoutUnchanged(transaction []byte, contents Contents, places map[Table][]int) []byte {
-	mapped := mappings{}
-	trimmed, _ := expand(transaction, contents, func(kind Type, body []byte, put putEvent) {
-		var bodies [][]byte
-		if m, writes := mapped.note(kind, body); writes && kind != Insert && len(places[m.table]) > 0 {
-			bodies = readRows(kind, body, m.columns).withoutUnchanged(places[m.table])
-		}
-		if bodies == nil {
-			put(kind, body)
-		}
-		for i, part := range bodies {
-			if i < len(bodies)-1 {
-				part[rowFlagsAt] &^= endsStatement
+func (t *Transaction) WithoutUnchanged(places map[Table][]int) *Transaction {
+	trimmed, _ := t.expand(func() expander {
+		mapped := mappings{}
+		return func(kind Type, body []byte, put putEvent) {
+			var bodies [][]byte
+			if m, writes := mapped.note(kind, body); writes && kind != Insert && len(places[m.table]) > 0 {
+				bodies = readRows(kind, body, m.columns).withoutUnchanged(places[m.table])
 			}
-			put(kind, part)
+			if bodies == nil {
+				put(kind, body)
+			}
+			for i, part := range bodies {
+				if i < len(bodies)-1 {
+					part[rowFlagsAt] &^= endsStatement
+				}
+				put(kind, part)
+			}
 		}
 	})
 	return trimmed

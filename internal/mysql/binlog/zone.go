@@ -34,14 +34,16 @@ func (c Contents) Session() (thread uint32, zone string) {
 
 // WithZone returns a transaction that had no time zone as it would be with one, and uncompressed.
 // An applier computes generated columns and checks in that zone, or else in the last that it was given.
-func WithZone(transaction []byte, contents Contents, zone string) []byte {
-	var given bool
-	return rebuild(transaction, contents, func(kind Type, body []byte) []byte {
-		if kind == query && !given {
-			_, place := findZone(body)
-			body, given = withValue(body, place, append([]byte{zoneCode, byte(len(zone))}, zone...)), true
+func (t *Transaction) WithZone(zone string) *Transaction {
+	return t.rebuild(func() rewriter {
+		var given bool
+		return func(kind Type, body []byte) []byte {
+			if kind == query && !given {
+				_, place := findZone(body)
+				body, given = withValue(body, place, append([]byte{zoneCode, byte(len(zone))}, zone...)), true
+			}
+			return body
 		}
-		return body
 	})
 }
 

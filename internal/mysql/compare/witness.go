@@ -132,14 +132,9 @@ func (w *Witness) warn(ctx context.Context, err error, details ...any) {
 
 // each visits the transactions of a stretch that the log still has.
 func (w *Witness) each(ctx context.Context, s stretch, visit func(index uint64, contents binlog.Contents)) error {
-	return w.entries.Each(max(s.after, w.entries.State().Start), s.upTo, func(frames []byte) error {
-		for entry := range txlog.Entries(frames) {
-			contents, err := binlog.Open(entry.Transaction)
-			if err != nil {
-				return err
-			}
-			visit(entry.Index, contents)
-		}
+	return w.entries.Transactions(max(s.after, w.entries.State().Start), s.upTo, func(index uint64, t *binlog.Transaction) error {
+		t.Watch(ctx.Err)
+		visit(index, t.Contents)
 		return ctx.Err()
 	})
 }

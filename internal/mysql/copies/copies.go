@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -72,9 +73,12 @@ func AddLog(offer *fileset.Offer, log *txlog.Log, after, upTo uint64) error {
 		return err
 	}
 	n := 0
-	return log.Each(after, upTo, func(frames []byte) error {
+	return log.Each(after, upTo, func(b txlog.Batch) error {
 		n++
-		return offer.AddBytes(entriesFile(n), frames)
+		if err := offer.Add(engine.CopyFile{Name: entriesFile(n), Size: b.Frames().Size(), Content: b.Frames()}); err != nil || !b.IsLong() {
+			return err
+		}
+		return offer.AwaitTaken()
 	})
 }
 
@@ -86,17 +90,42 @@ func Unpack(dir string, opts txlog.Options, advanced func()) (end shard.Position
 	}
 	defer log.Close()
 	for n := 1; ; n++ {
-		frames, err := os.ReadFile(filepath.Join(dir, entriesFile(n)))
+		file, err := os.Open(filepath.Join(dir, entriesFile(n)))
 		if errors.Is(err, fs.ErrNotExist) {
 			return log.State().End, errors.Join(os.RemoveAll(filepath.Join(dir, entriesDir)), disk.SyncTree(dir))
 		}
 		if err == nil {
-			err = log.Append(frames)
+			err = errors.Join(appendFile(log, file, advanced), file.Close())
 		}
 		if advanced(); err != nil {
 			return end, fmt.Errorf("the copy's %s: %w", entriesFile(n), err)
 		}
 	}
+}
+
+// appendFile takes a batch of short entries, or one long entry.
+func appendFile(log *txlog.Log, file *os.File, advanced func()) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	after, size := log.State().End.Index, info.Size()
+	frames := make([]byte, min(size, txlog.LongBytes))
+	if size <= txlog.LongBytes {
+		_, err = io.ReadFull(file, frames)
+	} else {
+		for offset, piece := int64(0), frames; offset < size && err == nil; offset += int64(len(piece)) {
+			piece = piece[:min(int64(len(piece)), size-offset)]
+			if _, err = io.ReadFull(file, piece); err == nil {
+				frames, err = log.Spool(after, offset, size, piece)
+			}
+			advanced()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return log.Append(frames)
 }
 
 func beginLog(dir string, opts txlog.Options) (*txlog.Log, error) {

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,19 +43,24 @@ func LoadBranches(file home.Note, log *txlog.Log) (b Branches, err error) {
 func (b Branches) At(ctx context.Context, log *txlog.Log, index uint64, advanced func()) (Branches, error) {
 	later := Branches{max(b.UpTo, index), map[binlog.XID]branch{}}
 	maps.Copy(later.Open, b.Open)
-	return later, log.Each(b.UpTo, index, func(frames []byte) error {
-		for entry := range txlog.Entries(frames) {
-			xid, prepares, err := xaStep(entry.Transaction)
-			if err != nil {
-				return err
-			}
-			if delete(later.Open, xid); prepares {
-				later.Open[xid] = branch{entry.Index, slices.Clone(entry.Transaction)}
-			}
-		}
+	// Only those that are still open at the end are read into memory.
+	prepared := map[binlog.XID]uint64{}
+	err := log.Each(b.UpTo, index, func(batch txlog.Batch) error {
 		advanced()
-		return ctx.Err()
+		return cmp.Or(ctx.Err(), batch.Transactions(func(index uint64, t *binlog.Transaction) error {
+			xid, prepares := xaStep(t)
+			delete(later.Open, xid)
+			if delete(prepared, xid); prepares {
+				prepared[xid] = index
+			}
+			return nil
+		}))
 	})
+	for xid, index := range prepared {
+		_, entry, unread := log.Read(index-1, index, 0)
+		later.Open[xid], err = branch{index, entry.Transaction}, cmp.Or(err, unread)
+	}
+	return later, err
 }
 
 // Lost returns the GTIDs of the XA transactions that a server's recovery has rolled back, though it counts them as prepared.
@@ -82,13 +88,12 @@ func (b Branches) Lost(ctx context.Context, process *server.Process, log *txlog.
 	return lost, err
 }
 
-// entryAt reads one from the log, unless it is among the branches.
-func (b Branches) entryAt(log *txlog.Log, index uint64) (txlog.Entry, error) {
+// transactionAt reads one from the log, unless it is among the branches.
+func (b Branches) transactionAt(log *txlog.Log, index uint64) (*binlog.Transaction, error) {
 	for _, open := range b.Open {
 		if open.Index == index {
-			return txlog.Entry{Position: log.State().PositionAt(index), Transaction: open.Transaction}, nil
+			return binlog.Open(open.Transaction)
 		}
 	}
-	_, entry, err := log.Read(index-1, index, 0)
-	return entry, err
+	return log.TransactionAt(index)
 }

@@ -7,14 +7,11 @@ import (
 )
 
 // markDisabling returns a statement that disables a scheduled event as if it had come from server.DisablerID, and any other as it is.
-func markDisabling(transaction []byte, contents binlog.Contents) (marked []byte) {
-	if statement, found := contents.Statement(); !found || !disablesEvent(statement.Text) {
-		return transaction
+func markDisabling(t *binlog.Transaction) *binlog.Transaction {
+	if statement, found := t.Statement(); !found || !disablesEvent(statement.Text) {
+		return t
 	}
-	for event := range binlog.Events(transaction) {
-		marked = append(marked, event.From(server.DisablerID)...)
-	}
-	return marked
+	return t.From(server.DisablerID)
 }
 
 func disablesEvent(text string) bool {

@@ -45,8 +45,9 @@ type Feeder struct {
 // Send gives the next stretch. The server must have committed all that comes before the first.
 func (f *Feeder) Send(ctx context.Context, stretch Stretch) error {
 	defer f.unconfirmed.forget()
-	err := stretch.each(f.Feed, f.Log, func(index uint64, gtid binlog.GTID, transaction []byte) error {
-		return f.send(ctx, index, gtid, transaction)
+	err := stretch.each(f.Feed, f.Log, func(index uint64, t *binlog.Transaction) error {
+		t.Watch(func() error { f.Moved(0); return ctx.Err() })
+		return f.send(ctx, index, t)
 	})
 	if err != nil {
 		return err
@@ -54,55 +55,51 @@ func (f *Feeder) Send(ctx context.Context, stretch Stretch) error {
 	return f.confirm(ctx)
 }
 
-func (f *Feeder) send(ctx context.Context, index uint64, gtid binlog.GTID, transaction []byte) error {
+func (f *Feeder) send(ctx context.Context, index uint64, logged *binlog.Transaction) (err error) {
 	if err := f.renew(ctx); err != nil {
 		return err
 	}
-	contents, err := binlog.Open(transaction)
-	if err != nil {
+	if err := f.check(ctx, index, logged.Contents); err != nil {
 		return err
 	}
-	if err := f.check(ctx, index, contents); err != nil {
-		return err
-	}
-	statement, hasText := contents.Statement()
-	if hasText && statement.XID() == "" || f.unconfirmed.bytes+len(transaction) > maxUnconfirmed {
+	statement, hasText := logged.Statement()
+	if hasText && statement.XID() == "" || f.unconfirmed.bytes+logged.Bytes > maxUnconfirmed {
 		if err := f.confirm(ctx); err != nil {
 			return err
 		}
 	}
-	if !binlog.ChangesRows(transaction) {
+	if !logged.ChangesRows() {
 		f.cascades = nil
 	}
 	if hasText && f.Foretell != nil {
-		f.Foretell(gtid, statement)
+		f.Foretell(logged.GTID, statement)
 	}
-	given := contents
+	var given *binlog.Transaction
 	if hasText && statement.XID() == "" {
-		transaction, err = f.alignReferences(ctx, transaction, contents, statement.Text)
+		given, err = f.alignReferences(ctx, logged, statement.Text)
 	} else {
-		transaction, given, err = f.spareCascades(ctx, transaction, contents)
+		given, err = f.spareCascades(ctx, logged)
 	}
 	if err != nil {
 		return err
 	}
-	transaction, computes, err := f.pin(ctx, markDisabling(transaction, given), given)
+	given, computes, err := f.pin(ctx, markDisabling(given))
 	if err == nil && computes && !f.DamageAccepted {
-		err = f.expect(ctx, gtid, contents)
+		err = f.expect(ctx, logged)
 	}
 	if err != nil {
 		return err
 	}
-	f.unconfirmed.bytes += len(transaction)
-	return f.give(ctx, gtid, transaction, contents)
+	f.unconfirmed.bytes += given.Bytes
+	return f.give(ctx, given, logged.Contents)
 }
 
-func (f *Feeder) give(ctx context.Context, gtid binlog.GTID, transaction []byte, contents binlog.Contents) error {
-	excused, err := f.deletedTwice(ctx, contents)
+func (f *Feeder) give(ctx context.Context, t *binlog.Transaction, logged binlog.Contents) error {
+	excused, err := f.deletedTwice(ctx, logged)
 	if err != nil {
 		return err
 	}
-	give := func() error { f.last = gtid; return hungUp(f.Feed.Send(transaction, f.Moved)) }
+	give := func() error { f.last = t.GTID; return hungUp(f.Feed.Send(t, f.Moved)) }
 	if len(excused) == 0 {
 		return give()
 	}

@@ -11,8 +11,8 @@ import (
 
 // labelFunction returns a CREATE FUNCTION that says nothing of its use of data with READS SQL DATA, and any other statement as it is.
 // By default a plain server stops at one that has no such label. MySQL takes the label only as advice, so the function does the same.
-func labelFunction(transaction []byte, contents binlog.Contents) []byte {
-	statement, _ := contents.Statement()
+func labelFunction(transaction *binlog.Transaction) *binlog.Transaction {
+	statement, _ := transaction.Statement()
 	text := statement.Text
 	if !strings.HasPrefix(text, "CREATE DEFINER=") {
 		return transaction
@@ -27,7 +27,7 @@ func labelFunction(transaction []byte, contents binlog.Contents) []byte {
 		if regexp.MustCompile(`^    (NO SQL|READS SQL DATA|MODIFIES SQL DATA|DETERMINISTIC)\n`).MatchString(body) {
 			break
 		}
-		return binlog.WithText(transaction, contents, text[:at[1]]+result+"\n    READS SQL DATA\n"+body)
+		return transaction.WithText(text[:at[1]] + result + "\n    READS SQL DATA\n" + body)
 	}
 	return transaction
 }

@@ -1,8 +1,10 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -29,14 +31,14 @@ func writesMany(contents binlog.Contents, tables map[binlog.Table]binlog.Generat
 
 // pin returns a transaction that gives the server its primary's values for stored generated columns, and not its own.
 // It also reports whether the server will still keep some that it has computed itself.
-func (f *Feeder) pin(ctx context.Context, transaction []byte, contents binlog.Contents) (_ []byte, computes bool, _ error) {
-	if statement, found := contents.Statement(); found && statement.XID() == "" {
+func (f *Feeder) pin(ctx context.Context, transaction *binlog.Transaction) (_ *binlog.Transaction, computes bool, _ error) {
+	if statement, found := transaction.Statement(); found && statement.XID() == "" {
 		// The table of a CREATE TABLE ... SELECT is not there to be asked about.
 		f.generated = nil
-		return transaction, binlog.ChangesRows(transaction) && strings.Contains(statement.Text, "GENERATED ALWAYS"), nil
+		return transaction, transaction.ChangesRows() && strings.Contains(statement.Text, "GENERATED ALWAYS"), nil
 	}
 	tables := map[binlog.Table]binlog.Generated{}
-	for change := range contents.Changes() {
+	for change := range transaction.Changes() {
 		if change.Kind == binlog.Delete {
 			continue
 		}
@@ -51,10 +53,10 @@ func (f *Feeder) pin(ctx context.Context, transaction []byte, contents binlog.Co
 	if len(tables) == 0 {
 		return transaction, computes, nil
 	}
-	if writesMany(contents, tables) {
+	if writesMany(transaction.Contents, tables) {
 		return transaction, true, nil
 	}
-	pinned, complete := binlog.Pinned(transaction, contents, tables)
+	pinned, complete := transaction.Pinned(tables)
 	return pinned, computes || !complete, nil
 }
 
@@ -80,22 +82,22 @@ const maxUnconfirmed = 1 << 20
 
 // unconfirmed has the transactions from which the server computes values, until they have been compared with those in its own binlog.
 type unconfirmed struct {
-	given map[binlog.GTID]binlog.Contents
+	given map[binlog.GTID]*binlog.Transaction
 	// tail begins before the first of them. Bytes counts all that the server has been given since.
 	tail  *server.BinlogTail
-	bytes int
+	bytes uint64
 }
 
 // expect must come before the server is given such a transaction.
-func (f *Feeder) expect(ctx context.Context, gtid binlog.GTID, contents binlog.Contents) error {
+func (f *Feeder) expect(ctx context.Context, t *binlog.Transaction) error {
 	if f.unconfirmed.tail == nil {
 		tail, err := f.Server.OpenTail(ctx)
 		if err != nil {
 			return err
 		}
-		f.unconfirmed = unconfirmed{given: map[binlog.GTID]binlog.Contents{}, tail: tail}
+		f.unconfirmed = unconfirmed{given: map[binlog.GTID]*binlog.Transaction{}, tail: tail}
 	}
-	f.unconfirmed.given[gtid] = contents
+	f.unconfirmed.given[t.GTID] = t
 	return nil
 }
 
@@ -108,16 +110,13 @@ func (f *Feeder) confirm(ctx context.Context) error {
 	if err := f.drain(ctx); err != nil {
 		return err
 	}
-	return f.unconfirmed.tail.Each(func(gtid binlog.GTID, transaction []byte) error {
-		given, found := f.unconfirmed.given[gtid]
+	return f.unconfirmed.tail.Each(func(kept *binlog.Transaction) error {
+		given, found := f.unconfirmed.given[kept.GTID]
 		if !found {
 			return nil
 		}
-		kept, err := binlog.Open(transaction)
-		if err != nil {
-			return err
-		}
-		return f.compareValues(ctx, given, kept)
+		err := f.compareValues(ctx, given.Contents, kept.Contents)
+		return cmp.Or(given.Err(), err)
 	})
 }
 
@@ -139,12 +138,23 @@ func (f *Feeder) compareValues(ctx context.Context, given, kept binlog.Contents)
 		}
 		columns[change.Table] = append(slices.Concat(known.Stored...), known.Computed...)
 	}
+	// The two are read side by side, so that most values cancel at once, and a long transaction takes little memory.
 	surplus := map[binlog.Value]int{}
-	for value := range kept.Written(columns) {
-		surplus[value]++
+	count := func(value binlog.Value, by int) {
+		if surplus[value] += by; surplus[value] == 0 {
+			delete(surplus, value)
+		}
 	}
+	nextKept, stop := iter.Pull(kept.Written(columns))
+	defer stop()
 	for value := range given.Written(columns) {
-		surplus[value]--
+		count(value, -1)
+		if value, more := nextKept(); more {
+			count(value, 1)
+		}
+	}
+	for value, more := nextKept(); more; value, more = nextKept() {
+		count(value, 1)
 	}
 	lacks, adds := map[binlog.Column]bool{}, map[binlog.Column]bool{}
 	for value, count := range surplus {

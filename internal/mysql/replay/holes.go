@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +20,7 @@ import (
 //
 // It fills the other holes in the server's GTIDs. InnoDB commits in the log's order, but does not record the GTIDs of some
 // statements, such as a DROP TABLE IF EXISTS that found no table. To apply that again could destroy a later table.
-func locate(ctx context.Context, session *server.Session, log *txlog.Log, kept Branches) (reached uint64, undone []txlog.Entry, err error) {
+func locate(ctx context.Context, session *server.Session, log *txlog.Log, kept Branches) (reached uint64, undone []*binlog.Transaction, err error) {
 	executed, err := session.Executed(ctx)
 	if errors.Is(err, binlog.ErrTagged) {
 		err = ErrErrant
@@ -35,7 +36,7 @@ func locate(ctx context.Context, session *server.Session, log *txlog.Log, kept B
 	var done []binlog.GTID
 	for index := range history.Missing(executed) {
 		lost := fmt.Errorf("%w: it has lost the transaction %s", server.ErrDamaged, history.GTIDAt(index))
-		entry, err := kept.entryAt(log, index)
+		t, err := kept.transactionAt(log, index)
 		if errors.Is(err, txlog.ErrTrimmed) {
 			err = lost
 		}
@@ -45,15 +46,16 @@ func locate(ctx context.Context, session *server.Session, log *txlog.Log, kept B
 		if index > reached {
 			break
 		}
-		switch again, err := undoneXA(ctx, session, log, entry, reached); {
-		case err != nil:
-			return 0, nil, err
+		again, err := undoneXA(ctx, session, log, index, t, reached)
+		switch changesRows := t.ChangesRows(); {
+		case err != nil || t.Err() != nil:
+			return 0, nil, cmp.Or(err, t.Err())
 		case again:
-			undone = append(undone, entry)
-		case binlog.ChangesRows(entry.Transaction):
+			undone = append(undone, t)
+		case changesRows:
 			return 0, nil, lost
 		default:
-			done = append(done, history.GTIDAt(index))
+			done = append(done, t.GTID)
 		}
 	}
 	return reached, undone, session.CountAsExecuted(ctx, done)
@@ -61,19 +63,15 @@ func locate(ctx context.Context, session *server.Session, log *txlog.Log, kept B
 
 // undoneXA reports whether a hole is a step of an XA transaction that the server has yet to take. Each session finishes its own
 // XA PREPARE, so later transactions may commit first. None of those can depend on it, since it has kept its locks.
-func undoneXA(ctx context.Context, session *server.Session, log *txlog.Log, hole txlog.Entry, reached uint64) (bool, error) {
-	xid, prepares, err := xaStep(hole.Transaction)
-	if xid == "" || !prepares && binlog.ChangesRows(hole.Transaction) {
-		return false, err
+func undoneXA(ctx context.Context, session *server.Session, log *txlog.Log, index uint64, hole *binlog.Transaction, reached uint64) (bool, error) {
+	xid, prepares := xaStep(hole)
+	if xid == "" || !prepares && hole.ChangesRows() {
+		return false, nil
 	}
 	var followed bool
-	err = log.Each(max(hole.Index, log.State().Start), reached, func(frames []byte) error {
-		for entry := range txlog.Entries(frames) {
-			later, _, err := xaStep(entry.Transaction)
-			if followed = followed || later == xid; err != nil {
-				return err
-			}
-		}
+	err := log.Transactions(max(index, log.State().Start), reached, func(_ uint64, t *binlog.Transaction) error {
+		later, _ := xaStep(t)
+		followed = followed || later == xid
 		return nil
 	})
 	if err != nil || followed {
@@ -83,26 +81,21 @@ func undoneXA(ctx context.Context, session *server.Session, log *txlog.Log, hole
 	return prepares != slices.Contains(prepared, xid), err
 }
 
-func xaStep(transaction []byte) (_ binlog.XID, prepares bool, _ error) {
-	contents, err := binlog.Open(transaction)
-	if err != nil {
-		return "", false, err
-	}
-	statement, _ := contents.Statement()
-	return statement.XID(), contents.Prepares(), nil
+// xaStep returns the XID of a step of an XA transaction, or "" for any other.
+func xaStep(t *binlog.Transaction) (xid binlog.XID, prepares bool) {
+	statement, _ := t.Statement()
+	xid = statement.XID()
+	return xid, xid != "" && t.Prepares()
 }
 
-// applyAgain returns once the server has committed one entry.
-func applyAgain(ctx context.Context, process *server.Process, log *txlog.Log, entry txlog.Entry) error {
-	contents, err := binlog.Open(entry.Transaction)
+// applyAgain returns once the server has committed one transaction.
+func applyAgain(ctx context.Context, process *server.Process, t *binlog.Transaction) error {
+	idle := Feeder{Server: process, generated: map[binlog.Table]binlog.Generated{}, cascaded: map[binlog.Table][]int{}}
+	t, err := idle.spareCascades(ctx, t)
 	if err != nil {
 		return err
 	}
-	idle := Feeder{Server: process, generated: map[binlog.Table]binlog.Generated{}, cascaded: map[binlog.Table][]int{}}
-	if entry.Transaction, contents, err = idle.spareCascades(ctx, entry.Transaction, contents); err != nil {
-		return err
-	}
-	if entry.Transaction, _, err = idle.pin(ctx, entry.Transaction, contents); err != nil {
+	if t, _, err = idle.pin(ctx, t); err != nil {
 		return err
 	}
 	source, err := follow(ctx, process)
@@ -110,18 +103,21 @@ func applyAgain(ctx context.Context, process *server.Process, log *txlog.Log, en
 		return err
 	}
 	ctx, fail := context.WithCancelCause(ctx)
+	var sending sync.Mutex
 	var feeding sync.WaitGroup
 	defer feeding.Wait()
 	defer fail(nil)
 	feeding.Go(func() {
 		source.Serve(ctx, func(ctx context.Context, feed *stream.Feed) {
-			if err := hungUp(errors.Join(feed.Send(entry.Transaction, func(int) {}), feed.Flush())); err != nil {
+			sending.Lock()
+			if err := hungUp(errors.Join(feed.Send(t, func(int) {}), feed.Flush())); err != nil {
 				fail(err)
 			}
+			sending.Unlock()
 			<-ctx.Done()
 		})
 	})
-	for gtid := log.State().GTIDAt(entry.Index); sched.Rest(ctx, 10*time.Millisecond); {
+	for gtid := t.GTID; sched.Rest(ctx, 10*time.Millisecond); {
 		if executed, err := process.Executed(ctx); err != nil || executed.Has(gtid) {
 			return err
 		}

@@ -15,21 +15,21 @@ var errOlderServer = errors.New("the log has a REFERENCES within a column's defi
 
 // alignReferences returns a statement from which the server makes the foreign keys that its primary has made.
 // MySQL 8.4 ignores a REFERENCES within a column's definition, and 9 does not.
-func (f *Feeder) alignReferences(ctx context.Context, transaction []byte, contents binlog.Contents, text string) ([]byte, error) {
+func (f *Feeder) alignReferences(ctx context.Context, transaction *binlog.Transaction, text string) (*binlog.Transaction, error) {
 	var dialect syntax.Dialect
-	dialect.ANSIQuotes, dialect.NoBackslashEscapes = contents.Quoting()
+	dialect.ANSIQuotes, dialect.NoBackslashEscapes = transaction.Quoting()
 	plain := withoutColumnReferences(text, dialect)
 	if plain == text {
 		return transaction, nil
 	}
 	version, err := f.Server.Show(ctx, "version")
-	switch ignores, wasIgnored := strings.HasPrefix(version, "8."), binlog.MajorVersion(transaction) == 8; {
+	switch ignores, wasIgnored := strings.HasPrefix(version, "8."), transaction.MajorVersion() == 8; {
 	case err != nil || ignores == wasIgnored:
 		return transaction, err
 	case ignores:
 		return nil, errOlderServer
 	}
-	return binlog.WithText(transaction, contents, plain), nil
+	return transaction.WithText(plain), nil
 }
 
 // withoutColumnReferences has spaces in the place of each such clause of a CREATE TABLE or an ALTER TABLE.

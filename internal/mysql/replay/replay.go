@@ -22,7 +22,7 @@ func Attach(ctx context.Context, process *server.Process, log *txlog.Log, kept B
 		err = process.RemoveStraySchemas(ctx)
 	}
 	for i := 0; err == nil && i < len(undone); i++ {
-		err = applyAgain(ctx, process, log, undone[i])
+		err = applyAgain(ctx, process, undone[i])
 	}
 	if err == nil {
 		source, err = follow(ctx, process)
@@ -63,15 +63,16 @@ func hungUp(err error) error {
 }
 
 // each calls send for the stretch's transactions, and flushes the feed after each batch.
-func (s Stretch) each(feed *stream.Feed, log *txlog.Log, send func(index uint64, gtid binlog.GTID, transaction []byte) error) error {
-	history := log.State().History
-	return log.Each(s.After, s.UpTo, func(frames []byte) error {
-		for entry := range txlog.Entries(frames) {
-			if gtid := history.GTIDAt(entry.Index); len(entry.Transaction) > 0 && !s.Except.Has(gtid) {
-				if err := send(entry.Index, gtid, entry.Transaction); err != nil {
-					return err
-				}
+func (s Stretch) each(feed *stream.Feed, log *txlog.Log, send txlog.Visitor) error {
+	return log.Each(s.After, s.UpTo, func(batch txlog.Batch) error {
+		err := batch.Transactions(func(index uint64, t *binlog.Transaction) error {
+			if s.Except.Has(t.GTID) {
+				return nil
 			}
+			return send(index, t)
+		})
+		if err != nil {
+			return err
 		}
 		return hungUp(feed.Flush())
 	})
@@ -79,16 +80,10 @@ func (s Stretch) each(feed *stream.Feed, log *txlog.Log, send func(index uint64,
 
 // Send gives a stretch of the log to a reader. Of a claim that gets only the GTID, since its rows are no change to the users' data.
 func Send(feed *stream.Feed, log *txlog.Log, stretch Stretch) error {
-	return stretch.each(feed, log, func(_ uint64, _ binlog.GTID, transaction []byte) error {
-		contents, err := binlog.Open(transaction)
-		if err != nil {
-			return err
+	return stretch.each(feed, log, func(_ uint64, t *binlog.Transaction) error {
+		if _, found := compare.ClaimIn(t.Contents); found {
+			t = t.Emptied()
 		}
-		if _, found := compare.ClaimIn(contents); found {
-			transaction = binlog.Emptied(transaction, contents)
-		}
-		// No transaction needs both, so the contents still fit the second.
-		transaction = binlog.WithExplicitDefaultsFirst(labelFunction(transaction, contents), contents)
-		return hungUp(feed.Send(transaction, func(int) {}))
+		return hungUp(feed.Send(labelFunction(t).WithExplicitDefaultsFirst(), func(int) {}))
 	})
 }

@@ -11,23 +11,21 @@ import (
 //
 // A trigger or a function may change a row's parent after the primary has read the row. InnoDB cascades, and the update then writes
 // only the columns that it has changed. But the binlog has the whole row as it was read, and an applier would write all of that.
-func (f *Feeder) spareCascades(ctx context.Context, transaction []byte, contents binlog.Contents) ([]byte, binlog.Contents, error) {
+func (f *Feeder) spareCascades(ctx context.Context, t *binlog.Transaction) (*binlog.Transaction, error) {
 	places := map[binlog.Table][]int{}
-	for _, table := range updatedAfterAnother(contents) {
+	for _, table := range updatedAfterAnother(t.Contents) {
 		cascaded, err := f.cascadedIn(ctx, table)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		if len(cascaded) > 0 {
 			places[table] = cascaded
 		}
 	}
 	if len(places) == 0 {
-		return transaction, contents, nil
+		return t, nil
 	}
-	transaction = binlog.WithoutUnchanged(transaction, contents, places)
-	contents, err := binlog.Open(transaction)
-	return transaction, contents, err
+	return t.WithoutUnchanged(places), nil
 }
 
 // updatedAfterAnother returns the tables that a statement updates after it has updated or deleted from another.

@@ -32,7 +32,7 @@ func (w *walk) cascadesAmid(statement syntax.Phrase, reach *reach, texts prepare
 
 // CheckKeys returns a transaction of rows as followers are to get it. They check no foreign key in a statement for which the primary
 // has checked only some. That gives the same rows unless one of them cascades, which the port can't foresee of computed text.
-func (s *Screen) CheckKeys(transaction []byte, contents binlog.Contents) ([]byte, error) {
+func (s *Screen) CheckKeys(transaction *binlog.Transaction) (*binlog.Transaction, error) {
 	// Rows with both values can share one event, so on a server with such a trigger any statement is in doubt.
 	var childless func(binlog.Table) bool
 	if reach, doubtful := s.atlas.standing(); reach != nil && reach.any.sets&keyChecksAmid != 0 {
@@ -40,7 +40,7 @@ func (s *Screen) CheckKeys(transaction []byte, contents binlog.Contents) ([]byte
 			return !doubtful[keyOf(table.Name)] && !reach.leads[keyOf(table.Name)].changed.cascades
 		}
 	}
-	unchecked, changed := binlog.WithEvenKeyChecks(transaction, contents, childless)
+	unchecked, changed := transaction.WithEvenKeyChecks(childless)
 	if slices.ContainsFunc(changed, s.atlas.isParent) {
 		return nil, errKeyChecks
 	}

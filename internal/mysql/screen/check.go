@@ -21,8 +21,8 @@ import (
 // by what the port had learned, and fails if that is too little.
 //
 // It returns the transaction as followers are to get it.
-func (s *Screen) Check(ctx context.Context, transaction []byte, contents binlog.Contents) ([]byte, error) {
-	logged, _ := contents.Statement()
+func (s *Screen) Check(ctx context.Context, transaction *binlog.Transaction) (*binlog.Transaction, error) {
+	logged, _ := transaction.Statement()
 	statement := syntax.Phrase(slices.Collect(syntax.Dialect{}.Tokens(logged.Text)))
 	defer func() { s.forgetShapes(statement.Names()) }()
 	// Its first words read the same in every dialect.
@@ -34,8 +34,8 @@ func (s *Screen) Check(ctx context.Context, transaction []byte, contents binlog.
 		return nil, unchecked(err)
 	}
 	// The server logs this only if the text has a TIMESTAMP column, but reads it for those that the table already has too.
-	if explicit, err := strconv.ParseBool(canonical(client.Own["explicit_defaults_for_timestamp"])); err == nil && !binlog.ChangesRows(transaction) {
-		transaction = binlog.WithExplicitDefaults(transaction, contents, explicit)
+	if explicit, err := strconv.ParseBool(canonical(client.Own["explicit_defaults_for_timestamp"])); err == nil && !transaction.ChangesRows() {
+		transaction = transaction.WithExplicitDefaults(explicit)
 	}
 	return transaction, s.checkBuild(ctx, logged, client)
 }

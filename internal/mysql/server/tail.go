@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -12,7 +13,10 @@ import (
 )
 
 // BinlogTail is a server's own binlog from some position on.
-type BinlogTail struct{ file *os.File }
+type BinlogTail struct {
+	file   *os.File
+	offset int64
+}
 
 // OpenTail returns one that begins with the server's next transaction. The caller must Close it.
 func (p *Process) OpenTail(ctx context.Context) (*BinlogTail, error) {
@@ -28,10 +32,7 @@ func (p *Process) OpenTail(ctx context.Context) (*BinlogTail, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		if _, err := file.Seek(int64(at.Offset), io.SeekStart); err != nil {
-			return nil, errors.Join(err, file.Close())
-		}
-		return &BinlogTail{file}, nil
+		return &BinlogTail{file, int64(at.Offset)}, nil
 	}
 }
 
@@ -39,36 +40,58 @@ func (p *Process) OpenTail(ctx context.Context) (*BinlogTail, error) {
 func (t *BinlogTail) Close() { _ = t.file.Close() } // It was only read.
 
 // Each visits the whole transactions that have been written, but for those of a later file that is purged already. It may be called once.
-func (t *BinlogTail) Each(visit func(binlog.GTID, []byte) error) error {
-	written, err := io.ReadAll(t.file)
-	if err == nil {
-		err = eachTransaction(written, visit)
-	}
+func (t *BinlogTail) Each(visit func(*binlog.Transaction) error) error {
+	err := eachTransaction(t.file, t.offset, visit)
 	dir, first := filepath.Split(t.file.Name())
 	names, _ := fs.Glob(os.DirFS(dir), "binlog.[0-9]*") // The pattern is sound.
 	for _, name := range names {
 		if err != nil || !(binlog.Position{File: first}).Before(binlog.Position{File: name}) {
 			continue
 		}
-		if written, err = os.ReadFile(filepath.Join(dir, name)); err == nil || errors.Is(err, fs.ErrNotExist) {
-			err = eachTransaction(written[min(len(written), binlog.MagicBytes):], visit)
+		file, unopened := os.Open(filepath.Join(dir, name))
+		if unopened == nil {
+			err = errors.Join(eachTransaction(file, binlog.MagicBytes, visit), file.Close())
+		} else if !errors.Is(unopened, fs.ErrNotExist) {
+			err = unopened
 		}
 	}
 	return err
 }
 
-func eachTransaction(events []byte, visit func(binlog.GTID, []byte) error) error {
-	for event := range binlog.Events(events) {
-		if event.Type() == binlog.Begin {
-			head, err := binlog.HeadOf(event)
-			if err == nil && head.Bytes <= uint64(len(events)) {
-				err = visit(head.GTID, events[:head.Bytes])
-			}
-			if err != nil {
-				return err
+var errBinlog = errors.New("the server's binlog is not sound")
+
+func eachTransaction(file *os.File, offset int64, visit func(*binlog.Transaction) error) error {
+	info, err := file.Stat()
+	for start := make([]byte, 1<<10); err == nil; {
+		n, unread := file.ReadAt(start, offset)
+		if unread != nil && !errors.Is(unread, io.EOF) {
+			return unread
+		}
+		length, isTransaction := binlog.LengthOf(start[:n])
+		if length == 0 || offset+length > info.Size() {
+			return nil
+		}
+		if isTransaction {
+			var t *binlog.Transaction
+			if t, err = binlog.OpenAt(io.NewSectionReader(file, offset, length), errBinlog); err == nil {
+				err = visit(t)
+				err = cmp.Or(t.Err(), err)
 			}
 		}
-		events = events[len(event):]
+		offset += length
 	}
-	return nil
+	return err
+}
+
+// OpenTransaction returns the one of some length that ends at a position in the server's binlog. It can be read until done is called.
+func (p *Process) OpenTransaction(end binlog.Position, length uint64) (_ *binlog.Transaction, done func(), _ error) {
+	file, err := os.Open(filepath.Join(p.opts.Run, filepath.Base(end.File)))
+	if err != nil {
+		return nil, nil, err
+	}
+	t, err := binlog.OpenAt(io.NewSectionReader(file, int64(end.Offset-length), int64(length)), errBinlog)
+	if err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	return t, func() { _ = file.Close() }, nil // It was only read.
 }

@@ -42,6 +42,7 @@ type Dump struct {
 // Transaction is one that waits for its acknowledgement.
 type Transaction struct {
 	binlog.Head
+	// Events is nil if they are longer than binlog.LongBytes. They are then to be read from the server's file.
 	Events []byte
 	End    binlog.Position
 }
@@ -74,25 +75,36 @@ func (a atOnce) Write(p []byte) (n int, err error) {
 	return max(n, 0), err
 }
 
-func (d *Dump) event() (binlog.Event, error) {
-	const prefixBytes = 3
-	message, err := d.events.Read()
+// event returns the next, and its length. If it is to skim, it returns only the event's beginning.
+func (d *Dump) event(skim bool) (_ binlog.Event, length int, err error) {
+	const prefixBytes, skimBytes = 3, 1 << 10
+	var message []byte
+	if skim {
+		message, length, err = d.events.Skim(skimBytes)
+	} else {
+		message, err = d.events.Read()
+		length = len(message)
+	}
 	if err == nil {
 		err = wire.ErrorIn(message)
 	}
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if len(message) < prefixBytes || message[0] != wire.OK || message[1] != semiSyncMark {
-		return nil, errors.New("the server has ended its semi-synchronous dump")
+		return nil, 0, errors.New("the server has ended its semi-synchronous dump")
 	}
-	return binlog.First(message[prefixBytes:])
+	if length > len(message) {
+		return message[prefixBytes:], length - prefixBytes, nil
+	}
+	event, err := binlog.First(message[prefixBytes:])
+	return event, len(event), err
 }
 
 // Next waits for a whole transaction. At the beginning of a file it returns one that has only an End. It calls moved after each event.
 func (d *Dump) Next(moved func()) (t Transaction, err error) {
-	for {
-		event, err := d.event()
+	for arrived := uint64(0); ; {
+		event, length, err := d.event(t.Bytes > binlog.LongBytes)
 		if err != nil {
 			return t, err
 		}
@@ -106,21 +118,22 @@ func (d *Dump) Next(moved func()) (t Transaction, err error) {
 		case binlog.Format, binlog.Stop, binlog.Heartbeat, binlog.HeartbeatV2:
 			continue
 		}
-		if !event.Sound() {
+		if len(event) == length && !event.Sound() {
 			return t, fmt.Errorf("%w: an event of type %d fails its checksum", ErrUnfit, event.Type())
 		}
-		if t.Events == nil {
+		if arrived == 0 {
 			if t.Head, err = binlog.HeadOf(event); err != nil {
 				return t, fmt.Errorf("%w: %w", ErrUnfit, err)
 			}
-			t.Events = slices.Grow(t.Events, int(t.Bytes))
 		}
 		d.at.Offset = event.End(d.at.Offset)
-		t.Events, t.End = append(t.Events, event...), d.at
-		if uint64(len(t.Events)) > t.Bytes {
+		if t.End, arrived = d.at, arrived+uint64(length); t.Bytes <= binlog.LongBytes {
+			t.Events = append(slices.Grow(t.Events, int(t.Bytes)-len(t.Events)), event...)
+		}
+		if arrived > t.Bytes {
 			return t, fmt.Errorf("%w: %s is longer than it claims", ErrUnfit, t.GTID)
 		}
-		if uint64(len(t.Events)) == t.Bytes {
+		if arrived == t.Bytes {
 			return t, nil
 		}
 	}

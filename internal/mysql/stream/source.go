@@ -155,11 +155,9 @@ type Feed struct {
 }
 
 // Send queues a transaction. It calls moved after each event, since a long transaction takes long.
-func (f *Feed) Send(transaction []byte, moved func(bytes int)) error {
-	head, err := binlog.HeadOf(transaction)
-	if err != nil {
-		return err
-	}
+// It fails if a pass over the transaction has, and the feed is then of no more use.
+func (f *Feed) Send(t *binlog.Transaction, moved func(bytes int)) error {
+	head := t.Head
 	// An applier runs transactions side by side by their sequence numbers, which compare only within one file of one server.
 	if head.Sequence <= f.sequence || head.Source != f.source {
 		if err := f.beginFile(); err != nil {
@@ -167,15 +165,14 @@ func (f *Feed) Send(transaction []byte, moved func(bytes int)) error {
 		}
 	}
 	f.sequence, f.source = head.Sequence, head.Source
-	contents, err := binlog.Open(transaction)
-	if err != nil {
-		return err
-	}
 	// Appliers keep the log's order only for plain changes of rows. DDL and XA can pass each other, or deadlock with a clone.
-	if _, hasText := contents.Statement(); hasText {
+	if _, hasText := t.Statement(); hasText {
 		f.alone = head.Sequence
 	}
-	for event := range binlog.Events(transaction) {
+	if err := t.Err(); err != nil {
+		return err
+	}
+	for event := range t.Events() {
 		if event.Type() == binlog.Begin {
 			event = event.After(min(f.alone, head.Sequence-1))
 		}
@@ -186,7 +183,7 @@ func (f *Feed) Send(transaction []byte, moved func(bytes int)) error {
 		f.offset = max(uint32(event.End(0)), f.offset+uint32(len(event)))
 		moved(len(event))
 	}
-	return nil
+	return t.Err()
 }
 
 func (f *Feed) file() string { return fmt.Sprintf("guard.%06d", f.files) }

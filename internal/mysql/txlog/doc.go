@@ -6,4 +6,6 @@
 //
 // The log is a directory of segments. Each begins with the History before it, so trimming only deletes files. Entries are
 // framed alike on disk and between replicas. Only the last segment can have a torn tail, since a segment is synced before the next is made.
+//
+// A long entry is never in memory. It comes into the log piece by piece, as spool.go describes, and a [Long] reads it likewise.
 package txlog

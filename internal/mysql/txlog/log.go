@@ -40,7 +40,10 @@ type Log struct {
 	dir  string
 	opts Options
 
-	// The locks are taken in this order. shape is shared by all that use a file, and is held alone to close or shorten one.
+	// The locks are taken in this order. spooling guards the long entry that is on its way, if any.
+	spooling sync.Mutex
+	spool    *spool
+	// shape is shared by all that use a file, and is held alone to close or shorten one.
 	shape sync.RWMutex
 	// writing is held to append, and guards reserved, which is the length of the last segment's file.
 	writing  sync.Mutex
@@ -110,10 +113,13 @@ func Open(dir string, opts Options) (*Log, error) {
 	if len(l.segments) == 0 {
 		return nil, fmt.Errorf("%w: %s has no segment", ErrDamaged, dir)
 	}
+	if err := os.RemoveAll(l.spoolPath()); err != nil {
+		return nil, err
+	}
 	if err := disk.AwaitAppends(l.path(l.last().after)); err != nil {
 		return nil, err
 	}
-	last, history, err := l.scan(l.last().after)
+	last, history, err := l.scan(l.last().after, true)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +157,8 @@ func (l *Log) tail() (segment, State, error) {
 	return *l.last(), l.state, nil
 }
 
-// Append adds whole frames that continue the log. They can be read at once, and are on disk after the next Sync.
+// Append adds whole frames that continue the log, or the long one whose header Spool has returned.
+// They can be read at once, and are on disk after the next Sync.
 func (l *Log) Append(frames []byte) error { return l.append(frames, false) }
 
 // AppendSynced is Append and then Sync, which a few entries get with no thread that waits.
@@ -164,12 +171,15 @@ func (l *Log) AppendSynced(frames []byte) error {
 
 // append syncs the frames too if it is asked to, and can do that directly.
 func (l *Log) append(frames []byte, directly bool) error {
+	if isSpooled(frames) {
+		return l.adopt(frames)
+	}
 	l.shape.RLock()
 	defer l.shape.RUnlock()
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	s, state, err := l.tail()
-	if err == nil && s.bytes >= cmp.Or(l.opts.SegmentBytes, DefaultSegmentBytes) && state.End.Index > s.after {
+	if err == nil && l.isFull(s) && state.End.Index > s.after {
 		s, err = l.roll(state.History)
 	}
 	if err != nil {
@@ -179,7 +189,7 @@ func (l *Log) append(frames []byte, directly bool) error {
 	for rest := frames; len(rest) > 0; {
 		e, err := decode(rest)
 		if errors.Is(err, ErrDamaged) {
-			return errors.New("an entry arrived with a wrong checksum")
+			return errArrivedWrong
 		}
 		if err = cmp.Or(err, state.add(e)); err != nil {
 			return err
@@ -206,6 +216,10 @@ func (l *Log) append(frames []byte, directly bool) error {
 		}
 	})
 	return nil
+}
+
+func (l *Log) isFull(s segment) bool {
+	return s.bytes >= cmp.Or(l.opts.SegmentBytes, DefaultSegmentBytes)
 }
 
 // appendDirectly reports false if the frames are still to be written. The caller holds shape and writing.
@@ -273,11 +287,16 @@ func (l *Log) sync() error {
 	return l.failure
 }
 
+// placeOf is that of the segment which has the entry after an index, or -1. The caller holds mu.
+func (l *Log) placeOf(after uint64) int {
+	return sort.Search(len(l.segments), func(i int) bool { return l.segments[i].after > after }) - 1
+}
+
 // holding loads the segment that has the entry after an index, or would have it. It returns a copy, and its place. The caller holds shape.
 func (l *Log) holding(after uint64) (s segment, place int, err error) {
 	var last uint64
 	l.locked(func() {
-		place = sort.Search(len(l.segments), func(i int) bool { return l.segments[i].after > after }) - 1
+		place = l.placeOf(after)
 		switch {
 		case l.segments == nil:
 			err = os.ErrClosed
@@ -292,7 +311,7 @@ func (l *Log) holding(after uint64) (s segment, place int, err error) {
 	if err != nil || s.file != nil {
 		return s, place, err
 	}
-	loaded, history, err := l.scan(s.after)
+	loaded, history, err := l.scan(s.after, false)
 	if err != nil {
 		return s, place, err
 	}
@@ -325,7 +344,7 @@ func (l *Log) Read(after, upTo uint64, maxBytes int) (frames []byte, last Entry,
 	ends = ends[:min(uint64(len(ends)), upTo-after)]
 	fitting, _ := slices.BinarySearch(ends, from+int64(maxBytes)+1)
 	frames = make([]byte, ends[max(fitting, 1)-1]-from)
-	if _, err := s.file.ReadAt(l.appends.Recall(s.after, frames, from), from); err != nil && !errors.Is(err, io.EOF) { // A short file fails a checksum.
+	if err := l.readAt(s, frames, from); err != nil {
 		return nil, last, err
 	}
 	for rest := frames; len(rest) > 0; rest = rest[last.frameBytes():] {
@@ -336,22 +355,13 @@ func (l *Log) Read(after, upTo uint64, maxBytes int) (frames []byte, last Entry,
 	return frames, last, nil
 }
 
-// Each calls visit with all the frames after one index and up to another, about BatchBytes at a time.
-func (l *Log) Each(after, upTo uint64, visit func(frames []byte) error) error {
-	for history := l.State().History; after < upTo; {
-		frames, last, err := l.Read(after, upTo, BatchBytes)
-		if err == nil && (len(frames) == 0 || last.Position != history.PositionAt(last.Index)) {
-			err = errors.New("the log was cut while it was being read")
-		}
-		if err == nil {
-			err = visit(frames)
-		}
-		if err != nil {
-			return err
-		}
-		after = last.Index
+// readAt fills a buffer from a loaded segment. The caller holds shape.
+func (l *Log) readAt(s segment, into []byte, offset int64) error {
+	_, err := s.file.ReadAt(l.appends.Recall(s.after, into, offset), offset)
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: %s has been shortened", ErrDamaged, l.path(s.after))
 	}
-	return nil
+	return err
 }
 
 // Cut durably drops the entries after an index. If it fails halfway the log is closed, and counts as damaged.
@@ -383,7 +393,7 @@ func (l *Log) Cut(index uint64) error {
 // shorten removes files from the newest on, so that a crash leaves a log with no gap.
 func (l *Log) shorten(last segment, later []*segment) error {
 	for _, s := range slices.Backward(later) {
-		s.unload()
+		l.unload(s)
 		if err := errors.Join(os.Remove(l.path(s.after)), disk.SyncPath(l.dir)); err != nil {
 			return err
 		}
@@ -428,11 +438,11 @@ func (l *Log) forget(index uint64, keepBytes int64) (forgotten []*segment) {
 	l.shape.Lock()
 	defer l.shape.Unlock()
 	for _, s := range l.segments[:max(0, len(l.segments)-2)] {
-		s.unload()
+		l.unload(s)
 	}
 	for range l.spare(index, keepBytes) {
 		oldest := l.segments[0]
-		oldest.unload()
+		l.unload(oldest)
 		forgotten = append(forgotten, oldest)
 		l.locked(func() { l.segments, l.state.Start = l.segments[1:], l.segments[1].after })
 	}
@@ -460,6 +470,9 @@ func (l *Log) CheckPresent() error {
 
 // Close syncs nothing.
 func (l *Log) Close() {
+	l.spooling.Lock()
+	defer l.spooling.Unlock()
+	l.dropSpool()
 	l.shape.Lock()
 	defer l.shape.Unlock()
 	l.closeFiles()
@@ -468,7 +481,7 @@ func (l *Log) Close() {
 func (l *Log) closeFiles() {
 	l.appends.Release()
 	for _, s := range l.segments {
-		s.unload()
+		l.unload(s)
 	}
 	l.locked(func() { l.segments = nil })
 }

@@ -105,7 +105,7 @@ func TestALogIsLikeAList(t *testing.T) {
 			"": func(t *rapid.T) {
 				var got, want []byte
 				after := kept()
-				must(t, log.Each(after, uint64(len(m.entries)), func(frames []byte) error { got = append(got, frames...); return nil }))
+				must(t, log.Each(after, uint64(len(m.entries)), func(b Batch) error { got = append(got, b.frames...); return nil }))
 				for _, e := range m.entries[after:] {
 					want = e.AppendTo(want)
 				}

@@ -21,7 +21,7 @@ func TestAcknowledgedEntriesSurvivePowerCuts(t *testing.T) {
 		compare := func() {
 			t.Helper()
 			var got, want []byte
-			must(t, log.Each(0, uint64(len(m.entries)), func(frames []byte) error { got = append(got, frames...); return nil }))
+			must(t, log.Each(0, uint64(len(m.entries)), func(b Batch) error { got = append(got, b.frames...); return nil }))
 			for _, e := range m.entries {
 				want = e.AppendTo(want)
 			}

@@ -66,21 +66,53 @@ func (c *Conn) Read() ([]byte, error) {
 	}
 }
 
-// Write sends one message, made of the parts, as the next of the exchange.
-func (c *Conn) Write(parts ...[]byte) error {
-	c.out = append(reuse(c.out), 0, 0, 0, 0)
-	for _, part := range parts {
-		c.out = append(c.out, part...)
-	}
-	// Each later header takes the place of the last bytes that were sent.
-	for rest := c.out; ; rest = rest[MaxPacket:] {
-		length := min(len(rest)-HeaderBytes, MaxPacket)
-		binary.LittleEndian.PutUint32(rest, uint32(length)|uint32(c.next)<<24)
-		c.next++
-		if _, err := c.W.Write(rest[:HeaderBytes+length]); err != nil || length < MaxPacket {
-			return err
+// Skim is Read for a message of which only some first bytes are wanted. It also returns the length of the whole.
+func (c *Conn) Skim(wanted int) (start []byte, total int, _ error) {
+	const blockBytes = 64 << 10
+	c.in = slices.Grow(reuse(c.in), wanted+blockBytes)[:wanted+blockBytes]
+	start, block := c.in[:0:wanted], c.in[wanted:]
+	for length := MaxPacket; length == MaxPacket; total += length {
+		if _, err := io.ReadFull(c.R, block[:HeaderBytes]); err != nil {
+			return nil, 0, err
+		}
+		length, c.next = PayloadBytes(block), block[3]+1
+		for left := length; left > 0; {
+			n, err := io.ReadFull(c.R, block[:min(left, blockBytes)])
+			if err != nil {
+				return nil, 0, err
+			}
+			start, left = append(start, block[:min(n, wanted-len(start))]...), left-n
 		}
 	}
+	return start, total, nil
+}
+
+// Write sends one message, made of the parts, as the next of the exchange.
+func (c *Conn) Write(parts ...[]byte) error {
+	var left int
+	for _, part := range parts {
+		left += len(part)
+	}
+	// The bytes go out through a buffer of a bounded size, since a message may have a gigabyte.
+	var part []byte
+	for length := MaxPacket; length == MaxPacket; left -= length {
+		length = min(left, MaxPacket)
+		c.out = binary.LittleEndian.AppendUint32(c.out[:0], uint32(length)|uint32(c.next)<<24)
+		c.next++
+		for owed := length; owed > 0 || len(c.out) > 0; c.out = c.out[:0] {
+			for owed > 0 && len(c.out) < keptBytes {
+				if len(part) == 0 {
+					part, parts = parts[0], parts[1:]
+				}
+				n := min(owed, len(part), keptBytes-len(c.out))
+				c.out, part, owed = append(c.out, part[:n]...), part[n:], owed-n
+			}
+			if _, err := c.W.Write(c.out); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Answering numbers the next message as the first answer to a command that was read elsewhere.
