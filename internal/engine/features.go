@@ -14,6 +14,7 @@ type Features struct {
 	ApplyWaiter      ApplyWaiter
 	LeisurelyApplier LeisurelyApplier
 	RoomKeeper       RoomKeeper
+	Pacer            Pacer
 	CapacityKeeper   CapacityKeeper
 	Quiescer         Quiescer
 	Greeter          Greeter
@@ -80,6 +81,12 @@ type RoomKeeper interface {
 	RoomUntil() uint64
 	// QuorumHasRoom says that k eligible followers have room up to a point, which is 0 if there are too few. It does not yield.
 	QuorumHasRoom(until uint64)
+}
+
+// Pacer is implemented by a RoomKeeper that also slows its writers for a follower which the write quorum does without.
+type Pacer interface {
+	// SlowestHasRoom gives the least room among the eligible followers that count, or 0 if none has a limit. It does not yield.
+	SlowestHasRoom(until uint64)
 }
 
 // CapacityKeeper is implemented by an engine whose replicas die of more data than they were given memory for. Unlike

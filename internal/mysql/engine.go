@@ -77,6 +77,7 @@ type Engine struct {
 	door     *port.Port
 	pulse    child.Pulse
 	brake    brake.Brake
+	pacer    brake.Pacer
 	// guarded is set by Serve. Until then the guard is still opening.
 	guarded atomic.Bool
 	// life ends at Close, which waits for the goroutines of copies.

@@ -144,11 +144,11 @@ func (t arrival) isLong() bool { return t.checked != nil && t.checked.Bytes > bi
 
 func (in *intake) heedBrake() {
 	const noticeable = 5 * time.Millisecond
-	now := time.Now()
-	pause := in.e.brake.Pause(now, in.log.State().End.Index)
+	now, end := time.Now(), in.log.State().End.Index
+	pause := max(in.e.brake.Pause(now, end), in.e.pacer.Pause(now, end))
 	if pause >= noticeable && now.Sub(in.warned) > time.Minute {
 		in.warned = now
-		in.e.opts.Log.Warn("commits are being slowed, since the followers apply them more slowly than they come")
+		in.e.opts.Log.Warn("commits are being slowed, since a follower applies them too slowly to catch up")
 	}
 	if pause > 0 {
 		sched.Rest(in.ctx, pause)

@@ -18,7 +18,7 @@ const (
 
 // Features implements engine.Engine.
 func (e *Engine) Features() engine.Features {
-	return engine.Features{Declarer: e, FileKeeper: e, Quiescer: e, RoomKeeper: e, Spooler: e}
+	return engine.Features{Declarer: e, FileKeeper: e, Quiescer: e, RoomKeeper: e, Pacer: e, Spooler: e}
 }
 
 // RoomUntil implements engine.RoomKeeper, as an index of the log.
@@ -33,6 +33,9 @@ func (e *Engine) RoomUntil() (index uint64) {
 
 // QuorumHasRoom implements engine.RoomKeeper.
 func (e *Engine) QuorumHasRoom(until uint64) { e.brake.QuorumHasRoom(until) }
+
+// SlowestHasRoom implements engine.Pacer.
+func (e *Engine) SlowestHasRoom(until uint64) { e.pacer.SlowestHasRoom(until) }
 
 // State implements engine.Engine.
 func (e *Engine) State() engine.State {

@@ -73,10 +73,7 @@ func (l *Leader) acknowledge(f *follower, index uint64, request *api.FetchReques
 		f.applied = index - min(index, request.GetUnapplied())
 		waiter.AppliedByQuorum(l.quorumReached(func(f *follower) uint64 { return f.applied }))
 	}
-	if keeper := l.DB.Features.RoomKeeper; keeper != nil {
-		f.roomUntil = request.GetRoomUntil()
-		keeper.QuorumHasRoom(l.quorumReached((*follower).room))
-	}
+	l.hearRoom(f, request.GetRoomUntil())
 	l.hearPromise(f, request)
 	if round := request.GetRound(); round > f.round {
 		f.round, f.patience = round, env.WaitOf(request.GetPatienceMs())

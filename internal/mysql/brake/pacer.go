@@ -1,0 +1,84 @@
+package brake
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A round begins with one window in which the writers run free, which shows how much they want. They are paced in the rest.
+	window, round = time.Second, 10 * time.Second
+	// hopelessRest is how long they are left alone after a round in which the follower has not gained.
+	hopelessRest = time.Minute
+	// leastShare of their free rate is always left to them, and the follower is to gain the rest at least.
+	leastShare = 0.5
+)
+
+// Pacer slows a primary for the follower that is furthest behind, which the write quorum may do without. One that applies no faster
+// than the primary writes would otherwise never catch up after a restart, and could neither serve reads nor take over.
+type Pacer struct {
+	roomUntil atomic.Uint64
+
+	// The rest belongs to the caller of Pause. Began is zero between rounds, and none begins before rested.
+	began, rested time.Time
+	// opened is the start of this window, and paced that of the round's second.
+	opened, paced sample
+	// free is the writers' own rate, and allowed theirs for now, in entries a second. It is 0 for no limit.
+	free, allowed float64
+	// due is when the entries up to end may have been written.
+	due time.Time
+	end uint64
+}
+
+// sample is where the log ended at some time, and up to where the follower had room.
+type sample struct {
+	at        time.Time
+	end, room uint64
+}
+
+// SlowestHasRoom takes the index up to which every eligible follower that is applying has room, or 0 for no limit.
+func (p *Pacer) SlowestHasRoom(until uint64) { p.roomUntil.Store(until) }
+
+// Pause says how long the next batch must wait to enter a log that has this end.
+func (p *Pacer) Pause(now time.Time, end uint64) time.Duration {
+	present := sample{now, end, p.roomUntil.Load()}
+	written := float64(end - min(end, p.end))
+	switch p.end = end; {
+	case present.room == 0 || end <= present.room || now.Before(p.rested):
+		p.began, p.allowed = time.Time{}, 0
+	case p.began.IsZero() || now.Sub(p.opened.at) > round:
+		p.begin(present)
+	case now.Sub(p.opened.at) >= window:
+		p.adjust(present)
+	}
+	if p.allowed == 0 {
+		return 0
+	}
+	// Neither an idle time nor one huge batch counts for more than the longest pause.
+	pause := min(max(p.due.Sub(now)+time.Duration(written/p.allowed*float64(time.Second)), -longestPause), longestPause)
+	p.due = now.Add(pause)
+	return max(pause, 0)
+}
+
+func (p *Pacer) begin(present sample) {
+	p.began, p.opened, p.free, p.allowed = present.at, present, 0, 0
+}
+
+// adjust ends a window.
+func (p *Pacer) adjust(present sample) {
+	seconds := present.at.Sub(p.opened.at).Seconds()
+	applying := (float64(present.room) - float64(p.opened.room)) / seconds
+	if p.free == 0 {
+		p.free, p.paced, p.due = float64(present.end-p.opened.end)/seconds, present, present.at
+	} else if present.at.Sub(p.began) >= round {
+		if present.end-present.room >= p.paced.end-p.paced.room {
+			p.rested = present.at.Add(hopelessRest)
+		}
+		p.begin(present)
+		return
+	}
+	p.opened = present
+	if p.allowed = max(leastShare*p.free, applying-(1-leastShare)*p.free); p.allowed >= p.free {
+		p.allowed = 0
+	}
+}
