@@ -654,7 +654,11 @@ type Digest struct {
 	StoreCuts    []*StoreCut     `protobuf:"bytes,12,rep,name=store_cuts,json=storeCuts,proto3" json:"store_cuts,omitempty"`
 	Machines     []*Machine      `protobuf:"bytes,30,rep,name=machines,proto3" json:"machines,omitempty"`
 	// The wall clock by which the faults are dated. An older agent gives 0.
-	NowUnixMs     int64 `protobuf:"varint,40,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
+	NowUnixMs int64 `protobuf:"varint,40,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
+	// What the parts that follow this agent's roster have said lately. Its own report is first.
+	Parts []*PartReport `protobuf:"bytes,60,rep,name=parts,proto3" json:"parts,omitempty"`
+	// A host or replica of its cell that would refuse a joined host, if it knows of one.
+	RefusesJoins  string `protobuf:"bytes,61,opt,name=refuses_joins,json=refusesJoins,proto3" json:"refuses_joins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +789,20 @@ func (x *Digest) GetNowUnixMs() int64 {
 		return x.NowUnixMs
 	}
 	return 0
+}
+
+func (x *Digest) GetParts() []*PartReport {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *Digest) GetRefusesJoins() string {
+	if x != nil {
+		return x.RefusesJoins
+	}
+	return ""
 }
 
 // StoreCut says that a store's member, which is up, has no link from another.
@@ -2134,9 +2152,10 @@ type Overview struct {
 	// The replicas that refuse new clients, or keep them waiting.
 	KeepingClientsWaiting []string `protobuf:"bytes,21,rep,name=keeping_clients_waiting,json=keepingClientsWaiting,proto3" json:"keeping_clients_waiting,omitempty"`
 	// By the newest word that any agent has of each.
-	Gateways      []*GatewayLine `protobuf:"bytes,50,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gateways          []*GatewayLine      `protobuf:"bytes,50,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	OldConfigurations []*OldConfiguration `protobuf:"bytes,60,rep,name=old_configurations,json=oldConfigurations,proto3" json:"old_configurations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
@@ -2284,6 +2303,13 @@ func (x *Overview) GetKeepingClientsWaiting() []string {
 func (x *Overview) GetGateways() []*GatewayLine {
 	if x != nil {
 		return x.Gateways
+	}
+	return nil
+}
+
+func (x *Overview) GetOldConfigurations() []*OldConfiguration {
+	if x != nil {
+		return x.OldConfigurations
 	}
 	return nil
 }
@@ -4090,7 +4116,7 @@ var File_console_proto protoreflect.FileDescriptor
 
 const file_console_proto_rawDesc = "" +
 	"\n" +
-	"\rconsole.proto\x12\vcellmend.v1\x1a\vagent.proto\x1a\fbackup.proto\x1a\x11declaration.proto\x1a\vfleet.proto\x1a\rmachine.proto\x1a\rreplica.proto\x1a\vroute.proto\x1a\vshard.proto\"$\n" +
+	"\rconsole.proto\x12\vcellmend.v1\x1a\vagent.proto\x1a\fbackup.proto\x1a\x11declaration.proto\x1a\vfleet.proto\x1a\rmachine.proto\x1a\rreplica.proto\x1a\froster.proto\x1a\vroute.proto\x1a\vshard.proto\"$\n" +
 	"\fHelloRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\"\x95\x01\n" +
 	"\x05Hello\x12\x14\n" +
@@ -4124,7 +4150,7 @@ const file_console_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
 	"\x06micros\x18\x03 \x01(\x04R\x06micros\x12\x1a\n" +
 	"\bfurthest\x18\x04 \x01(\tR\bfurthest\x12\x18\n" +
-	"\aunknown\x18\x05 \x01(\rR\aunknown\"\xaf\x05\n" +
+	"\aunknown\x18\x05 \x01(\rR\aunknown\"\x83\x06\n" +
 	"\x06Digest\x12;\n" +
 	"\fglobal_store\x18\x01 \x01(\v2\x18.cellmend.v1.StoreHealthR\vglobalStore\x127\n" +
 	"\n" +
@@ -4143,7 +4169,9 @@ const file_console_proto_rawDesc = "" +
 	"\n" +
 	"store_cuts\x18\f \x03(\v2\x15.cellmend.v1.StoreCutR\tstoreCuts\x120\n" +
 	"\bmachines\x18\x1e \x03(\v2\x14.cellmend.v1.MachineR\bmachines\x12\x1e\n" +
-	"\vnow_unix_ms\x18( \x01(\x03R\tnowUnixMs\x1a?\n" +
+	"\vnow_unix_ms\x18( \x01(\x03R\tnowUnixMs\x12-\n" +
+	"\x05parts\x18< \x03(\v2\x17.cellmend.v1.PartReportR\x05parts\x12#\n" +
+	"\rrefuses_joins\x18= \x01(\tR\frefusesJoins\x1a?\n" +
 	"\x11StoreMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"4\n" +
@@ -4251,7 +4279,7 @@ const file_console_proto_rawDesc = "" +
 	"\x06remedy\x18\x02 \x01(\tR\x06remedy\x12\x12\n" +
 	"\x04lock\x18\x03 \x01(\tR\x04lock\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\tR\x04next\x12\x16\n" +
-	"\x06advice\x18\x05 \x01(\tR\x06advice\"\xda\x05\n" +
+	"\x06advice\x18\x05 \x01(\tR\x06advice\"\xa8\x06\n" +
 	"\bOverview\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x14\n" +
 	"\x05agent\x18\x02 \x01(\tR\x05agent\x12\x1e\n" +
@@ -4270,7 +4298,8 @@ const file_console_proto_rawDesc = "" +
 	"\funseen_cells\x18\x0e \x03(\tR\vunseenCells\x12)\n" +
 	"\x10awaiting_restart\x18\x14 \x01(\rR\x0fawaitingRestart\x126\n" +
 	"\x17keeping_clients_waiting\x18\x15 \x03(\tR\x15keepingClientsWaiting\x124\n" +
-	"\bgateways\x182 \x03(\v2\x18.cellmend.v1.GatewayLineR\bgateways\"\xc9\x01\n" +
+	"\bgateways\x182 \x03(\v2\x18.cellmend.v1.GatewayLineR\bgateways\x12L\n" +
+	"\x12old_configurations\x18< \x03(\v2\x1d.cellmend.v1.OldConfigurationR\x11oldConfigurations\"\xc9\x01\n" +
 	"\vGatewayLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x12\n" +
@@ -4512,15 +4541,17 @@ var file_console_proto_goTypes = []any{
 	(*Sighting)(nil),           // 58: cellmend.v1.Sighting
 	(*Host)(nil),               // 59: cellmend.v1.Host
 	(*Machine)(nil),            // 60: cellmend.v1.Machine
-	(*Hold)(nil),               // 61: cellmend.v1.Hold
-	(*GatewayBeat)(nil),        // 62: cellmend.v1.GatewayBeat
-	(Mode)(0),                  // 63: cellmend.v1.Mode
-	(*Policy)(nil),             // 64: cellmend.v1.Policy
-	(*Inspection)(nil),         // 65: cellmend.v1.Inspection
-	(*Repair)(nil),             // 66: cellmend.v1.Repair
-	(*Position)(nil),           // 67: cellmend.v1.Position
-	(*Member)(nil),             // 68: cellmend.v1.Member
-	(HoldKind)(0),              // 69: cellmend.v1.HoldKind
+	(*PartReport)(nil),         // 61: cellmend.v1.PartReport
+	(*Hold)(nil),               // 62: cellmend.v1.Hold
+	(*GatewayBeat)(nil),        // 63: cellmend.v1.GatewayBeat
+	(Mode)(0),                  // 64: cellmend.v1.Mode
+	(*Policy)(nil),             // 65: cellmend.v1.Policy
+	(*OldConfiguration)(nil),   // 66: cellmend.v1.OldConfiguration
+	(*Inspection)(nil),         // 67: cellmend.v1.Inspection
+	(*Repair)(nil),             // 68: cellmend.v1.Repair
+	(*Position)(nil),           // 69: cellmend.v1.Position
+	(*Member)(nil),             // 70: cellmend.v1.Member
+	(HoldKind)(0),              // 71: cellmend.v1.HoldKind
 }
 var file_console_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Glance.condition:type_name -> cellmend.v1.Condition
@@ -4538,66 +4569,68 @@ var file_console_proto_depIdxs = []int32{
 	51, // 12: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
 	9,  // 13: cellmend.v1.Digest.store_cuts:type_name -> cellmend.v1.StoreCut
 	60, // 14: cellmend.v1.Digest.machines:type_name -> cellmend.v1.Machine
-	61, // 15: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
-	12, // 16: cellmend.v1.PackedDigest.gateways:type_name -> cellmend.v1.GatewayNews
-	62, // 17: cellmend.v1.GatewayNews.beat:type_name -> cellmend.v1.GatewayBeat
-	12, // 18: cellmend.v1.StoredGateways.gateways:type_name -> cellmend.v1.GatewayNews
-	1,  // 19: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
-	55, // 20: cellmend.v1.ShardLine.write_rate:type_name -> cellmend.v1.WriteRate
-	17, // 21: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
-	7,  // 22: cellmend.v1.CellLine.far_lag:type_name -> cellmend.v1.FarLag
-	60, // 23: cellmend.v1.CellLine.machines:type_name -> cellmend.v1.Machine
-	2,  // 24: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
-	3,  // 25: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
-	63, // 26: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
-	64, // 27: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
-	23, // 28: cellmend.v1.GroupLine.backups:type_name -> cellmend.v1.GroupBackups
-	57, // 29: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
-	25, // 30: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
-	16, // 31: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
-	18, // 32: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
-	19, // 33: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
-	22, // 34: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
-	24, // 35: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
-	61, // 36: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
-	15, // 37: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
-	20, // 38: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
-	21, // 39: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
-	27, // 40: cellmend.v1.Overview.gateways:type_name -> cellmend.v1.GatewayLine
-	2,  // 41: cellmend.v1.GatewayLine.reach:type_name -> cellmend.v1.Reach
-	1,  // 42: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
-	65, // 43: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
-	24, // 44: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
-	61, // 45: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
-	56, // 46: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
-	6,  // 47: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
-	30, // 48: cellmend.v1.ShardReport.replicas:type_name -> cellmend.v1.ReplicaLine
-	7,  // 49: cellmend.v1.ReplicaLine.far_lag:type_name -> cellmend.v1.FarLag
-	32, // 50: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
-	32, // 51: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
-	32, // 52: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
-	32, // 53: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
-	34, // 54: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
-	66, // 55: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
-	37, // 56: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
-	67, // 57: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
-	68, // 58: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
-	37, // 59: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
-	39, // 60: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
-	37, // 61: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
-	37, // 62: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
-	69, // 63: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
-	61, // 64: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
-	61, // 65: cellmend.v1.HoldOverRequest.hold:type_name -> cellmend.v1.Hold
-	61, // 66: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
-	24, // 67: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
-	66, // 68: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
-	37, // 69: cellmend.v1.NoteRequest.asker:type_name -> cellmend.v1.Asker
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	61, // 15: cellmend.v1.Digest.parts:type_name -> cellmend.v1.PartReport
+	62, // 16: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
+	12, // 17: cellmend.v1.PackedDigest.gateways:type_name -> cellmend.v1.GatewayNews
+	63, // 18: cellmend.v1.GatewayNews.beat:type_name -> cellmend.v1.GatewayBeat
+	12, // 19: cellmend.v1.StoredGateways.gateways:type_name -> cellmend.v1.GatewayNews
+	1,  // 20: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
+	55, // 21: cellmend.v1.ShardLine.write_rate:type_name -> cellmend.v1.WriteRate
+	17, // 22: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
+	7,  // 23: cellmend.v1.CellLine.far_lag:type_name -> cellmend.v1.FarLag
+	60, // 24: cellmend.v1.CellLine.machines:type_name -> cellmend.v1.Machine
+	2,  // 25: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
+	3,  // 26: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
+	64, // 27: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
+	65, // 28: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
+	23, // 29: cellmend.v1.GroupLine.backups:type_name -> cellmend.v1.GroupBackups
+	57, // 30: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
+	25, // 31: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
+	16, // 32: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
+	18, // 33: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
+	19, // 34: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
+	22, // 35: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
+	24, // 36: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
+	62, // 37: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
+	15, // 38: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
+	20, // 39: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
+	21, // 40: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
+	27, // 41: cellmend.v1.Overview.gateways:type_name -> cellmend.v1.GatewayLine
+	66, // 42: cellmend.v1.Overview.old_configurations:type_name -> cellmend.v1.OldConfiguration
+	2,  // 43: cellmend.v1.GatewayLine.reach:type_name -> cellmend.v1.Reach
+	1,  // 44: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
+	67, // 45: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
+	24, // 46: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
+	62, // 47: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
+	56, // 48: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
+	6,  // 49: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
+	30, // 50: cellmend.v1.ShardReport.replicas:type_name -> cellmend.v1.ReplicaLine
+	7,  // 51: cellmend.v1.ReplicaLine.far_lag:type_name -> cellmend.v1.FarLag
+	32, // 52: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
+	32, // 53: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
+	32, // 54: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
+	32, // 55: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
+	34, // 56: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
+	68, // 57: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
+	37, // 58: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
+	69, // 59: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
+	70, // 60: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
+	37, // 61: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
+	39, // 62: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
+	37, // 63: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
+	37, // 64: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
+	71, // 65: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
+	62, // 66: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
+	62, // 67: cellmend.v1.HoldOverRequest.hold:type_name -> cellmend.v1.Hold
+	62, // 68: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
+	24, // 69: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
+	68, // 70: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
+	37, // 71: cellmend.v1.NoteRequest.asker:type_name -> cellmend.v1.Asker
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_console_proto_init() }
@@ -4611,6 +4644,7 @@ func file_console_proto_init() {
 	file_fleet_proto_init()
 	file_machine_proto_init()
 	file_replica_proto_init()
+	file_roster_proto_init()
 	file_route_proto_init()
 	file_shard_proto_init()
 	file_console_proto_msgTypes[38].OneofWrappers = []any{}

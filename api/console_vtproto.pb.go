@@ -123,6 +123,7 @@ func (m *Digest) CloneVT() *Digest {
 	r.Epoch = m.Epoch
 	r.Build = m.Build
 	r.NowUnixMs = m.NowUnixMs
+	r.RefusesJoins = m.RefusesJoins
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*Glance, len(rhs))
 		for k, v := range rhs {
@@ -176,6 +177,13 @@ func (m *Digest) CloneVT() *Digest {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Machines = tmpContainer
+	}
+	if rhs := m.Parts; rhs != nil {
+		tmpContainer := make([]*PartReport, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Parts = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -700,6 +708,13 @@ func (m *Overview) CloneVT() *Overview {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Gateways = tmpContainer
+	}
+	if rhs := m.OldConfigurations; rhs != nil {
+		tmpContainer := make([]*OldConfiguration, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.OldConfigurations = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1619,6 +1634,26 @@ func (this *Digest) EqualVT(that *Digest) bool {
 	if this.NowUnixMs != that.NowUnixMs {
 		return false
 	}
+	if len(this.Parts) != len(that.Parts) {
+		return false
+	}
+	for i, vx := range this.Parts {
+		vy := that.Parts[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &PartReport{}
+			}
+			if q == nil {
+				q = &PartReport{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.RefusesJoins != that.RefusesJoins {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2461,6 +2496,23 @@ func (this *Overview) EqualVT(that *Overview) bool {
 			}
 			if q == nil {
 				q = &GatewayLine{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.OldConfigurations) != len(that.OldConfigurations) {
+		return false
+	}
+	for i, vx := range this.OldConfigurations {
+		vy := that.OldConfigurations[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &OldConfiguration{}
+			}
+			if q == nil {
+				q = &OldConfiguration{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -3811,6 +3863,29 @@ func (m *Digest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RefusesJoins) > 0 {
+		i -= len(m.RefusesJoins)
+		copy(dAtA[i:], m.RefusesJoins)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusesJoins)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
+	if len(m.Parts) > 0 {
+		for iNdEx := len(m.Parts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Parts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.NowUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NowUnixMs))
@@ -5174,6 +5249,20 @@ func (m *Overview) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OldConfigurations) > 0 {
+		for iNdEx := len(m.OldConfigurations) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OldConfigurations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if len(m.Gateways) > 0 {
 		for iNdEx := len(m.Gateways) - 1; iNdEx >= 0; iNdEx-- {
@@ -7238,6 +7327,16 @@ func (m *Digest) SizeVT() (n int) {
 	if m.NowUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NowUnixMs))
 	}
+	if len(m.Parts) > 0 {
+		for _, e := range m.Parts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	l = len(m.RefusesJoins)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7823,6 +7922,12 @@ func (m *Overview) SizeVT() (n int) {
 	}
 	if len(m.Gateways) > 0 {
 		for _, e := range m.Gateways {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.OldConfigurations) > 0 {
+		for _, e := range m.OldConfigurations {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -9989,6 +10094,72 @@ func (m *Digest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Parts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Parts = append(m.Parts, &PartReport{})
+			if err := m.Parts[len(m.Parts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesJoins", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefusesJoins = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13631,6 +13802,40 @@ func (m *Overview) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Gateways = append(m.Gateways, &GatewayLine{})
 			if err := m.Gateways[len(m.Gateways)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldConfigurations", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OldConfigurations = append(m.OldConfigurations, &OldConfiguration{})
+			if err := m.OldConfigurations[len(m.OldConfigurations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -15,9 +15,10 @@ import (
 //	5  0.4: a part knows the authority of clients' certificates in a declaration
 //	6  0.4: a new PostgreSQL shard with no declared locale folds the case of all of Unicode
 //	7  0.4: a simdb replica takes a proof of the password, and an agent tells clients when all do
+//	8  0.4: a part admits a host that has joined, and refuses one that has been retired
 const (
 	// Level is the protocol level of this build.
-	Level = 7
+	Level = 8
 	// ObjectionsLast is the lowest level at which a primary need not be asked again once it is fenced.
 	ObjectionsLast = 4
 	// Regions is the lowest level that knows regions, and the terms of later eras.
@@ -28,6 +29,8 @@ const (
 	UnicodeLocale = 6
 	// PasswordProofs is the lowest level that knows those proofs.
 	PasswordProofs = 7
+	// Joining is the lowest level that knows of joined and retired hosts.
+	Joining = 8
 	// MinLevel is the lowest level that this build runs beside, and minRelease the first release that has it.
 	MinLevel   = 3
 	minRelease = "0.3"

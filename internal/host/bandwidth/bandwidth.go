@@ -16,7 +16,7 @@ import (
 type keeper struct {
 	sched      sched.Scheduler
 	net        transport.Network
-	config     *config.Config
+	config     func() *config.Config
 	timing     timing.Policy
 	host, cell string
 
@@ -42,8 +42,8 @@ type remoteShare struct {
 	lapses time.Time
 }
 
-// Register has a host of the configuration answer ShareRequests.
-func Register(mux *transport.Mux, s sched.Scheduler, net transport.Network, cfg *config.Config, self *api.Host) {
+// Register has a host of the configuration answer ShareRequests. The hosts and limits are read anew for each.
+func Register(mux *transport.Mux, s sched.Scheduler, net transport.Network, cfg func() *config.Config, self *api.Host) {
 	k := &keeper{
 		sched: s, net: net, config: cfg, timing: timing.Default(), host: self.GetName(), cell: self.GetCell(),
 		claims: map[claimKey]claim{}, remote: map[claimKey]*remoteShare{}, silentUntil: map[string]time.Time{},
@@ -52,8 +52,8 @@ func Register(mux *transport.Mux, s sched.Scheduler, net transport.Network, cfg 
 }
 
 func (k *keeper) serve(_ transport.Peer, request *api.ShareRequest) (*api.Share, error) {
-	if request.GetFleet() != k.config.Fleet {
-		return nil, api.Refuse(api.Code_CODE_WRONG_IDENTITY, "%s is of fleet %s, not %q", k.host, k.config.Fleet, request.GetFleet())
+	if request.GetFleet() != k.config().Fleet {
+		return nil, api.Refuse(api.Code_CODE_WRONG_IDENTITY, "%s is of fleet %s, not %q", k.host, k.config().Fleet, request.GetFleet())
 	}
 	now := k.sched.Now()
 	maps.DeleteFunc(k.claims, func(_ claimKey, c claim) bool { return now.After(c.lapses) })
@@ -82,9 +82,9 @@ func (k *keeper) serve(_ transport.Peer, request *api.ShareRequest) (*api.Share,
 // limitOf returns the whole of the limit that a request is about, or 0 if there is none.
 func (k *keeper) limitOf(request *api.ShareRequest) (claimKey, uint64) {
 	if from := request.GetSourceCell(); request.GetLimit() == api.Limit_LIMIT_BETWEEN_CELLS {
-		return claimKey{request.GetReplica(), from}, uint64(k.config.CopyLimits.Between(from, k.cell))
+		return claimKey{request.GetReplica(), from}, uint64(k.config().CopyLimits.Between(from, k.cell))
 	}
-	return claimKey{replica: request.GetReplica()}, uint64(k.config.CopyLimits.Host)
+	return claimKey{replica: request.GetReplica()}, uint64(k.config().CopyLimits.Host)
 }
 
 // weightOf gives a shard four times as much for each sound replica that it has fewer than three.
@@ -134,7 +134,7 @@ func (k *keeper) latestShare(request *api.ShareRequest, ask func(*api.ShareReque
 }
 
 func (k *keeper) askSource(request *api.ShareRequest) (uint64, error) {
-	host, _, err := k.config.Host(request.GetSourceHost())
+	host, _, err := k.config().Host(request.GetSourceHost())
 	if err != nil {
 		return 0, err
 	}
@@ -142,7 +142,7 @@ func (k *keeper) askSource(request *api.ShareRequest) (uint64, error) {
 }
 
 func (k *keeper) askCell(request *api.ShareRequest) (uint64, error) {
-	cell, err := k.config.Cell(k.cell)
+	cell, err := k.config().Cell(k.cell)
 	if err != nil {
 		return 0, err
 	}

@@ -30,7 +30,7 @@ func newFleet(t *testing.T, limits config.CopyLimits) fleet {
 		cfg.Cells = append(cfg.Cells, config.Cell{Name: cell, Hosts: hosts})
 		for _, host := range hosts {
 			p, mux := f.world.NewProcess(), new(transport.Mux)
-			bandwidth.Register(mux, p, f.dial(p), cfg, &api.Host{Name: host.Name, Cell: cell})
+			bandwidth.Register(mux, p, f.dial(p), func() *config.Config { return cfg }, &api.Host{Name: host.Name, Cell: cell})
 			f.net.Listen(transport.Endpoint{Name: host.Name, Addr: host.Addr}, p, mux)
 			f.hosts[host.Name] = p
 		}

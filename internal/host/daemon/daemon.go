@@ -47,6 +47,8 @@ func processors() float64 {
 // Options say which host to run.
 type Options struct {
 	Config *config.Config
+	// Latest, if set, returns the configuration with the hosts and limits that there are now.
+	Latest func() *config.Config
 	Name   string
 	Layout host.Layout
 	Log    *slog.Logger
@@ -126,7 +128,10 @@ func Run(ctx context.Context, opts Options) error {
 	gauge.Register(mux, turns, m.totals)
 	toHosts := mtls.NewDialer(creds, mtls.Options{Source: self.Addr})
 	defer toHosts.Close()
-	bandwidth.Register(mux, turns, toHosts.Network(turns), opts.Config, settings.Self)
+	if opts.Latest == nil {
+		opts.Latest = func() *config.Config { return opts.Config }
+	}
+	bandwidth.Register(mux, turns, toHosts.Network(turns), opts.Latest, settings.Self)
 	server.Add(self.Name, turns, mux)
 	opts.Log.Info("serving", "addr", self.Addr, "data", opts.Layout.Data)
 	if opts.Started != nil {
