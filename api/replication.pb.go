@@ -1117,7 +1117,9 @@ type Batch struct {
 	// The neighbour from which a far follower is to take entries. The batch then has none.
 	Feeder *Member `protobuf:"bytes,51,opt,name=feeder,proto3" json:"feeder,omitempty"`
 	// The sender takes no new client, or has yet to show that it does.
-	ShutOut       bool `protobuf:"varint,40,opt,name=shut_out,json=shutOut,proto3" json:"shut_out,omitempty"`
+	ShutOut bool `protobuf:"varint,40,opt,name=shut_out,json=shutOut,proto3" json:"shut_out,omitempty"`
+	// If set, every member of the cohort has the log up to this index, as far as the sender knows.
+	MembersHave   uint64 `protobuf:"varint,66,opt,name=members_have,json=membersHave,proto3" json:"members_have,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1311,6 +1313,13 @@ func (x *Batch) GetShutOut() bool {
 		return x.ShutOut
 	}
 	return false
+}
+
+func (x *Batch) GetMembersHave() uint64 {
+	if x != nil {
+		return x.MembersHave
+	}
+	return 0
 }
 
 // CopyRequest asks for one piece of a whole copy, and is answered with a Piece.
@@ -1974,7 +1983,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04want\x18\x04 \x01(\v2\x11.cellmend.v1.WantR\x04want\"5\n" +
 	"\x06Fenced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\x98\a\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xbb\a\n" +
 	"\x05Batch\x12(\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x12.cellmend.v1.ChunkR\x05chunk\x12'\n" +
 	"\x03end\x18\x02 \x01(\v2\x15.cellmend.v1.PositionR\x03end\x12\x1a\n" +
@@ -2005,7 +2014,8 @@ const file_replication_proto_rawDesc = "" +
 	"cellStores\x12\x18\n" +
 	"\afollows\x182 \x01(\x06R\afollows\x12+\n" +
 	"\x06feeder\x183 \x01(\v2\x13.cellmend.v1.MemberR\x06feeder\x12\x19\n" +
-	"\bshut_out\x18( \x01(\bR\ashutOut\x1a=\n" +
+	"\bshut_out\x18( \x01(\bR\ashutOut\x12!\n" +
+	"\fmembers_have\x18B \x01(\x04R\vmembersHave\x1a=\n" +
 	"\x0fCellStoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xb0\x02\n" +

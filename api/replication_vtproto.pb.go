@@ -312,6 +312,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.Follows = m.Follows
 	r.Feeder = m.Feeder.CloneVT()
 	r.ShutOut = m.ShutOut
+	r.MembersHave = m.MembersHave
 	if rhs := m.Terms; rhs != nil {
 		tmpContainer := make([]*Position, len(rhs))
 		for k, v := range rhs {
@@ -1050,6 +1051,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if !this.Feeder.EqualVT(that.Feeder) {
+		return false
+	}
+	if this.MembersHave != that.MembersHave {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2253,6 +2257,13 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MembersHave != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembersHave))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Feeder != nil {
 		size, err := m.Feeder.MarshalToSizedBufferVT(dAtA[:i])
@@ -3458,6 +3469,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.Feeder != nil {
 		l = m.Feeder.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MembersHave != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MembersHave))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6728,6 +6742,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 66:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembersHave", wireType)
+			}
+			m.MembersHave = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MembersHave |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,6 +22,7 @@ type Features struct {
 	Streamer         Streamer
 	Spooler          Spooler
 	LogKeeper        LogKeeper
+	MemberKeeper     MemberKeeper
 	VerifierTaker    VerifierTaker
 }
 

@@ -73,7 +73,7 @@ func (e cohortEngine) State() engine.State {
 }
 
 func (e cohortEngine) Features() engine.Features {
-	return engine.Features{ApplyWaiter: e, RoomKeeper: e, Greeter: e, LeisurelyApplier: e, Streamer: e.r.db}
+	return engine.Features{ApplyWaiter: e, RoomKeeper: e, Greeter: e, LeisurelyApplier: e, Streamer: e.r.db, MemberKeeper: &e.r.members}
 }
 
 func (e cohortEngine) AppliedByQuorum(index uint64) { e.r.applied = index }
@@ -101,7 +101,8 @@ func (e cohortEngine) Configure(s *api.Settings) error {
 }
 
 type replica struct {
-	c *cohort
+	members engine.Members
+	c       *cohort
 	// paused is how long its machine's clocks have stood still.
 	paused              time.Duration
 	member              *api.Member

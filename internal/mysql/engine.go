@@ -68,6 +68,7 @@ type Options struct {
 
 // Engine implements engine.Engine.
 type Engine struct {
+	members  engine.Members
 	t        timing.Engine
 	opts     Options
 	gate     engine.Gate

@@ -18,7 +18,7 @@ const (
 
 // Features implements engine.Engine.
 func (e *Engine) Features() engine.Features {
-	return engine.Features{Declarer: e, FileKeeper: e, Quiescer: e, RoomKeeper: e, Pacer: e, Spooler: e}
+	return engine.Features{Declarer: e, FileKeeper: e, Quiescer: e, RoomKeeper: e, MemberKeeper: &e.members, Pacer: e, Spooler: e}
 }
 
 // RoomUntil implements engine.RoomKeeper, as an index of the log.

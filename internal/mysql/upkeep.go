@@ -10,6 +10,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/disk"
+	"cellmend/internal/engine"
 	"cellmend/internal/mysql/home"
 	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/server"
@@ -125,7 +126,18 @@ func (r *run) trim() error {
 	if kept.File != "" {
 		err = r.process.PurgeBinlogs(r.ctx, kept.File)
 	}
-	return errors.Join(err, r.trimLog(unneeded))
+	return errors.Join(err, r.trimLog(r.spareAbsent(unneeded, size)))
+}
+
+// spareAbsent lowers the index up to which the log is trimmed, for a member that lacks some of that and can still catch up.
+func (r *run) spareAbsent(unneeded, data uint64) uint64 {
+	e := r.e
+	have := e.members.Have()
+	free, err := e.opts.FreeSpace(e.home.Path())
+	if err != nil || have == 0 || have < r.log.State().Start {
+		return unneeded
+	}
+	return min(unneeded, max(have, r.log.Trimmable(unneeded, engine.LogForAbsent(e.opts.KeepLog, data, free))))
 }
 
 func (r *run) trimLog(unneeded uint64) error {

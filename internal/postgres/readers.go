@@ -1,14 +1,19 @@
 package postgres
 
 import (
+	"cmp"
+	"math"
 	"time"
 
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/wal"
 )
 
 // readers remembers how far back followers have lately read the log.
 type readers struct {
 	period time.Duration
+	// members is what the guard says of the cohort, which needs no lock.
+	members engine.Members
 	// least is the earliest position that was read in the period that began at since, and in the one before. Zero is none.
 	least [2]wal.LSN
 	since time.Time
@@ -41,22 +46,27 @@ func (r *readers) bound(keep wal.LSN, spare uint64) wal.LSN {
 	return keep
 }
 
-// logToKeep says how much log is kept for a follower that may fall behind, and how much more for one that has and is still reading.
-func (h housekeeper) logToKeep() (kept, spare uint64) {
+// leastLog is kept even by the smallest shard whose members have it all, for a replica that is joining or is rewound.
+const leastLog = 64 << 20
+
+// logToKeep says from where the log is kept for other replicas, and how much more may be for one that is still reading.
+func (h housekeeper) logToKeep() (from wal.LSN, spare uint64) {
 	e := h.e
-	var data uint64
-	e.get(func() { kept, data = e.opts.KeepLog, e.dataBytes })
+	var usual, data, commit, start uint64
+	e.get(func() {
+		usual, data, commit, start = e.opts.KeepLog, e.dataBytes, uint64(e.commit), uint64(e.log.Start())
+	})
 	free, err := e.opts.FreeSpace(e.home.Name())
 	if err != nil {
-		return kept, 0
+		return wal.LSN(commit - min(commit, usual)), 0
+	}
+	usual = min(usual, engine.AffordableLog(free))
+	kept := usual
+	if have := e.readers.members.Have(); have != 0 && have >= start {
+		// A copy of a small shard costs less than its log would. Until the data has been measured, it may be of any size.
+		size := cmp.Or(data, math.MaxUint64)
+		kept = max(min(usual, max(leastLog, size)), min(commit-min(commit, have), engine.LogForAbsent(usual, size, free)))
 	}
 	// The spare is as much as the whole copy that the follower would otherwise need.
-	return min(kept, affordableLog(free)), min(data, free/2)
-}
-
-// affordableLog is how much log that nobody needs may stay on a disk with so much free. A share of what is free, and not of the disk,
-// leaves room however many replicas take one, and gives way as anything else grows.
-func affordableLog(free uint64) uint64 {
-	const reserve, share = 256 << 20, 4
-	return (free - min(free, reserve)) / share
+	return wal.LSN(commit - min(commit, kept)), max(usual, kept) - kept + min(data, free/2)
 }

@@ -87,13 +87,13 @@ func (h housekeeper) tendLog() error {
 			return err
 		}
 	}
-	kept, spare := h.logToKeep()
+	from, spare := h.logToKeep()
 	e.saving.Lock()
 	defer e.saving.Unlock()
 	var keep wal.LSN
 	e.get(func() {
 		if free() && e.ledger.Data != diverged {
-			keep = min(e.ledger.Sealed-1, e.readers.bound(e.commit-min(e.commit, wal.LSN(kept)), spare))
+			keep = min(e.ledger.Sealed-1, e.readers.bound(min(from, e.commit), spare))
 		}
 		keep = e.ledger.Archived.Bound(keep)
 		keep = e.view().boundBySlots(keep)

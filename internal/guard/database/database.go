@@ -35,8 +35,22 @@ type Database struct {
 
 	// work is held across each call that changes the engine. Whoever takes it
 	// checks its token again, so a higher token drains older work by taking it.
-	work       *sched.Limiter
-	suspension suspension
+	work        *sched.Limiter
+	suspension  suspension
+	membersHave uint64
+}
+
+// MembersHave is how much of the log every member of the cohort was last known to have, or 0.
+func (d *Database) MembersHave() uint64 { return d.membersHave }
+
+// NoteMembersHave takes news of that, unless it is 0, and has the engine keep the rest. It does not yield.
+func (d *Database) NoteMembersHave(index uint64) {
+	if index == 0 || index == d.membersHave {
+		return
+	}
+	if d.membersHave = index; d.Features.MemberKeeper != nil {
+		d.Features.MemberKeeper.MembersHave(index)
+	}
 }
 
 // Open opens the engine on its data.

@@ -260,6 +260,7 @@ func (s *stream) noteBatch(made transfer.Request, position shard.Position, batch
 		s.openTerm = s.Promise.Record().GetTerm()
 	}
 	s.HearPrimary(batch.GetTrouble(), end)
+	s.DB.NoteMembersHave(batch.GetMembersHave())
 	outstanding, inParts := s.Receiver.LogIntake.Outstanding()
 	if part := batch.GetPart(); part != nil && !inParts {
 		s.fetching.Allow(now, part.GetSize())

@@ -120,6 +120,8 @@ func (h *heldFetch) sign() *api.Batch {
 	// A follower that has gone backward is told at once, before it can catch up.
 	if l.Memory.Beyond(f.member.GetId(), shard.PositionOf(request.GetPosition())) || now.Sub(f.told) >= l.Timing.Heartbeat() {
 		f.told, batch.Heard = now, append(l.Memory.Marks(), l.Memory.OwnMark())
+		batch.MembersHave = l.membersHave()
+		l.DB.NoteMembersHave(batch.GetMembersHave())
 	}
 	return batch
 }

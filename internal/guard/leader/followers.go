@@ -88,6 +88,20 @@ func (l *Leader) follower(id string) *follower {
 	return nil
 }
 
+// membersHave returns how much of the log every member of the cohort has, or 0 if that is not known.
+// One that has yet to fetch in this term has at least what all were last known to have.
+func (l *Leader) membersHave() uint64 {
+	least := l.end
+	for _, m := range l.Promise.Record().GetCohort() {
+		if f := l.follower(m.GetId()); f != nil && f.index > 0 {
+			least = min(least, f.index)
+		} else if m.GetId() != l.ID() {
+			least = min(least, l.DB.MembersHave())
+		}
+	}
+	return least
+}
+
 // enrol notes a fetch from a replica, which may be new to this primary.
 func (l *Leader) enrol(m *api.Member, bootID uint64) (*follower, error) {
 	f := l.follower(m.GetId())
