@@ -33,7 +33,7 @@ func (f *finder) listRoutes(ctx context.Context) (*api.Routes, error) {
 	agent := f.agent.Load()
 	listed, err := f.askAgent(ctx, int(agent), "")
 	if err != nil {
-		f.agent.CompareAndSwap(agent, (agent+1)%int64(len(f.options.Agents)))
+		f.agent.CompareAndSwap(agent, (agent+1)%int64(len(f.agents())))
 		return nil, fmt.Errorf("%w: %w", ErrNoAgent, err)
 	}
 	if !listed.GetStale() {
@@ -49,7 +49,7 @@ func (f *finder) askAgents(ctx context.Context, shard string) ([]*api.Route, err
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	agents, first := len(f.options.Agents), int(f.agent.Load())
+	agents, first := len(f.agents()), int(f.agent.Load())
 	answers, errs, ended := make([]*api.Routes, agents), make([]error, agents), make(chan int, agents)
 	for asked, failed := 0, 0; failed < agents; {
 		if i := (first + asked) % agents; asked < agents {
@@ -82,7 +82,7 @@ func (f *finder) findInTouch(ctx context.Context, shard string) (agent int, foun
 	defer cancel()
 	var asking sync.WaitGroup
 	var first sync.Once
-	for i := range f.options.Agents {
+	for i := range f.agents() {
 		asking.Go(func() {
 			if answer, err := f.askAgent(ctx, i, shard); err == nil && !answer.GetStale() {
 				first.Do(func() { agent, found = i, true })
@@ -95,11 +95,12 @@ func (f *finder) findInTouch(ctx context.Context, shard string) (agent int, foun
 }
 
 func (f *finder) askAgent(ctx context.Context, agent int, shard string) (*api.Routes, error) {
+	agents := f.agents() // the list may have changed since the index was chosen
 	var all []*api.Route
 	request := &api.RoutesRequest{Fleet: f.options.Fleet, Shard: shard, Paged: true}
 	for {
 		var answer api.Routes
-		if err := f.api.CallContext(ctx, f.options.Agents[agent].endpoint(), request, &answer, agentTimeout); err != nil {
+		if err := f.api.CallContext(ctx, agents[agent%len(agents)].endpoint(), request, &answer, agentTimeout); err != nil {
 			return nil, err
 		}
 		if all = append(all, answer.GetRoutes()...); !answer.GetMore() || len(answer.GetRoutes()) == 0 {

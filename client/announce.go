@@ -30,17 +30,28 @@ func (c *Client) Announce(ctx context.Context, g Gateway) { c.announce(ctx, g) }
 func (r *Router) Announce(ctx context.Context, g Gateway) { r.finder.announce(ctx, g) }
 
 func (f *finder) announce(ctx context.Context, g Gateway) {
+	f.keepUp()
+	f.withAgents(ctx, func(life context.Context, agents []Agent) { f.announceTo(life, agents, g) })
+	var leaving sync.WaitGroup
+	defer leaving.Wait()
+	for _, agent := range f.agents() {
+		leaving.Go(func() {
+			farewell := &api.GatewayBeat{Fleet: f.options.Fleet, Name: g.Name, Leaving: true}
+			_ = f.api.CallContext(context.WithoutCancel(ctx), agent.endpoint(), farewell, new(api.GatewayHeard), farewellTimeout)
+		})
+	}
+}
+
+func (f *finder) announceTo(ctx context.Context, agents []Agent, g Gateway) {
 	var beating sync.WaitGroup
 	defer beating.Wait()
-	for _, agent := range f.options.Agents {
+	for _, agent := range agents {
 		beating.Go(func() {
 			beat := &api.GatewayBeat{Fleet: f.options.Fleet, Name: g.Name, Cell: g.Cell, Addr: g.Addr, Engine: g.Engine}
 			// An agent that misses a call reports the gateway, which is all that could be done about it here.
 			for rest := time.Duration(0); sched.Rest(ctx, rest); rest = beatEvery {
 				_ = f.api.CallContext(ctx, agent.endpoint(), beat, new(api.GatewayHeard), agentTimeout)
 			}
-			farewell := &api.GatewayBeat{Fleet: f.options.Fleet, Name: g.Name, Leaving: true}
-			_ = f.api.CallContext(context.WithoutCancel(ctx), agent.endpoint(), farewell, new(api.GatewayHeard), farewellTimeout)
 		})
 	}
 }

@@ -52,7 +52,7 @@ func (f *finder) sendComplaints(wait time.Duration) {
 	}
 	c.silentSince = nil
 	c.mu.Unlock()
-	for _, agent := range f.options.Agents {
+	for _, agent := range f.agents() {
 		f.running.Go(func() {
 			_ = f.api.CallContext(f.ctx, agent.endpoint(), request, new(api.Empty), complaintTimeout) // heartbeats make up for a lost one
 		})

@@ -25,13 +25,15 @@ const mostSilentSearches, mostLostSearches = 4, 32
 type finder struct {
 	options Options
 	// learn is given all that is heard of any shard, old news too.
-	learn   func(*api.Route)
-	tcp     *mtls.TCP
-	creds   *pki.Credentials
-	api     *mtls.Dialer
-	ctx     context.Context
-	cancel  context.CancelFunc
-	running sync.WaitGroup
+	learn     func(*api.Route)
+	tcp       *mtls.TCP
+	creds     *pki.Credentials
+	api       *mtls.Dialer
+	ctx       context.Context
+	cancel    context.CancelFunc
+	running   sync.WaitGroup
+	listed    atomic.Pointer[agentList]
+	keepingUp sync.Once
 	// agent is the index of the agent that answered last.
 	agent atomic.Int64
 	// told is when an agent last brought every route up to date, or nil.
@@ -50,11 +52,12 @@ func newFinder(options Options, learn func(*api.Route)) (*finder, error) {
 	if err != nil {
 		return nil, err
 	}
-	options.Timeout, options.Agents = cmp.Or(options.Timeout, DefaultTimeout), slices.Clone(options.Agents)
+	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	f := &finder{
 		options: options, learn: learn, creds: creds,
 		silentPlaces: semaphore.NewWeighted(mostSilentSearches), lostPlaces: semaphore.NewWeighted(mostLostSearches),
 	}
+	f.setAgents(slices.Clone(options.Agents))
 	if f.tcp = mtls.NewTCP(""); options.SourceIP.IsValid() {
 		f.tcp = mtls.TCPFrom(options.SourceIP)
 	}

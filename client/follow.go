@@ -29,13 +29,12 @@ func (f *finder) following() bool {
 
 // follow watches a few agents at a time until ctx ends. It tells lost of each that stops answering.
 func (f *finder) follow(ctx context.Context, lost func(agent string, err error)) {
-	f.followAtOnce(ctx, followedAgents, lost)
+	f.withAgents(ctx, func(ctx context.Context, agents []Agent) { f.followAtOnce(ctx, agents, followedAgents, lost) })
 }
 
-func (f *finder) followAtOnce(ctx context.Context, watches int, lost func(agent string, err error)) {
+func (f *finder) followAtOnce(ctx context.Context, agents []Agent, watches int, lost func(agent string, err error)) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
-	agents := f.options.Agents
 	for i, share := range slices.Collect(slices.Chunk(agents, (len(agents)+watches-1)/watches)) {
 		pause := sparePause
 		if i == 0 {

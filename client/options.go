@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"cellmend/internal/config"
+	"cellmend/internal/pki"
+	"cellmend/internal/roster"
 )
 
 // DefaultTimeout is long enough to ride through a failover, unless a shard's failover-after is about as long, or it must wait for the global store.
@@ -30,33 +32,36 @@ type Options struct {
 	SourceIP netip.Addr
 	// Plaintext leaves out TLS to replicas at loopback addresses. Other replicas, and routes, always have it.
 	Plaintext bool
+
+	// These are set if the options came from a file. configured is Agents as it was then.
+	keeper     *roster.Keeper
+	cell       string
+	configured []Agent
 }
 
 // LoadOptions reads a fleet's cellmend.yaml. The agents of the given cell are
 // asked first, and "" prefers none. Otherwise their order is random, so that many
 // clients spread over them.
 func LoadOptions(path, cell string) (Options, error) {
-	cfg, err := config.Load(path)
-	if err != nil {
-		return Options{}, err
-	}
-	options, err := optionsOf(cfg, cell)
+	options, err := RouterOptions(path, cell)
 	if err == nil {
-		options.Password, err = cfg.Password()
+		options.Password, err = options.keeper.Config().Password()
 	}
 	return options, err
 }
 
 // RouterOptions is LoadOptions without the password, which finding a shard does not need.
 func RouterOptions(path, cell string) (Options, error) {
-	cfg, err := config.Load(path)
+	keeper, err := roster.Open(roster.Options{Path: path, Name: pki.Client})
 	if err != nil {
 		return Options{}, err
 	}
-	return optionsOf(cfg, cell)
+	return GatewayOptions(keeper, cell)
 }
 
-func optionsOf(cfg *config.Config, cell string) (Options, error) {
+// GatewayOptions is RouterOptions for one of cellmend's gateways, which keeps a roster in its own name.
+func GatewayOptions(keeper *roster.Keeper, cell string) (Options, error) {
+	cfg := keeper.Config()
 	if cell != "" {
 		own, err := cfg.Cell(cell)
 		if err != nil {
@@ -64,6 +69,11 @@ func optionsOf(cfg *config.Config, cell string) (Options, error) {
 		}
 		cell = own.Name
 	}
+	agents := agentsOf(cfg, cell)
+	return Options{Fleet: cfg.Fleet, Agents: agents, Certs: cfg.Certs, keeper: keeper, cell: cell, configured: slices.Clone(agents)}, nil
+}
+
+func agentsOf(cfg *config.Config, cell string) []Agent {
 	var near, far []Agent
 	agents := cfg.Agents()
 	for _, i := range rand.Perm(len(agents)) {
@@ -74,5 +84,5 @@ func optionsOf(cfg *config.Config, cell string) (Options, error) {
 			far = append(far, agent)
 		}
 	}
-	return Options{Fleet: cfg.Fleet, Agents: slices.Concat(near, far), Certs: cfg.Certs}, nil
+	return slices.Concat(near, far)
 }

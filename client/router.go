@@ -83,7 +83,8 @@ func (r *Router) Follow(ctx context.Context, lost func(agent string, err error))
 	polling.Go(func() { r.pollWhileNoAgentAnswers(ctx) })
 	// A Client searches when a request goes unanswered. A Router's user can't tell a hung primary from a long statement,
 	// so it has only this news, and any agent may be the one that is left to give it.
-	r.finder.followAtOnce(ctx, len(r.finder.options.Agents), lost)
+	r.finder.keepUp()
+	r.finder.withAgents(ctx, func(ctx context.Context, agents []Agent) { r.finder.followAtOnce(ctx, agents, len(agents), lost) })
 }
 
 // pollWhileNoAgentAnswers asks the replicas of the shards in use for newer records, a few shards at a time, since agents that

@@ -55,7 +55,8 @@ To finish a run that failed or was cut short, run the same command again.`,
   cellmend-postgres exec pay --database shop --role app --name 042-refunds --file 042-refunds.sql`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	load, as, flags := program.ConfigFlag(cmd), program.AsFlag(cmd), cmd.Flags()
+	load, as := program.FleetFlags(cmd)
+	flags := cmd.Flags()
 	flags.StringVar(&f.SQL, "command", "", "the `SQL`")
 	flags.StringVar(&f.file, "file", "", "a `file` of SQL, or - for standard input. psql's own commands are not understood")
 	flags.StringVar(&f.database, "database", server.UsualDatabase, "the database of each shard")

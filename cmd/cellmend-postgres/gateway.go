@@ -19,6 +19,7 @@ import (
 	"cellmend/internal/pki"
 	"cellmend/internal/postgres/gateway"
 	"cellmend/internal/postgres/pgwire"
+	"cellmend/internal/roster"
 	"cellmend/internal/transport/lobby"
 	"cellmend/internal/transport/mtls"
 )
@@ -27,6 +28,7 @@ import (
 const leastStaleness, mostStaleness = 2 * time.Second, 720 * time.Hour
 
 type gatewayFlags struct {
+	keeper                                           *roster.Keeper
 	config, name, listen, monitor, certFile, keyFile string
 	gateway.Options
 }
@@ -95,8 +97,14 @@ func (f gatewayFlags) run(ctx context.Context) error {
 		f.Router.Follow(serving, func(agent string, err error) { f.Log.Warn("an agent gives no routes", "agent", agent, "error", err) })
 	})
 	f.Log.Info("serving", "addr", listener.Addr().String(), "max_connections", f.Sessions)
-	gateway.Serve(ctx, listener, f.Options)
-	return nil
+	// The router takes new agents as they come. Sessions would not outlast a new start, so a change to the gateway itself waits for one.
+	return f.keeper.Run(ctx, roster.Part{
+		Run: func(ctx context.Context, _ *config.Config) error { gateway.Serve(ctx, listener, f.Options); return nil },
+		Fixed: func(cfg *config.Config) string {
+			own, _ := cfg.Gateway(f.name) // a configuration that lacks it is not taken up
+			return fmt.Sprint(own)
+		},
+	})
 }
 
 // load fills in the options from the configuration, and returns those of the router.
@@ -116,10 +124,14 @@ func (f *gatewayFlags) load() (routing client.Options, err error) {
 	if files := lobby.GatewayFiles(); files/2 < f.Sessions {
 		f.Log.Warn("the limit on open files allows fewer sessions than --max-connections: raise it with ulimit -n", "pooled", min(files, f.Sessions), "others", files/2)
 	}
-	cfg, err := config.Load(f.config)
+	f.keeper, err = roster.Open(roster.Options{Path: f.config, Name: f.name, Log: f.Log, Usable: func(published *config.Config) error {
+		_, err := published.Gateway(f.name)
+		return err
+	}})
 	if err != nil {
 		return routing, err
 	}
+	cfg := f.keeper.Config()
 	own, err := cfg.Gateway(f.name)
 	if err != nil {
 		return routing, fmt.Errorf("%w: list it under gateways, and run `cellmend init`", err)
@@ -145,5 +157,5 @@ func (f *gatewayFlags) load() (routing client.Options, err error) {
 	if own.ClientCertificates {
 		f.TLS = pgwire.AskingForCertificates(f.TLS)
 	}
-	return client.RouterOptions(f.config, own.Cell)
+	return client.GatewayOptions(f.keeper, own.Cell)
 }

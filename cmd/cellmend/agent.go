@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -20,8 +22,10 @@ import (
 	"cellmend/internal/console/web"
 	"cellmend/internal/console/webhook"
 	"cellmend/internal/cpu"
+	"cellmend/internal/joining"
 	"cellmend/internal/lab/inject"
 	"cellmend/internal/pki"
+	"cellmend/internal/roster"
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
 	"cellmend/internal/store/etcd"
@@ -34,45 +38,54 @@ func agentCommands() []*cobra.Command {
 	command := &cobra.Command{
 		Use:   "agent",
 		Short: "Run a repair agent",
-		Long: `Run one of a cell's repair agents. It keeps nothing on disk, and starts whether
+		Long: `Run one of a cell's repair agents. It keeps only the roster on disk, and starts whether
 or not the stores are up. It serves the operator API at its addr, and the
 dashboard, metrics and health checks at its http address. Its log is JSON lines
 on standard error.`,
 		Example: "  cellmend agent --config cellmend.yaml --name a-agent1",
 		Args:    cobra.NoArgs,
 	}
-	load := program.ConfigFlag(command)
+	file := program.ConfigPathFlag(command)
 	name := command.Flags().String("name", "", "the agent's `name` in the configuration (required)")
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	command.RunE = func(*cobra.Command, []string) error {
-		cfg, err := load()
+		path, err := file()
 		if err != nil {
 			return err
 		}
-		own, cell, err := cfg.Agent(*name)
+		log := slog.With("agent", strings.ToLower(*name))
+		keeper, err := openAgentsKeeper(path, *name, log)
 		if err != nil {
 			return err
-		}
-		p := &agentProcess{
-			self:   &api.Agent{Name: own.Name, Cell: cell.Name, Addr: own.Addr, Build: version.Release, Level: version.Level},
-			config: cfg, reload: load, httpAddr: own.HTTP, log: slog.With("agent", own.Name),
-		}
-		for _, other := range cfg.Agents() {
-			p.self.Awaits = append(p.self.Awaits, other.GetName())
 		}
 		cpu.GoFirst()
-		return p.run(command.Context())
+		faults := sync.OnceValues(func() (*inject.Injector, error) { return inject.Open(keeper.Name) })
+		return keeper.Run(command.Context(), agentPart(keeper.Name, func(ctx context.Context, cfg *config.Config) error {
+			own, cell, err := cfg.Agent(keeper.Name)
+			if err != nil {
+				return err
+			}
+			p := &agentProcess{
+				self:   &api.Agent{Name: own.Name, Cell: cell.Name, Addr: own.Addr, Build: version.Release, Level: version.Level},
+				config: cfg, keeper: keeper, httpAddr: own.HTTP, log: log, openFaults: faults,
+			}
+			for _, other := range cfg.Agents() {
+				p.self.Awaits = append(p.self.Awaits, other.GetName())
+			}
+			return p.run(ctx)
+		}))
 	}
 	return []*cobra.Command{command}
 }
 
 // agentProcess is an agent, its console and their drivers.
 type agentProcess struct {
-	config   *config.Config
-	reload   func() (*config.Config, error)
-	self     *api.Agent
-	httpAddr string
-	log      *slog.Logger
+	config     *config.Config
+	keeper     *roster.Keeper
+	openFaults func() (*inject.Injector, error)
+	self       *api.Agent
+	httpAddr   string
+	log        *slog.Logger
 
 	real     *sched.Real
 	faults   *inject.Injector
@@ -82,6 +95,8 @@ type agentProcess struct {
 	console  *console.Console
 	prober   *etcd.Prober
 	gateways *gateways.Roster
+	desk     *joining.Desk
+	repairer *agent.Agent
 }
 
 func (p *agentProcess) run(ctx context.Context) error {
@@ -109,7 +124,7 @@ func (p *agentProcess) run(ctx context.Context) error {
 		return err
 	}
 	defer listener.Close()
-	if p.faults, err = inject.Open(p.self.GetName()); err != nil {
+	if p.faults, err = p.openFaults(); err != nil {
 		return err
 	}
 	stores, err := etcd.OpenAll(p.real, p.config, credentials, p.self.GetAddr())
@@ -126,6 +141,12 @@ func (p *agentProcess) run(ctx context.Context) error {
 	try := gateways.Handshake(credentials, mtls.TCPDialer(p.self.GetAddr()))
 	p.gateways = gateways.NewRoster(gateways.Options{Fleet: p.config.Fleet, List: p.listGateways, Try: try}, p.config.Gateways)
 	p.gateways.Register(mux)
+	p.desk = &joining.Desk{Keeper: p.keeper, Server: roster.Serve(ctx, mux, p.real, p.keeper, credentials), Creds: credentials, Enter: p.real.Enter, Log: p.log}
+	others, err := p.keeper.Link(p.self.GetAddr())
+	if err != nil {
+		return err
+	}
+	defer others.Close()
 	if err := p.real.Enter(func() { p.assemble(stores, dialer.Network(p.real), credentials, mux) }); err != nil {
 		return err
 	}
@@ -139,8 +160,10 @@ func (p *agentProcess) run(ctx context.Context) error {
 		return lines
 	})
 	expiries := pki.NewExpiries(p.config, credentials, mtls.TCPDialer(p.self.GetAddr()))
+	expiries.Latest = p.keeper.Config
 	p.metrics.WatchCertificates(expiries.ByRole)
 	site := web.NewServer(web.Options{Console: p.console, Enter: p.real.Enter, Metrics: p.metrics, ShardMetrics: p.metrics.Shards, Token: token})
+	site.Handler = p.desk.Handler(site.Handler)
 	site.ErrorLog = slog.NewLogLogger(p.log.Handler(), slog.LevelWarn)
 	p.log.Info("started", "version", version.String(), "cell", p.self.GetCell(), "addr", p.self.GetAddr(), "http", p.httpAddr)
 
@@ -149,7 +172,9 @@ func (p *agentProcess) run(ctx context.Context) error {
 	running.Go(func() error { p.webhooks.Run(ctx); return nil })
 	running.Go(func() error { expiries.Run(ctx, p.log); return nil })
 	running.Go(func() error { p.gateways.Run(ctx); return nil })
-	<-ctx.Done()
+	running.Go(func() error { others.FollowAll(ctx, p.config); return nil })
+	running.Go(func() error { p.desk.KeepCopy(ctx); return nil })
+	p.followHosts(ctx)
 	_ = site.Close()
 	_ = p.real.Enter(func() { p.console.Leave(); p.session.Leave() }) // only Stop makes it fail
 	if err := running.Wait(); !errors.Is(err, http.ErrServerClosed) {
@@ -159,12 +184,25 @@ func (p *agentProcess) run(ctx context.Context) error {
 	return nil
 }
 
+// followHosts tells the repairer of each change to the hosts, until ctx ends.
+func (p *agentProcess) followHosts(ctx context.Context) {
+	for ctx.Err() == nil {
+		now := p.keeper.State()
+		_ = p.real.Enter(func() { p.repairer.SetHosts(now.Config.Hosts()) }) // only Stop makes it fail
+		select {
+		case <-ctx.Done():
+		case <-now.Changed:
+		}
+	}
+}
+
+// listGateways reads the file again, so that a gateway that is added there needs no restart.
 func (p *agentProcess) listGateways() ([]config.Gateway, error) {
-	cfg, err := p.reload()
+	reread, err := roster.Open(roster.Options{Path: p.keeper.Path, Name: p.keeper.Name})
 	if err != nil {
 		return nil, err
 	}
-	return cfg.Gateways, nil
+	return reread.Config().Gateways, nil
 }
 
 // assemble builds the parts that take turns. It does not yield, so the console
@@ -184,14 +222,8 @@ func (p *agentProcess) assemble(stores *etcd.Stores, network transport.Network, 
 	})
 	directory, cell, global := p.session.Directory(), p.session.Cell(), p.session.Global()
 	network = agent.Screen{Network: network, Foreign: p.session.Foreign, Sure: func() bool { return global.Health().GetUp() }}
-	var hosts []*api.Host
-	for _, c := range p.config.Cells {
-		for _, host := range c.Hosts {
-			hosts = append(hosts, &api.Host{Name: host.Name, Cell: c.Name, Addr: host.Addr})
-		}
-	}
 	repairer := agent.New(agent.Options{
-		Sched: s, Net: network, Notary: notary, Fleet: p.config.Fleet, Self: p.self, Hosts: hosts, Log: p.log,
+		Sched: s, Net: network, Notary: notary, Fleet: p.config.Fleet, Self: p.self, Hosts: p.config.Hosts(), Log: p.log,
 		Directory: directory, Cell: cell, Global: global, KindOf: p.config.Kind,
 		Observe: func(entry *api.Repair) { p.console.Observe(entry) },
 		Timed:   func(entry *api.Repair) { p.console.Timed(entry) },
@@ -199,9 +231,11 @@ func (p *agentProcess) assemble(stores *etcd.Stores, network transport.Network, 
 	p.console = console.New(console.Options{
 		Sched: s, Net: network, Config: p.config, Self: p.self, Log: p.log,
 		Agent: repairer, Directory: directory, Cell: cell, Global: global, Stores: p.session.Admin(), ProbeMember: p.prober.Probe,
-		Sites: repairer.Sites(), Gateways: p.gateways,
+		Sites: repairer.Sites(), Gateways: p.gateways, Desk: p.desk,
 		Count: p.metrics.Repaired, Notify: p.webhooks.Notify,
 	})
+	p.repairer = repairer
+	p.desk.Stores, p.desk.CheckJoin, p.desk.Record = p.session.Admin(), p.console.CheckJoin, p.console.RecordJoin
 	repairer.Register(mux)
 	p.console.Register(mux)
 }

@@ -43,7 +43,7 @@ can't tell it something, it changes nothing, and asks for --key-shards, --group 
 		Example: "  cellmend apply --config cellmend.yaml --dry-run shards.yaml",
 		Args:    cobra.ExactArgs(1),
 	}
-	load, as := program.ConfigFlag(command), program.AsFlag(command)
+	load, as := program.FleetFlags(command)
 	flags := command.Flags()
 	flags.BoolVar(&opts.DryRun, "dry-run", false, "show the plan, fail if a real run would refuse it, and change nothing")
 	flags.StringSliceVar(&opts.Retire, "retire", nil, "let the plan retire this replica, or those of this shard or group (`name`s)")

@@ -5,7 +5,7 @@ import (
 )
 
 func fleetCommands() []*cobra.Command {
-	return []*cobra.Command{initCommand(), protectCommand(), hostCommand(), applyCommand()}
+	return []*cobra.Command{initCommand(), protectCommand(), joinCommand(), hostCommand(), applyCommand()}
 }
 
 func requiredFlag(command *cobra.Command, into *string, name, usage string) {

@@ -79,7 +79,7 @@ named on standard error. With --follow and --json, each entry is a line of JSON.
 // checkFaultName refuses a name that no entry can have, since an empty history
 // would read as "it never happened".
 func checkFaultName(name string) error {
-	commands := []string{"switchover", "failover", "failover-accepting-data-loss", "replace", "restart", "remove", "hold", "release", "drain", "undrain"}
+	commands := []string{"switchover", "failover", "failover-accepting-data-loss", "replace", "restart", "remove", "hold", "release", "drain", "undrain", "join", "retire", "publish", "token-create", "token-revoke"}
 	if name == "" || slices.Contains(commands, name) || slices.ContainsFunc(fault.Table(), func(e fault.Entry) bool { return e.Name == name }) {
 		return nil
 	}

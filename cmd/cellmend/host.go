@@ -23,12 +23,13 @@ Stopping the host leaves its replicas running, and the next host finds them agai
 		Example: "  cellmend host --config cellmend.yaml --name a-host1 --data-dir /var/lib/cellmend/a-host1 --witness-dir /run/cellmend/a-host1",
 		Args:    cobra.NoArgs,
 	}
-	load := program.ConfigFlag(command)
+	file := program.ConfigPathFlag(command)
 	requiredFlag(command, &opts.Name, "name", "the host's `name` in the configuration")
 	requiredFlag(command, &opts.Layout.Data, "data-dir", "the `directory` of its replicas")
 	requiredFlag(command, &opts.Layout.Witness, "witness-dir", "a `directory` that a reboot empties, such as one under /run")
-	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if opts.Config, err = load(); err != nil {
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		path, err := file()
+		if err != nil {
 			return err
 		}
 		faults, err := inject.Open(opts.Name)
@@ -38,7 +39,7 @@ Stopping the host leaves its replicas running, and the next host finds them agai
 		opts.Sched = faults.Scheduler
 		opts.Log = slog.With("host", opts.Name)
 		cpu.GoFirst()
-		return daemon.Run(command.Context(), opts)
+		return runHost(command.Context(), path, opts)
 	}
 	command.AddCommand(stopReplicasCommand())
 	return command

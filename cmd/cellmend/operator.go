@@ -12,10 +12,12 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
+	"cellmend/api"
 	"cellmend/cmd/internal/program"
 	"cellmend/internal/config"
 	"cellmend/internal/console/operator"
 	"cellmend/internal/console/text"
+	"cellmend/internal/roster"
 )
 
 func operatorCommands() []*cobra.Command {
@@ -24,6 +26,7 @@ func operatorCommands() []*cobra.Command {
 		switchoverCommand(), failoverCommand(), regionCommand(), replaceCommand(),
 		holdCommand(), releaseCommand(), drainCommand(), undrainCommand(),
 		rollCommand(), rebalanceCommand(), removeCommand(), backupCommand(), restoreCommand(),
+		tokenCommand(), retireCommand(), publishCommand(),
 	}
 }
 
@@ -31,7 +34,10 @@ func operatorCommands() []*cobra.Command {
 // and caveats to notes, so that a pipe gets only the report.
 type operation struct {
 	*operator.Client
-	config     *config.Config
+	config *config.Config
+	roster *api.Roster
+	// path is that of the configuration, and as names the certificate.
+	path, as   string
 	asJSON     bool
 	in         io.Reader
 	out, notes io.Writer
@@ -41,7 +47,7 @@ type operation struct {
 // completion of its first argument.
 type operatorCommand struct {
 	*cobra.Command
-	load   func() (*config.Config, error)
+	path   func() (string, error)
 	as     func() string
 	asJSON *bool
 }
@@ -49,7 +55,7 @@ type operatorCommand struct {
 func newOperatorCommand(command *cobra.Command, complete nameKinds, run func(context.Context, *operation, []string) error) operatorCommand {
 	c := operatorCommand{
 		Command: command,
-		load:    program.ConfigFlag(command),
+		path:    program.ConfigPathFlag(command),
 		as:      program.AsFlag(command),
 		asJSON:  command.Flags().Bool("json", false, "print JSON"),
 	}
@@ -79,15 +85,19 @@ func newOperatorCommand(command *cobra.Command, complete nameKinds, run func(con
 }
 
 func (c operatorCommand) open() (*operation, error) {
-	cfg, err := c.load()
+	path, err := c.path()
 	if err != nil {
 		return nil, err
 	}
-	client, err := operator.DialAs(cfg, c.as())
+	known, err := roster.Load(c.Context(), path, c.as())
 	if err != nil {
 		return nil, err
 	}
-	return &operation{client, cfg, *c.asJSON, c.InOrStdin(), c.OutOrStdout(), c.ErrOrStderr()}, nil
+	client, err := operator.DialAs(known.Config, c.as())
+	if err != nil {
+		return nil, err
+	}
+	return &operation{client, known.Config, known.Roster, path, c.as(), *c.asJSON, c.InOrStdin(), c.OutOrStdout(), c.ErrOrStderr()}, nil
 }
 
 // oneName accepts exactly one argument, and names it if it is missing.

@@ -16,6 +16,7 @@ import (
 	"cellmend/internal/cpu"
 	"cellmend/internal/lab/inject"
 	"cellmend/internal/pki"
+	"cellmend/internal/roster"
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
 	"cellmend/internal/store/etcd"
@@ -36,7 +37,7 @@ removed, and joins as a new member.`,
 	}
 	options := storeMemberFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		o, err := options()
+		o, keeper, err := options()
 		if err != nil {
 			return err
 		}
@@ -47,23 +48,30 @@ removed, and joins as a new member.`,
 			return err
 		}
 		cpu.GoFirst()
-		return member.Run(command.Context(), o)
+		return runMember(command.Context(), keeper, o)
 	}
 	command.AddCommand(storeSnapshotCommand(), storeRestoreCommand(), storeReopenCommand(), storeResumeCommand())
 	return []*cobra.Command{command}
 }
 
 // storeMemberFlags adds the flags that name a member, and returns what reads them.
-func storeMemberFlags(command *cobra.Command) func() (member.Options, error) {
-	load := program.ConfigFlag(command)
+func storeMemberFlags(command *cobra.Command) func() (member.Options, *roster.Keeper, error) {
+	file := program.ConfigPathFlag(command)
 	var name, dir string
 	requiredFlag(command, &name, "name", "the member's `name` in the configuration")
 	requiredFlag(command, &dir, "data-dir", "the `directory` for its data")
-	return func() (member.Options, error) {
+	return func() (member.Options, *roster.Keeper, error) {
 		member.UseSmallSegments()
-		cfg, err := load()
-		log := slog.With("member", name)
-		return member.Options{Config: cfg, Name: name, DataDir: dir, Log: log}, err
+		o := member.Options{Name: name, DataDir: dir, Log: slog.With("member", name)}
+		path, err := file()
+		if err != nil {
+			return o, nil, err
+		}
+		keeper, err := openMembersKeeper(path, name, o.Log)
+		if err == nil {
+			o.Config = keeper.Config()
+		}
+		return o, keeper, err
 	}
 }
 
@@ -84,7 +92,7 @@ func (c chosenStore) String() string {
 
 // onStore makes a command that acts on one running store.
 func onStore(command *cobra.Command, run func(chosenStore, []string) error) *cobra.Command {
-	load, as := program.ConfigFlag(command), program.AsFlag(command)
+	load, as := program.FleetFlags(command)
 	cell := command.Flags().String("cell", "", "act on this `cell`'s store, not the global store")
 	command.RunE = func(_ *cobra.Command, args []string) error {
 		cfg, err := load()
@@ -162,7 +170,7 @@ before it has been reopened in a new epoch, which the first to reach it does.`,
 	options := storeMemberFlags(command)
 	earlier := command.Flags().Bool("earlier-authority", false, "take a backup from before the fleet's certificate authority was replaced")
 	command.RunE = func(command *cobra.Command, args []string) error {
-		o, err := options()
+		o, _, err := options()
 		if err != nil {
 			return err
 		}

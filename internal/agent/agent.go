@@ -118,7 +118,7 @@ func New(o Options) *Agent {
 	a := &Agent{
 		Tools: repair.Tools{
 			Sched: o.Sched, Net: o.Net, Notary: o.Notary, Fleet: o.Fleet,
-			Directory: o.Directory, Cell: o.Cell, Global: o.Global, Timing: policy, Hosts: o.Hosts,
+			Directory: o.Directory, Cell: o.Cell, Global: o.Global, Timing: policy,
 		},
 		self:            o.Self,
 		kindOf:          o.KindOf,
@@ -151,16 +151,14 @@ func New(o Options) *Agent {
 	a.Adopts = func(engine string) bool { return a.kind(engine).Adopts }
 	a.Heard, a.Slack = a.inspector.noteDistance, func() time.Duration { return max(delay.ChangeSlack(), a.verdicts.CellSlack()) }
 	a.verdicts = verdict.New(verdict.Options{Sched: o.Sched, Net: o.Net, Timing: policy, Cell: o.Self.GetCell(), Parent: machinesParent{a}})
-	for _, host := range o.Hosts {
-		a.machine(host.GetName()).configured = host
-	}
 	if a.log == nil {
 		a.log = slog.New(slog.DiscardHandler)
 	}
 	a.orders = orders.NewKeeper(orders.Options{
-		Sched: o.Sched, Net: o.Net, Notary: o.Notary, Directory: o.Directory, Fleet: o.Fleet, Hosts: o.Hosts, Timing: policy, Log: a.log,
+		Sched: o.Sched, Net: o.Net, Notary: o.Notary, Directory: o.Directory, Fleet: o.Fleet, Timing: policy, Log: a.log,
 		Answered: func(host string) time.Time { return a.machine(host).HostAnswered() },
 	})
+	a.SetHosts(o.Hosts)
 	a.eras = era.New(&a.Tools, o.Self.GetCell(), func() []string { return slices.Sorted(maps.Keys(a.shards)) })
 	a.Directory.Subscribe(func(name string) {
 		a.stale[name] = true
@@ -169,6 +167,15 @@ func New(o Options) *Agent {
 	a.Directory.SubscribeHolds(a.noteHold)
 	a.Sched.Go(a.followDirectory)
 	return a
+}
+
+// SetHosts replaces Options.Hosts, as hosts join and leave. It does not yield.
+func (a *Agent) SetHosts(hosts []*api.Host) {
+	a.Hosts = hosts
+	for _, host := range hosts {
+		a.machine(host.GetName()).configured = host
+	}
+	a.orders.AddHosts(hosts)
 }
 
 // Ready reports whether the agent has listed its cell.

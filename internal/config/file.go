@@ -16,12 +16,21 @@ import (
 // Load reads and checks a configuration. Its names are in lower case, and its
 // paths absolute.
 func Load(path string) (*Config, error) {
-	c := new(Config)
-	source, err := Decode(path, c)
+	text, err := readFile(path)
 	if err != nil {
 		return nil, err
 	}
 	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	return Parse(path, text, dir)
+}
+
+// Parse is Load for a file's text. Its paths are taken from dir, or left as they are if that is empty.
+func Parse(name string, text []byte, dir string) (*Config, error) {
+	c := new(Config)
+	source, err := DecodeBytes(name, text, c)
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +106,7 @@ func (c *Config) normalize(dir string) {
 		*name = strings.ToLower(*name)
 	}
 	for _, path := range paths {
-		if *path != "" && !filepath.IsAbs(*path) {
+		if dir != "" && *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(dir, *path)
 		}
 	}

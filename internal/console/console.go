@@ -67,6 +67,8 @@ type Options struct {
 	ProbeMember func(store, addr string) (cutFrom []string, err error)
 	// Gateways may be nil, and there are then none.
 	Gateways Gateways
+	// Desk may be nil, and no host can then join or be retired.
+	Desk Desk
 	// Count, if set, gets each of this agent's entries in the history once. Notify gets one again if its pause is timed late. Neither may block.
 	Count, Notify func(*api.Repair)
 	Log           *slog.Logger
@@ -145,6 +147,7 @@ func (c *Console) Register(mux *transport.Mux) {
 	transport.Handle(mux, c.restart, operator)
 	transport.Handle(mux, c.note, operator)
 	removalAPI{c}.register(mux)
+	joiningAPI{c}.register(mux)
 	siteAPI{c}.register(mux)
 	backupAPI{c}.register(mux)
 

@@ -169,6 +169,9 @@ func (c *Console) digestOf(survey *api.Survey, name string) *api.Digest {
 		}
 	}
 	c.Sched.Outside(func() {
+		if name == "" && c.Desk != nil {
+			digest.Parts, digest.RefusesJoins = c.Desk.Reports(), refusesJoins(digest.GetHosts(), survey.GetReplicas())
+		}
 		digest.Replicas = make([]*api.Glance, len(survey.GetReplicas()))
 		for i, sighting := range survey.GetReplicas() {
 			digest.Replicas[i] = glance(sighting)

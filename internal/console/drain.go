@@ -94,7 +94,7 @@ func (c *Console) checkStoresWithout(place string) error {
 		if err != nil {
 			return err
 		}
-		why, certain := v.storeThatNeeds(c.Config, place, drained)
+		why, certain := v.storeThatNeeds(c.latest(), place, drained)
 		if why == "" {
 			return nil
 		}

@@ -185,7 +185,7 @@ func (c *Console) spread(hold *api.Hold, missed []string) (_ *api.HoldOutcome, r
 		obeyed[r.peer.cell]++
 		c.Directory.LearnHold(r.answer)
 	}
-	for _, cell := range c.Config.Cells {
+	for _, cell := range c.latest().Cells {
 		stored := !slices.Contains(missed, cell.Name)
 		if stored {
 			outcome.Stored = append(outcome.Stored, cell.Name)

@@ -36,13 +36,13 @@ func (c *Console) loss(place string, planned bool) (*api.Loss, error) {
 		return nil, err
 	}
 	c.askUnwatched(v, place)
-	if best, worst := v.worlds(c.Config, nil, place); !planned && best.stopped[GlobalStore] != worst.stopped[GlobalStore] {
+	if best, worst := v.worlds(c.latest(), nil, place); !planned && best.stopped[GlobalStore] != worst.stopped[GlobalStore] {
 		c.members.await(v)
 	}
 	holds, loss := c.Holds(), &api.Loss{Scope: place}
 	c.Sched.Outside(func() {
 		loss.StaleCells = v.unreachedCells()
-		best, worst := v.worlds(c.Config, holds, place)
+		best, worst := v.worlds(c.latest(), holds, place)
 		judgeStores(loss, best, worst)
 		for _, s := range v.shards {
 			there := s.count(place)

@@ -33,8 +33,9 @@ func (c *Console) overview(request *api.OverviewRequest) (*api.Overview, error) 
 		Gateways:  c.GatewayLines(),
 	}
 	c.Sched.Outside(func() {
-		overview.Cells, overview.Stores, overview.Groups = v.cellLines(c.Config), v.storeLines(c.Config), v.groupLines(overview.GetNowUnixMs())
-		overview.Builds, overview.Failovers = v.buildLines(c.Config), v.failovers(c.Config, overview.GetHolds())
+		overview.Cells, overview.Stores, overview.Groups = v.cellLines(c.latest()), v.storeLines(c.latest()), v.groupLines(overview.GetNowUnixMs())
+		overview.Builds, overview.Failovers = v.buildLines(c.latest()), v.failovers(c.latest(), overview.GetHolds())
+		overview.OldConfigurations = v.oldConfigurations(c.latest())
 		for _, cell := range overview.GetCells() {
 			if cell.GetUnknownReplicas() > 0 || !v.watched[cell.GetName()] {
 				overview.UnseenCells = append(overview.UnseenCells, cell.GetName())

@@ -39,13 +39,8 @@ func (c removalAPI) removeHost(from transport.Peer, request *api.RemoveHostReque
 		if !known {
 			return nil, nil, c.unknown("host of cell "+c.Self.GetCell(), name)
 		}
-		if !c.Global.Prompt() {
-			return nil, nil, api.Refuse(api.Code_CODE_BUSY, "%s does not reach the global store, so it can't tell whether a shard needs %s", c.Self.GetName(), name)
-		}
-		for _, shardName := range c.Directory.Shards() {
-			if err := c.checkUnneeded(shardName, name); err != nil {
-				return nil, nil, err
-			}
+		if err := c.checkNoShardNeeds(name); err != nil {
+			return nil, nil, err
 		}
 		err := c.Stores.RemoveHost(host.Host)
 		if errors.Is(err, store.ErrHostAlive) {
@@ -53,6 +48,18 @@ func (c removalAPI) removeHost(from transport.Peer, request *api.RemoveHostReque
 		}
 		return new(api.Empty), nil, err
 	})
+}
+
+func (c removalAPI) checkNoShardNeeds(host string) error {
+	if !c.Global.Prompt() {
+		return api.Refuse(api.Code_CODE_BUSY, "%s does not reach the global store, so it can't tell whether a shard needs %s", c.Self.GetName(), host)
+	}
+	for _, name := range c.Directory.Shards() {
+		if err := c.checkUnneeded(name, host); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkUnneeded refuses to forget a host's replica while its shard may yet need it, or need to know of it.

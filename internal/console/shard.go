@@ -53,7 +53,7 @@ func (c *Console) wholeShard(request *api.ShardRequest) (*api.ShardReport, error
 		Holds:          slices.DeleteFunc(slices.Clone(holds), func(h *api.Hold) bool { return !s.touches(h.GetScope()) }),
 		GlobalStore:    c.Global.Health(),
 		UnreachedCells: slices.DeleteFunc(v.unreachedCells(), func(cell string) bool { return !s.touches(cell) }),
-		Warnings:       append(s.warnings(), v.failoverWarnings(c.Config, s, holds)...),
+		Warnings:       append(s.warnings(), v.failoverWarnings(c.latest(), s, holds)...),
 	}
 	if line.GetHealth() == api.Health_HEALTH_DOWN {
 		report.Outage = cmp.Or(s.outage(), "no follower vouches for its primary")
@@ -193,7 +193,7 @@ func (c *Console) knowsShard(name string) bool {
 
 // isPlace reports whether name is a cell or a host.
 func (c *Console) isPlace(name string) bool {
-	return slices.ContainsFunc(c.Config.Cells, func(cell config.Cell) bool {
+	return slices.ContainsFunc(c.latest().Cells, func(cell config.Cell) bool {
 		return cell.Name == name || slices.ContainsFunc(cell.Hosts, func(h config.Host) bool { return h.Name == name })
 	})
 }

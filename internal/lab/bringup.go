@@ -77,7 +77,7 @@ func (s *supervisor) bringUp() error {
 	}
 	ctx, fail := context.WithCancelCause(s.life)
 	defer fail(nil)
-	parts := s.roster.local(GlobalStore, CellStore, Host, Agent)
+	parts := slices.DeleteFunc(s.roster.local(GlobalStore, CellStore, Host, Agent), s.outsideFleet)
 	s.Progress(fmt.Sprintf("starting %d stores, hosts and agents", len(parts)))
 	if err := each(parts, s.launch); err != nil {
 		return err

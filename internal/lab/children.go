@@ -83,7 +83,7 @@ func (s *supervisor) tree(parts []*part) []int {
 }
 
 func (s *supervisor) command(p *part) []string {
-	identity := []string{"--config", s.configPath(), "--name", p.Name}
+	identity := []string{"--config", s.configPathOf(p), "--name", p.Name}
 	switch p.Kind {
 	case Agent:
 		s.mu.Lock()
@@ -115,11 +115,11 @@ func (s *supervisor) launch(p *part) error {
 	p.launching.Lock()
 	defer p.launching.Unlock()
 	switch {
-	case s.pid(p) != 0:
+	case s.pid(p) != 0, s.outsideFleet(p):
 		return nil
 	case p.Kind == Replica:
 		// The host may start it at the same moment, and only one can win.
-		if err := daemon.Spawn(s.config, p.files, p.Name); err != nil && s.pid(p) == 0 {
+		if err := daemon.Spawn(s.configOf(p.host), p.files, p.Name); err != nil && s.pid(p) == 0 {
 			return fmt.Errorf("start %s: %w", p.Name, err)
 		}
 		return nil

@@ -51,6 +51,7 @@ const (
 	Repeat         Action = "repeat"
 	ClockStep      Action = "clock-step"
 	Upgrade        Action = "upgrade"
+	Join           Action = "join"
 	Heal           Action = "heal"
 )
 
@@ -157,6 +158,7 @@ func Actions() []ActionInfo {
 		{Action: Repeat, Summary: "deliver an agent's changes, and again when the fault ends", Kinds: agents, check: checkCatch, inject: catching(inject.Repeat)},
 		{Action: ClockStep, Summary: "step the wall clock by a delay, which may be negative", Kinds: []Kind{Agent, Replica}, check: checkStep, inject: ruled(inject.ClockStep)},
 		{Action: Upgrade, Summary: "stop cleanly and start again, with the lab's own programs if it began on older ones", Kinds: []Kind{GlobalStore, CellStore, Agent, Host, Gateway}, inject: (*strike).upgrade},
+		{Action: Join, Summary: "have a new machine join with a token, and start its host", Kinds: []Kind{Host}, inject: (*strike).join},
 		{Action: Heal, Summary: "undo every standing fault that hit the targets", Kinds: sides, inject: (*strike).heal},
 	}
 }

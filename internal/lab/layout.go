@@ -2,6 +2,7 @@ package lab
 
 import (
 	"cmp"
+	"crypto/ecdsa"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -54,6 +55,9 @@ type placement struct {
 	Address string
 	// Ports are all that it listens on, a host's replicas' too.
 	Ports config.PortRange
+	// New is as in Process, and key is that host's until the layout is saved.
+	New bool `json:",omitempty"`
+	key *ecdsa.PrivateKey
 }
 
 func (p placement) addr(offset uint16) string {
@@ -150,6 +154,11 @@ func (l *layout) placeCell(index, subnet int) {
 			l.Fleet.SpareHosts = append(l.Fleet.SpareHosts, config.Word(name))
 		}
 	}
+	for n := range cell.NewHosts {
+		name, key := newMachine(cell.Name, n+1)
+		p := add(name, Host)
+		p.New, p.key = true, key
+	}
 	for n, home := range t.Global {
 		if home == cell.Name {
 			add(fmt.Sprintf("global-%d", n+1), GlobalStore)
@@ -217,6 +226,9 @@ func (l *layout) config() *config.Config {
 		Engines: map[string]config.Engine{l.Topology.Engine: {Command: command}},
 	}
 	for _, p := range l.Parts {
+		if p.New {
+			continue
+		}
 		if len(cfg.Cells) == 0 || p.Kind == Host && p.Name == p.Cell+"-host1" {
 			cfg.Cells = append(cfg.Cells, config.Cell{Name: p.Cell, Region: l.Topology.RegionOf(p.Cell)})
 		}
@@ -257,7 +269,7 @@ func Prepare(dir string, t Topology, machines []string) error {
 }
 
 func (l *layout) save(dir string) error {
-	if err := writeJSON(filepath.Join(dir, layoutFile), l); err != nil {
+	if err := errors.Join(writeJSON(filepath.Join(dir, layoutFile), l), l.saveKeys(dir)); err != nil {
 		return err
 	}
 	return plan.Init(l.config(), filepath.Join(dir, configFile))

@@ -59,6 +59,8 @@ type Process struct {
 	Log   string `json:"log,omitempty"`
 	// Observer says that a replica was placed to stay outside its cohort.
 	Observer bool `json:"observer,omitempty"`
+	// New says that a host is not in cellmend.yaml, and runs only once it has joined.
+	New bool `json:"new,omitempty"`
 	// Frozen says that the lab has frozen it.
 	Frozen bool `json:"frozen,omitempty"`
 	// Machine is its machine's index, and Local whether that is this one.

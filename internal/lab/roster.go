@@ -82,7 +82,7 @@ func newRoster(r run, l *layout) *roster {
 
 func newPart(r run, at placement) *part {
 	p := &part{address: at.Address, ports: []config.PortRange{at.Ports}}
-	p.Process = Process{Name: at.Name, Kind: at.Kind, Cell: at.Cell, Addr: at.addr(0), Machine: at.Machine, Local: at.Machine == r.Machine}
+	p.Process = Process{Name: at.Name, Kind: at.Kind, Cell: at.Cell, Addr: at.addr(0), Machine: at.Machine, Local: at.Machine == r.Machine, New: at.New}
 	switch p.Kind {
 	case Agent:
 		p.APIAddr = at.addr(1)

@@ -57,6 +57,8 @@ type Cell struct {
 	// Hosts get the replicas. SpareHosts get only replacements.
 	Hosts, SpareHosts    int
 	Agents, StoreMembers int
+	// NewHosts are machines that are no part of the fleet until the action Join.
+	NewHosts int `json:",omitempty"`
 	// Gateways is for PostgreSQL. With simdb, each cell has one.
 	Gateways int `json:",omitempty"`
 }
@@ -170,8 +172,8 @@ func (t Topology) check() error {
 		return fmt.Errorf("a lab has at most %d replicas, not %d", maxReplicas, t.Replicas())
 	}
 	for _, c := range t.Cells {
-		counts := []int{c.Hosts, c.SpareHosts, c.Agents, c.StoreMembers}
-		if slices.Min(counts) < 0 || slices.Max(counts) > maxPartsPerCell || c.Hosts+c.SpareHosts+c.Agents+c.StoreMembers > maxPartsPerCell {
+		counts := []int{c.Hosts, c.SpareHosts, c.NewHosts, c.Agents, c.StoreMembers}
+		if slices.Min(counts) < 0 || slices.Max(counts) > maxPartsPerCell || c.Hosts+c.SpareHosts+c.NewHosts+c.Agents+c.StoreMembers > maxPartsPerCell {
 			return fmt.Errorf("cell %s: no count may be negative, and hosts, agents and store members may total %d", c.Name, maxPartsPerCell)
 		}
 		if c.Gateways != 0 && t.Engine != Postgres || c.Gateways < 0 || c.Gateways > maxGateways {

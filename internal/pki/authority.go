@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -26,6 +25,8 @@ const (
 	certificateLife = 2 * 365 * 24 * time.Hour
 	// backdate allows for machines whose clocks are behind.
 	backdate = 24 * time.Hour
+	// ownAuthority is the common name of an authority that cellmend has made.
+	ownAuthority = "cellmend authority"
 )
 
 // Authority issues a fleet's certificates into a directory.
@@ -53,8 +54,8 @@ func OpenAuthority(dir, fleet string) (*Authority, error) {
 			return nil, err
 		}
 		template := &x509.Certificate{
-			Subject:  pkix.Name{CommonName: "cellmend authority", Organization: []string{fleet}},
-			KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign, IsCA: true, MaxPathLenZero: true,
+			Subject:  pkix.Name{CommonName: ownAuthority, Organization: []string{fleet}},
+			KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign, IsCA: true, MaxPathLen: 1,
 		}
 		if err := sign(files, template, authorityLife, nil); err != nil {
 			return nil, err
@@ -72,15 +73,22 @@ func OpenAuthority(dir, fleet string) (*Authority, error) {
 
 // Issue writes a new key and certificate, replacing any by that name.
 func (a *Authority) Issue(s Subject) error {
+	if err := a.keepEarlier(s.Name); err != nil {
+		return err
+	}
+	return sign(Paths(a.dir, s.Name), leafTemplate(a.fleet, s), certificateLife, &a.pair)
+}
+
+func leafTemplate(fleet string, s Subject) *x509.Certificate {
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: s.Name, Organization: []string{a.fleet}},
-		URIs:        []*url.URL{uriOf(a.fleet, s.Peer)},
-		DNSNames:    []string{RoleName(a.fleet, s.Role, "")},
+		Subject:     pkix.Name{CommonName: s.Name, Organization: []string{fleet}},
+		URIs:        []*url.URL{uriOf(fleet, s.Peer)},
+		DNSNames:    []string{RoleName(fleet, s.Role, "")},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
 	}
 	if s.Cell != "" {
-		template.DNSNames = append(template.DNSNames, RoleName(a.fleet, s.Role, s.Cell))
+		template.DNSNames = append(template.DNSNames, RoleName(fleet, s.Role, s.Cell))
 	}
 	for _, machine := range s.machines() {
 		if ip := net.ParseIP(machine); ip != nil {
@@ -89,14 +97,16 @@ func (a *Authority) Issue(s Subject) error {
 			template.DNSNames = append(template.DNSNames, machine)
 		}
 	}
-	earlier, err := a.issued(s.Name)
+	return template
+}
+
+// keepEarlier saves a holder's certificates before one of them is replaced.
+func (a *Authority) keepEarlier(name string) error {
+	earlier, err := a.issued(name)
 	if len(earlier) > 0 {
-		err = renameio.WriteFile(a.earlier(s.Name), earlier, 0o644)
+		err = renameio.WriteFile(a.earlier(name), earlier, 0o644)
 	}
-	if err != nil {
-		return err
-	}
-	return sign(Paths(a.dir, s.Name), template, certificateLife, &a.pair)
+	return err
 }
 
 // sign makes a key and its certificate, which signs itself if there is no issuer.
@@ -114,12 +124,8 @@ func sign(files Files, template *x509.Certificate, life time.Duration, issuer *t
 	if err != nil {
 		return err
 	}
-	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
+	if err := WriteKey(files.Key, key); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(files.Key, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600); err != nil {
-		return err
-	}
-	return renameio.WriteFile(files.Cert, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certDER}), 0o644)
+	return renameio.WriteFile(files.Cert, EncodeChain(certDER), 0o644)
 }

@@ -54,6 +54,9 @@ func Load(dir, fleet, name string) (*Credentials, error) {
 		return nil, err
 	}
 	if c.current, c.peer, err = c.read(); err != nil {
+		if errors.Is(err, ErrRetired) {
+			return nil, err
+		}
 		return nil, fmt.Errorf("the certificate of %s: %w (`cellmend init` issues and renews them)", name, err)
 	}
 	// People keep their own certificate under a shared file name. A server's must be its own.
@@ -130,11 +133,7 @@ func (c *Credentials) verifyChain(roots *x509.CertPool, chain []*x509.Certificat
 	if len(chain) == 0 {
 		return transport.Peer{}, nil, errors.New("the peer showed no certificate")
 	}
-	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
-	for _, cert := range chain[1:] {
-		options.Intermediates.AddCert(cert)
-	}
-	verified, err := chain[0].Verify(options)
+	verified, err := verifyPath(roots, chain, usage, time.Now())
 	if err == nil {
 		err = c.revocations.check(chain)
 	}
@@ -142,7 +141,7 @@ func (c *Credentials) verifyChain(roots *x509.CertPool, chain []*x509.Certificat
 		return transport.Peer{}, nil, err
 	}
 	peer, err := c.holderInFleet(chain[0])
-	return peer, verified[0], err
+	return peer, verified, err
 }
 
 func (c *Credentials) holderInFleet(cert *x509.Certificate) (transport.Peer, error) {

@@ -36,9 +36,11 @@ const (
 // Expiries finds out when the certificates that a cell's servers show run out. It makes a new connection to
 // each, since one that stays open says nothing of a renewal. It is safe for concurrent use.
 type Expiries struct {
-	creds   *Credentials
-	dialer  *net.Dialer
-	servers []Subject
+	creds  *Credentials
+	dialer *net.Dialer
+	config *config.Config
+	// Latest, if it is set before Run, returns the configuration with the hosts that there are now.
+	Latest func() *config.Config
 
 	mu sync.Mutex
 	// ends keeps a server's last answer while it gives none.
@@ -47,15 +49,28 @@ type Expiries struct {
 
 // NewExpiries covers the servers of the holder's cell, and those of no cell.
 func NewExpiries(c *config.Config, creds *Credentials, dialer *net.Dialer) *Expiries {
-	servers := slices.DeleteFunc(subjects(c), func(s Subject) bool { return !IsServer(s.Role) || s.Cell != "" && s.Cell != creds.peer.Cell })
-	return &Expiries{creds: creds, dialer: dialer, servers: servers, ends: map[transport.Peer]time.Time{}}
+	return &Expiries{creds: creds, dialer: dialer, config: c, ends: map[transport.Peer]time.Time{}}
+}
+
+// servers lists those to ask, and forgets any that has left.
+func (e *Expiries) servers() []Subject {
+	if e.Latest != nil {
+		e.config = e.Latest()
+	}
+	servers := slices.DeleteFunc(subjects(e.config), func(s Subject) bool { return !IsServer(s.Role) || s.Cell != "" && s.Cell != e.creds.peer.Cell })
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	maps.DeleteFunc(e.ends, func(peer transport.Peer, _ time.Time) bool {
+		return !slices.ContainsFunc(servers, func(s Subject) bool { return s.Peer == peer })
+	})
+	return servers
 }
 
 // Run keeps asking until ctx ends, and logs the holders that need renewing.
 func (e *Expiries) Run(ctx context.Context, log *slog.Logger) {
 	for rest := time.Duration(0); sched.Rest(ctx, rest); {
 		rest = surveyEvery
-		for _, s := range e.servers {
+		for _, s := range e.servers() {
 			shown, err := e.certificatesOf(ctx, s)
 			e.mu.Lock()
 			if err == nil || ranOut(shown, s.Peer) {

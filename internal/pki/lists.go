@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 )
 
 const crlBlock = "X509 CRL"
@@ -29,6 +30,10 @@ func readLists(files Files) (lists []list, err error) {
 	} else if err != nil {
 		return nil, err
 	}
+	return parseLists(files, files.Revoked, rest)
+}
+
+func parseLists(files Files, source string, rest []byte) (lists []list, err error) {
 	authorities, err := os.ReadFile(files.CA)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) { // `init` makes a missing one
 		return nil, err
@@ -36,14 +41,14 @@ func readLists(files Files) (lists []list, err error) {
 	for lists == nil || len(bytes.TrimSpace(rest)) > 0 {
 		var block *pem.Block
 		if block, rest = pem.Decode(rest); block == nil {
-			return nil, fmt.Errorf("%s is cut short, or is not a revocation list in PEM", files.Revoked)
+			return nil, fmt.Errorf("%s is cut short, or is not a revocation list in PEM", source)
 		}
 		var l list
 		if l.RevocationList, err = x509.ParseRevocationList(block.Bytes); err == nil {
 			err = l.check(authorities)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", files.Revoked, err)
+			return nil, fmt.Errorf("%s: %w", source, err)
 		}
 		lists = append(lists, l)
 	}
@@ -74,4 +79,24 @@ func (l *list) check(authorities []byte) (err error) {
 		}
 	}
 	return err
+}
+
+// NewestLists returns, in PEM, each authority's latest list among a holder's own and some others.
+func NewestLists(files Files, others []byte) (newest []byte, err error) {
+	lists, err := readLists(files)
+	if err != nil {
+		return nil, err
+	}
+	if len(others) > 0 {
+		more, _ := parseLists(files, "", others) // the lists of an authority that has been replaced are dropped
+		lists = append(lists, more...)
+	}
+	slices.SortStableFunc(lists, func(a, b list) int { return b.ThisUpdate.Compare(a.ThisUpdate) })
+	seen := map[[2]string]bool{}
+	for _, l := range lists {
+		if issuer := [2]string{string(l.RawIssuer), string(l.AuthorityKeyId)}; !seen[issuer] {
+			seen[issuer], newest = true, append(newest, pem.EncodeToMemory(&pem.Block{Type: crlBlock, Bytes: l.Raw})...)
+		}
+	}
+	return newest, nil
 }

@@ -75,14 +75,8 @@ func (c *Credentials) signerOf(signed *api.Signed, m transport.Message) (transpo
 	if len(chain) == 0 {
 		return transport.Peer{}, errors.New("there is none")
 	}
-	options := x509.VerifyOptions{
-		Roots: c.fresh().roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-		CurrentTime: slices.MinFunc([]time.Time{time.Now(), earliest(chain)}, time.Time.Compare),
-	}
-	for _, cert := range chain[1:] {
-		options.Intermediates.AddCert(cert)
-	}
-	if _, err := chain[0].Verify(options); err != nil {
+	at := slices.MinFunc([]time.Time{time.Now(), earliest(chain)}, time.Time.Compare)
+	if _, err := verifyPath(c.fresh().roots, chain, x509.ExtKeyUsageClientAuth, at); err != nil {
 		return transport.Peer{}, err
 	}
 	algorithm, _ := signatureScheme(chain[0])

@@ -38,12 +38,17 @@ const (
 // Files are the paths of one holder's credentials.
 type Files struct {
 	CA, Revoked, Cert, Key string
+	// Roster has what the holder has learned from agents.
+	Roster string
 }
 
 // Paths returns where a holder's files are in a directory of certificates.
 func Paths(dir, name string) Files {
 	base := filepath.Join(dir, name)
-	return Files{CA: filepath.Join(dir, authorityName+".crt"), Revoked: filepath.Join(dir, authorityName+".crl"), Cert: base + ".crt", Key: base + ".key"}
+	return Files{
+		CA: filepath.Join(dir, authorityName+".crt"), Revoked: filepath.Join(dir, authorityName+".crl"), Cert: base + ".crt", Key: base + ".key",
+		Roster: filepath.Join(LearnedDir(dir, name), "roster"),
+	}
 }
 
 // RoleName is a DNS name in every certificate of a role, or of a role in one
@@ -56,14 +61,21 @@ func uriOf(fleet string, peer transport.Peer) *url.URL {
 	return &url.URL{Scheme: scheme, Host: fleet, Path: path.Join("/", string(peer.Role), peer.Name, peer.Cell)}
 }
 
+// holderURI returns the URI that names a certificate's holder, or nil.
+func holderURI(cert *x509.Certificate) *url.URL {
+	for _, uri := range cert.URIs {
+		if slashes := strings.Count(strings.TrimPrefix(uri.Path, "/"), "/"); uri.Scheme == scheme && (slashes == 1 || slashes == 2) {
+			return uri
+		}
+	}
+	return nil
+}
+
 // holderOf reads a certificate's claim, and does not verify it.
 func holderOf(cert *x509.Certificate) (fleet string, peer transport.Peer, err error) {
-	for _, uri := range cert.URIs {
-		parts := strings.Split(strings.TrimPrefix(uri.Path, "/"), "/")
-		if uri.Scheme == scheme && (len(parts) == 2 || len(parts) == 3) {
-			parts = append(parts, "")
-			return uri.Host, transport.Peer{Role: transport.Role(parts[0]), Name: parts[1], Cell: parts[2]}, nil
-		}
+	if uri := holderURI(cert); uri != nil {
+		parts := append(strings.Split(strings.TrimPrefix(uri.Path, "/"), "/"), "")
+		return strings.TrimPrefix(uri.Host, joinedDomain), transport.Peer{Role: transport.Role(parts[0]), Name: parts[1], Cell: parts[2]}, nil
 	}
 	return "", peer, fmt.Errorf("the certificate of %q has no URI of the form cellmend://FLEET/ROLE/NAME/CELL", cert.Subject.CommonName)
 }

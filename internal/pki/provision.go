@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -25,7 +26,7 @@ func Provision(c *config.Config, renew bool) ([]string, error) {
 	}
 	due := slices.DeleteFunc(subjects(c), func(s Subject) bool { return !renew && s.served(c) })
 	if len(due) == 0 {
-		return nil, writeIssued(c)
+		return nil, errors.Join(writeIssued(c), provideSigners(c))
 	}
 	authority, err := OpenAuthority(c.Certs, c.Fleet)
 	if err != nil {
@@ -38,7 +39,7 @@ func Provision(c *config.Config, renew bool) ([]string, error) {
 		}
 		issued = append(issued, s.Name)
 	}
-	return issued, writeIssued(c)
+	return issued, errors.Join(writeIssued(c), provideSigners(c))
 }
 
 // CheckFleet refuses a configuration whose fleet is not that of the certificates that it has.

@@ -25,7 +25,7 @@ func (a *Authority) earlier(name string) string { return filepath.Join(a.dir, na
 
 // issued returns every certificate that a holder has had, in PEM.
 func (a *Authority) issued(name string) (all []byte, err error) {
-	for _, path := range []string{a.earlier(name), Paths(a.dir, name).Cert} {
+	for _, path := range []string{a.earlier(name), Paths(a.dir, name).Cert, SignerFile(a.dir, name)} {
 		data, err := os.ReadFile(path)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err

@@ -10,8 +10,11 @@ import (
 	"log/slog"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
+
+	"cellmend/internal/transport"
 )
 
 // recheckEvery is how often a process with open connections looks at the list.
@@ -20,6 +23,13 @@ const recheckEvery = 5 * time.Second
 
 // ErrRevoked means that a certificate of a chain is in the revocation list.
 var ErrRevoked = errors.New("revoked")
+
+// ErrRetired means that a certificate is that of a host that has been retired.
+var ErrRetired = errors.New("has been retired, and its name and key are never used again: to use the machine, join it afresh, in an empty directory")
+
+// RefusedByPeer reports whether a call failed because the other end refuses the caller's certificate.
+// It goes by the text, since the TLS library exports no value for a peer's alert.
+func RefusedByPeer(err error) bool { return strings.Contains(err.Error(), "tls: bad certificate") }
 
 // serial identifies a certificate.
 type serial struct{ issuer, number string }
@@ -57,9 +67,10 @@ type revocations struct {
 	files Files
 
 	mu      sync.Mutex
-	stamps  [2]stamp
+	stamps  [3]stamp
 	failed  bool
 	revoked map[serial]bool
+	retired map[string]bool
 	// since is the earliest time at which a revoked holder's certificate may begin.
 	since map[holder]time.Time
 	// due is when the first of the lists was to be replaced, or zero.
@@ -74,21 +85,26 @@ type connection struct {
 	cut   func()
 }
 
-func (r *revocations) stat() [2]stamp { return [2]stamp{stampOf(r.files.Revoked), stampOf(r.files.CA)} }
+func (r *revocations) stat() [3]stamp {
+	return [3]stamp{stampOf(r.files.Revoked), stampOf(r.files.CA), stampOf(r.files.Roster)}
+}
 
 func (r *revocations) read() error {
 	r.stamps = r.stat()
 	lists, err := readLists(r.files)
-	if r.failed = err != nil; r.failed {
-		return err
+	published, retired, unread := readLearned(r.files)
+	if r.failed = err != nil || unread != nil; r.failed {
+		return errors.Join(err, unread)
 	}
+	own := len(lists)
+	lists, r.retired = append(lists, published...), retired
 	r.revoked, r.since = map[serial]bool{}, map[holder]time.Time{}
 	r.due = time.Time{}
-	for _, list := range lists {
+	for i, list := range lists {
 		if list.namesake {
 			continue
 		}
-		if next := list.NextUpdate; !next.IsZero() && (r.due.IsZero() || next.Before(r.due)) {
+		if next := list.NextUpdate; i < own && !next.IsZero() && (r.due.IsZero() || next.Before(r.due)) {
 			r.due = next
 		}
 		for _, entry := range list.RevokedCertificateEntries {
@@ -116,6 +132,9 @@ func (r *revocations) refresh() {
 
 func (r *revocations) find(chain []*x509.Certificate) error {
 	for _, cert := range chain {
+		if _, peer, _ := holderOf(cert); peer.Role == transport.RoleHost && r.retired[peer.Name] { // an authority names no holder
+			return fmt.Errorf("%s %w", peer.Name, ErrRetired)
+		}
 		earlier := func(uri *url.URL) bool {
 			return cert.NotBefore.Before(r.since[holder{string(cert.RawIssuer), uri.String()}])
 		}

@@ -163,7 +163,7 @@ func pruneBundles(dir, certs string, wanted map[string][]string, ours []string) 
 		var files []string
 		for _, name := range pki.Holders(filepath.Join(bundle, certs)) {
 			own := pki.Paths(certs, name)
-			if files = append(files, own.Key, own.Cert); filepath.IsLocal(own.Key) && !slices.Contains(wanted[entry.Name()], own.Key) {
+			if files = append(files, own.Key, own.Cert, pki.SignerFile(certs, name)); filepath.IsLocal(own.Key) && !slices.Contains(wanted[entry.Name()], own.Key) {
 				withdrawn = append(withdrawn, name)
 			}
 		}
@@ -182,11 +182,13 @@ func pruneBundles(dir, certs string, wanted map[string][]string, ours []string) 
 	return slices.Compact(withdrawn), nil
 }
 
+func exists(path string) bool { _, err := os.Stat(path); return err == nil }
+
 // needs lists the files that a part reads.
 func needs(cfg *config.Config, p part) []string {
 	own := pki.Paths(cfg.Certs, p.name)
 	files := []string{own.CA, own.Cert, own.Key}
-	if _, err := os.Stat(own.Revoked); err == nil {
+	if exists(own.Revoked) {
 		files = append(files, own.Revoked)
 	}
 	var stores []config.Store
@@ -202,6 +204,9 @@ func needs(cfg *config.Config, p part) []string {
 		files = append(files, client.Cert, client.Key)
 	case "agent":
 		files, stores = append(files, cfg.ViewerTokenFile, pki.IssuedFile(cfg.Certs)), append(stores, cfg.Global)
+		if signer := pki.SignerFile(cfg.Certs, p.name); exists(signer) {
+			files = append(files, signer)
+		}
 		for _, cell := range cfg.Cells {
 			stores = append(stores, cell.Store)
 		}

@@ -12,8 +12,8 @@ import (
 	"cellmend/internal/pki"
 )
 
-// sharedUser runs the hosts and their replicas. Every unit is in its group, which may enter the bundle.
-const sharedUser = "cellmend"
+// HostUser runs the hosts and their replicas. Every unit is in its group, which may enter the bundle.
+const HostUser = "cellmend"
 
 // Account is a user of the machine, with its own group.
 type Account struct{ UID, GID int }
@@ -21,14 +21,14 @@ type Account struct{ UID, GID int }
 // userOf names the user that a kind of unit runs as.
 func userOf(kind string) string {
 	if kind == "host" {
-		return sharedUser
+		return HostUser
 	}
-	return sharedUser + "-" + kind
+	return HostUser + "-" + kind
 }
 
 // public reports whether a bundle's file holds no secret from the machine's other parts.
 func public(file string) bool {
-	return slices.Contains([]string{".crt", ".crl", ".yaml"}, filepath.Ext(file)) || filepath.Base(file) == filepath.Base(pki.IssuedFile(""))
+	return slices.Contains([]string{".crt", ".crl", ".signer", ".yaml"}, filepath.Ext(file)) || filepath.Base(file) == filepath.Base(pki.IssuedFile(""))
 }
 
 // Protect gives each secret of an installed bundle to the users of the units that need it, and every other
@@ -46,7 +46,7 @@ func Protect(cfg *config.Config, configPath string, lookUp func(user string) (Ac
 	defer bundle.Close()
 	// Every user is looked up first, so that a missing one changes nothing.
 	readers, accounts := readersOf(cfg), map[string]Account{}
-	readers[configPath] = []string{sharedUser}
+	readers[configPath] = []string{HostUser}
 	for _, users := range readers {
 		for _, user := range users {
 			if accounts[user], err = lookUp(user); err != nil {
@@ -68,7 +68,7 @@ func Protect(cfg *config.Config, configPath string, lookUp func(user string) (Ac
 			mode = 0o644
 		case file == pki.Paths(cfg.Certs, pki.Client).Key:
 			// It only finds shards, and the operator's own programs may need it as well as a gateway.
-			owner, mode = Account{GID: accounts[sharedUser].GID}, 0o640
+			owner, mode = Account{GID: accounts[HostUser].GID}, 0o640
 		case len(users) == 1:
 			owner = accounts[users[0]]
 		case len(users) > 1:
@@ -78,7 +78,23 @@ func Protect(cfg *config.Config, configPath string, lookUp func(user string) (Ac
 		err = errors.Join(err, bundle.Chown(name, owner.UID, owner.GID), bundle.Chmod(name, mode))
 		for dir := name; dir != "."; {
 			dir = filepath.Dir(dir)
-			err = errors.Join(err, bundle.Chown(dir, 0, accounts[sharedUser].GID), bundle.Chmod(dir, 0o750))
+			err = errors.Join(err, bundle.Chown(dir, 0, accounts[HostUser].GID), bundle.Chmod(dir, 0o750))
+		}
+	}
+	return errors.Join(err, protectLearned(cfg, bundle, accounts))
+}
+
+// protectLearned gives each part of this machine the one directory that it writes to.
+func protectLearned(cfg *config.Config, bundle *os.Root, accounts map[string]Account) (err error) {
+	for _, parts := range partsByMachine(cfg) {
+		for _, p := range parts {
+			dir, _ := filepath.Rel(bundle.Name(), pki.LearnedDir(cfg.Certs, p.name)) // both are absolute
+			if !filepath.IsLocal(dir) || !exists(pki.Paths(cfg.Certs, p.name).Key) {
+				continue
+			}
+			// Its files are replaced by renaming, so their owner does not matter.
+			owner := accounts[userOf(p.kind)]
+			err = errors.Join(err, bundle.MkdirAll(dir, 0o755), bundle.Lchown(dir, owner.UID, owner.GID), bundle.Chmod(dir, 0o755))
 		}
 	}
 	return err

@@ -19,6 +19,9 @@
 //	life                        both    a random name, given at the store's founding and after each restore
 //	authority                   both    the fleet's certificate authorities, as of the latest backup
 //	edit                        global  changes with each write of apply, so that only one of two goes on
+//	grant/TOKEN                 global  an operator's signed Grant
+//	use/TOKEN/NUMBER            global  the host that has taken one of a token's uses
+//	roster/...                  global  a copy of the agents' Roster, in pieces
 //	reopening/ID                global  present while an agent waits to reopen the store
 //	lock/SHARD                  global  the term and the holder, under the holder's lease
 //	lock/REPLICA                cell    the seq and the holder, under the holder's lease

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"cellmend/internal/config"
+	"cellmend/internal/roster"
 )
 
 // ConfigFlag adds --config to a command, and returns what loads that file.
@@ -20,6 +21,22 @@ func ConfigFlag(command *cobra.Command) func() (*config.Config, error) {
 		}
 		return config.Load(path)
 	}
+}
+
+// FleetFlags adds --config and --as to an operator's command. The first function returns the configuration with all that the agents have learned.
+func FleetFlags(command *cobra.Command) (load func() (*config.Config, error), as func() string) {
+	file, as := ConfigPathFlag(command), AsFlag(command)
+	return func() (*config.Config, error) {
+		path, err := file()
+		if err != nil {
+			return nil, err
+		}
+		known, err := roster.Load(command.Context(), path, as())
+		if err != nil {
+			return nil, err
+		}
+		return known.Config, nil
+	}, as
 }
 
 // ConfigPathFlag is ConfigFlag for a command that needs only the file's path.

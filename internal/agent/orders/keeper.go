@@ -54,9 +54,7 @@ type Keeper struct {
 // NewKeeper starts a Keeper. It does not yield.
 func NewKeeper(o Options) *Keeper {
 	k := &Keeper{Options: o, copies: map[string]*hostCopy{}}
-	for _, host := range o.Hosts {
-		k.copyOn(host.GetName()).host = host
-	}
+	k.AddHosts(o.Hosts)
 	o.Directory.Subscribe(func(shard string) {
 		if shard == "" {
 			k.noteHosts()
@@ -70,6 +68,15 @@ func NewKeeper(o Options) *Keeper {
 		}
 	})
 	return k
+}
+
+// AddHosts tells the Keeper where some hosts are. For those of its own cell, it prefers the store's word. It does not yield.
+func (k *Keeper) AddHosts(hosts []*api.Host) {
+	for _, host := range hosts {
+		if c := k.copyOn(host.GetName()); !c.own {
+			c.host = host
+		}
+	}
 }
 
 func (k *Keeper) copyOn(host string) *hostCopy {

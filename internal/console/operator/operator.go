@@ -15,7 +15,6 @@ import (
 	"os/user"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -127,7 +126,7 @@ func (c *Client) pick(ctx context.Context, cell string) (greeting, error) {
 		case g := <-greetings:
 			switch {
 			case g.err != nil:
-				if failure = cmp.Or(failure, g.err); refusesCertificate(g.err) {
+				if failure = cmp.Or(failure, g.err); pki.RefusedByPeer(g.err) {
 					failure = g.err
 				}
 			case shortfall(g.hello) == 0:
@@ -145,7 +144,7 @@ func (c *Client) pick(ctx context.Context, cell string) (greeting, error) {
 	if ctx.Err() != nil {
 		return greeting{}, ctx.Err()
 	}
-	if refusesCertificate(failure) {
+	if pki.RefusedByPeer(failure) {
 		return greeting{}, fmt.Errorf("the agents refuse the certificate of %s: it may have been revoked (%w)", c.holder, failure)
 	}
 	if errors.Is(failure, transport.ErrNotTried) {
@@ -153,9 +152,6 @@ func (c *Client) pick(ctx context.Context, cell string) (greeting, error) {
 	}
 	return greeting{}, fmt.Errorf("none of the %d agents asked answers (%w): start one with `cellmend agent`, or check the addresses in the configuration. An isolated lab is reached with `cellmend lab exec`", len(agents), failure)
 }
-
-// refusesCertificate goes by the text, since the TLS library exports no value for a peer's alert.
-func refusesCertificate(err error) bool { return strings.Contains(err.Error(), "tls: bad certificate") }
 
 func unanswered(err error) bool {
 	return errors.Is(err, transport.ErrSilent) || errors.Is(err, transport.ErrDown)

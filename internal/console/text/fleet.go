@@ -25,6 +25,7 @@ func Overview(o *api.Overview) string {
 	}
 	p.gatewaysDown(o)
 	p.promotedGroups(o)
+	p.oldConfigurations(o)
 	if exposed := o.GetExposed(); len(exposed) > 0 {
 		p.line("EXPOSED: %s (%s). The global store was reopened, so until a shard's term is renewed its failover needs every cell.", counted(len(exposed), "shard"), some(exposed))
 	}

@@ -23,7 +23,38 @@ func refuseUnstarted(fleet *api.Placement, host string) error {
 }
 
 // RemoveHost replaces a host's replicas elsewhere, waits for it to be stopped, and has its cell forget it.
-func (j *Job) RemoveHost(ctx context.Context, fleet *api.Placement, host *api.PlacedHost) (moved []Move, err error) {
+func (j *Job) RemoveHost(ctx context.Context, fleet *api.Placement, host *api.PlacedHost) ([]Move, error) {
+	return j.removeHost(ctx, fleet, host, nil)
+}
+
+// RetireHost is RemoveHost, but ends the host's key, which stops it. With atOnce it does that first, and then treats the host as lost.
+func (j *Job) RetireHost(ctx context.Context, fleet *api.Placement, host *api.PlacedHost, atOnce bool) (moved []Move, err error) {
+	retire := func() error { return j.Client.RetireHost(ctx, host.GetCell(), host.GetName(), atOnce) }
+	if !atOnce {
+		return j.removeHost(ctx, fleet, host, retire)
+	}
+	if err := retire(); err != nil {
+		return nil, err
+	}
+	if fleet, err = j.awaitStop(ctx, host.GetName()); err != nil {
+		return nil, err
+	}
+	lost := host.CloneVT()
+	lost.Alive = false
+	return j.removeHost(ctx, fleet, lost, func() error { return nil })
+}
+
+func (j *Job) awaitStop(ctx context.Context, host string) (*api.Placement, error) {
+	return j.awaitFleet(ctx, func(fleet *api.Placement) error {
+		if FindHost(fleet, host).GetAlive() {
+			return waitFor("%s to be stopped", host)
+		}
+		return nil
+	})
+}
+
+// removeHost calls dismiss, if that is given, once the host is empty. Otherwise it asks the operator to stop the host.
+func (j *Job) removeHost(ctx context.Context, fleet *api.Placement, host *api.PlacedHost, dismiss func() error) (moved []Move, err error) {
 	name := host.GetName()
 	if host.GetAlive() {
 		if err := refuseUnstarted(fleet, name); err != nil {
@@ -59,18 +90,9 @@ func (j *Job) RemoveHost(ctx context.Context, fleet *api.Placement, host *api.Pl
 	if err := moveOff(fleet, func(r *api.PlacedReplica) bool { return r.GetMember() || r.GetAnswers() || host.GetDrained() }); err != nil {
 		return moved, err
 	}
-	if host.GetAlive() {
-		j.say("%s is empty. Stop it now: systemctl disable --now cellmend-host@%[1]s", name)
-	}
-	_, err = j.awaitFleet(ctx, func(fleet *api.Placement) error {
-		if FindHost(fleet, name).GetAlive() {
-			return waitFor("%s to be stopped", name)
-		}
-		return nil
-	})
-	if err == nil {
-		err = j.await(ctx, func() error {
-			err := j.Client.RemoveHost(ctx, host.GetCell(), name)
+	onceUnneeded := func(order func() error) error {
+		return j.await(ctx, func() error {
+			err := order()
 			if !api.Refused(err, api.Code_CODE_BUSY) {
 				return err
 			}
@@ -81,6 +103,17 @@ func (j *Job) RemoveHost(ctx context.Context, fleet *api.Placement, host *api.Pl
 			}
 			return waitFor("this to change: %v", err)
 		})
+	}
+	if dismiss != nil {
+		err = onceUnneeded(dismiss)
+	} else if host.GetAlive() {
+		j.say("%s is empty. Stop it now: systemctl disable --now cellmend-host@%[1]s", name)
+	}
+	if err == nil {
+		_, err = j.awaitStop(ctx, name)
+	}
+	if err == nil {
+		err = onceUnneeded(func() error { return j.Client.RemoveHost(ctx, host.GetCell(), name) })
 	}
 	if err == nil && drainedItself(host) {
 		_, err = j.Client.Hold(ctx, &api.HoldRequest{Kind: api.HoldKind_HOLD_KIND_PRIMARIES, Scope: name, Reason: "removed", Release: true})

@@ -120,6 +120,7 @@ func actions() []action {
 		order(doReplace, replica, moves, []string{"amid-faults"}, "{name}"),
 		hold, drain,
 		{name: doUpgrade, inject: lab.Upgrade, kind: string(lab.Host), traits: moves, fields: []string{"delay"}},
+		{name: doReplaceHost, inject: lab.Join, kind: string(lab.Host), traits: moves, fields: []string{"delay"}},
 		{name: doCommand, kind: kindShard, traits: moves | untargeted, fields: []string{"args", "file", "may-fail"}},
 		{name: doMeasure, traits: stands | untargeted},
 		{name: doTimeWrites, kind: kindShard, traits: stands},

@@ -51,6 +51,7 @@ type cellSection struct {
 type CellCounts struct {
 	Hosts        sized[int] `yaml:"hosts"`
 	SpareHosts   sized[int] `yaml:"spare-hosts"`
+	NewHosts     sized[int] `yaml:"new-hosts"`
 	Agents       sized[int] `yaml:"agents"`
 	StoreMembers sized[int] `yaml:"store-members"`
 	Gateways     sized[int] `yaml:"gateways"`

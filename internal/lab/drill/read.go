@@ -146,6 +146,7 @@ func (r *reader) readFleet() error {
 			Region:       string(cell.Region),
 			Hosts:        cmp.Or(r.overrides.Hosts, cell.Hosts.or(r.size, f.Hosts.or(r.size, 0))),
 			SpareHosts:   cell.SpareHosts.or(r.size, f.SpareHosts.or(r.size, 0)),
+			NewHosts:     cell.NewHosts.or(r.size, f.NewHosts.or(r.size, 0)),
 			Agents:       cmp.Or(r.overrides.Agents, cell.Agents.or(r.size, f.Agents.or(r.size, 0))),
 			StoreMembers: cell.StoreMembers.or(r.size, f.StoreMembers.or(r.size, 0)),
 			Gateways:     cell.Gateways.or(r.size, f.Gateways.or(r.size, 0)),

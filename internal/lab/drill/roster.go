@@ -96,7 +96,8 @@ func (r *roster) units(kind string) (units []unit) {
 			units = append(units, u)
 		}
 	}
-	return units
+	// A machine that has yet to join can't be aimed at.
+	return slices.DeleteFunc(units, func(u unit) bool { return u.name == u.host && r.byName[u.host].New })
 }
 
 // matching lists what a target matches by everything that never changes.

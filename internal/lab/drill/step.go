@@ -280,5 +280,5 @@ func (r *reader) readSetting(path string, w *stepSection, s *step) error {
 }
 
 func operatorCommands() []string {
-	return []string{"apply", "status", "faults", "explain", "history", doSwitchover, "failover", "drain", "undrain", doReplace, doHold, "release", "store", "backup", "restore", "region"}
+	return []string{"apply", "status", "faults", "explain", "history", doSwitchover, "failover", "drain", "undrain", doReplace, doHold, "release", "store", "backup", "restore", "region", "retire", "publish", "token"}
 }

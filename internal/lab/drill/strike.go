@@ -110,6 +110,9 @@ func (r *run) attempt(ctx context.Context, o occurrence) (hit bool, err error) {
 	if o.action.name == doUpgrade {
 		return true, k.upgrade(ctx)
 	}
+	if o.action.name == doReplaceHost {
+		return true, k.replaceHosts(ctx)
+	}
 	k.prepare(r.life)
 	if o.stream && o.target != nil && o.target.role == roleFollower && slices.ContainsFunc(k.parts, func(p lab.Process) bool { return named(k.before[p.Name]) }) {
 		return false, errVanished // it has been promoted since its pick

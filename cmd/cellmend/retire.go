@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"cellmend/api"
+	"cellmend/internal/console/upkeep"
+	"cellmend/internal/roster"
+)
+
+type retirementReport struct {
+	Retired string `json:"retired"`
+	Done    bool   `json:"done"`
+	// Replaced names the replicas that were moved off the host.
+	Replaced []string `json:"replaced"`
+	// Behind names the parts that have not confirmed the news, and so may still admit the host's key.
+	Behind []string `json:"behind"`
+}
+
+func retireCommand() *cobra.Command {
+	var atOnce bool
+	c := newJobCommand(&cobra.Command{
+		Use:   "retire HOST",
+		Short: "Drain a host, move its replicas away, and end its key for good",
+		Long: `Drain a host, replace its replicas on its cell's other hosts, and then have every part refuse its
+key. A host that is running stops by itself, and one that is lost is refused if it returns. Its
+name is never used again, so the machine can only join afresh. Its data stays on its disk.
+
+It serves for a host that has joined and for one in cellmend.yaml. One that was cut short is
+finished by running it again, and one that has finished can be repeated.`,
+		Example: "  cellmend retire b-host2\n  cellmend retire b-host2 --at-once",
+		Args:    oneName,
+	}, placeNames, func(ctx context.Context, op *operation, job *upkeep.Job, args []string) error {
+		report := retirementReport{Retired: args[0], Replaced: []string{}, Behind: []string{}}
+		moved, err := retire(ctx, op, job, args[0], atOnce)
+		for _, m := range moved {
+			report.Replaced = append(report.Replaced, m.Replica)
+		}
+		summary := fmt.Sprintf("Retired %s, and replaced %d replicas.", args[0], len(moved))
+		if report.Done = err == nil; report.Done {
+			var caveat string
+			report.Behind, caveat, err = awaitSpread(ctx, op)
+			summary += caveat
+		}
+		return op.conclude(report, summary, err)
+	})
+	c.Flags().BoolVar(&atOnce, "at-once", false, "for a stolen machine: end its key first, so that its primaries fail over, and replace its replicas afterwards")
+	return c.Command
+}
+
+func retire(ctx context.Context, op *operation, job *upkeep.Job, name string, atOnce bool) ([]upkeep.Move, error) {
+	fleet, err := op.Placement(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if host := upkeep.FindHost(fleet, name); host != nil {
+		moved, err := job.RetireHost(ctx, fleet, host, atOnce)
+		if err != nil {
+			err = fmt.Errorf("%w. Run it again to finish. If `cellmend history` shows no retirement yet, `cellmend undrain %s` keeps the host", err, name)
+		}
+		return moved, err
+	}
+	// It has never run, or its cell has forgotten it, or that cell's agents do not answer.
+	_, cell, unlisted := op.config.Host(name)
+	if entry := roster.Find(op.roster, name); entry != nil {
+		cell.Name, unlisted = entry.GetCell(), nil
+	}
+	if unlisted != nil {
+		return nil, fmt.Errorf("the fleet has no host %q: see `cellmend status --json`", name)
+	}
+	if !atOnce {
+		if err := upkeep.CheckCurrent(&api.Placement{StaleCells: only(fleet.GetStaleCells(), cell.Name)}); err != nil {
+			return nil, err
+		}
+	}
+	return nil, op.RetireHost(ctx, cell.Name, name, atOnce)
+}
+
+func only(names []string, wanted string) []string {
+	for _, name := range names {
+		if name == wanted {
+			return []string{name}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,132 @@
+package joining
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"cellmend/api"
+	"cellmend/internal/pki"
+	"cellmend/internal/roster"
+	"cellmend/internal/sched"
+)
+
+const (
+	// renewWithin is less than the 90 days within which `cellmend init` renews the signers, and more than the 30 of the alert.
+	renewWithin = 60 * 24 * time.Hour
+	// A host looks at its certificate this often, and after any news.
+	lookEvery = time.Hour
+	// Between tries it waits for twice as long each time.
+	firstRenewalPause, lastRenewalPause = 250 * time.Millisecond, time.Minute
+)
+
+// askForCertificate gets a joined host a new chain. Its name is made from its key, so the key is all the proof that it needs,
+// even after its certificate has run out or its signer has been revoked.
+func askForCertificate(ctx context.Context, k *roster.Keeper) ([]byte, error) {
+	cfg := k.Config()
+	host, cell, err := cfg.Host(k.Name)
+	if err != nil {
+		return nil, err
+	}
+	files := pki.Paths(cfg.Certs, k.Name)
+	key, err := pki.ReadKey(files.Key)
+	if err != nil {
+		return nil, err
+	}
+	authorities, err := os.ReadFile(files.CA)
+	if err != nil {
+		return nil, err
+	}
+	var security *tls.Config
+	if security, err = pki.AgentTLS(cfg.Fleet, authorities, cfg.Certs, k.Name); err != nil {
+		return nil, err
+	}
+	request, err := requestFor(&api.Application{Fleet: cfg.Fleet, Name: k.Name}, key)
+	if err != nil {
+		return nil, err
+	}
+	agents := httpAddrs(cell)
+	rand.Shuffle(len(agents), func(i, j int) { agents[i], agents[j] = agents[j], agents[i] })
+	answer, err := newCaller(security, host.Addr).askAny(ctx, agents, request)
+	return answer.GetChain(), err
+}
+
+// Renewer keeps a joined host's certificate good.
+type Renewer struct {
+	keeper  *roster.Keeper
+	refused chan struct{}
+}
+
+// NewRenewer returns one for the host of a Keeper.
+func NewRenewer(k *roster.Keeper) *Renewer { return &Renewer{k, make(chan struct{}, 1)} }
+
+// Failed takes the failures of the host's calls to agents. They may know of a revocation or a retirement that the host does not.
+func (r *Renewer) Failed(err error) {
+	if pki.RefusedByPeer(err) {
+		select {
+		case r.refused <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// left is how long the certificate has left, which is nothing if it can't be used.
+func (r *Renewer) left() time.Duration {
+	cfg := r.keeper.Config()
+	creds, err := pki.Load(cfg.Certs, cfg.Fleet, r.keeper.Name)
+	if err != nil {
+		return 0
+	}
+	return time.Until(creds.Expires())
+}
+
+// Prepare renews a certificate with which the host could not start.
+func (r *Renewer) Prepare(ctx context.Context) {
+	if r.left() == 0 && r.keeper.Retired() == nil {
+		r.renew(ctx)
+	}
+}
+
+func (r *Renewer) renew(ctx context.Context) {
+	k := r.keeper
+	chain, err := askForCertificate(ctx, k)
+	if errors.Is(err, pki.ErrRetired) {
+		err = k.Learn(&api.Roster{Hosts: []*api.RosterHost{{Name: k.Name, Retired: true}}}, nil)
+	} else if err == nil {
+		if err = renameio.WriteFile(pki.RenewedFile(k.Config().Certs, k.Name), chain, 0o644); err == nil {
+			k.Log.Info("renewed the certificate")
+		}
+	}
+	if err != nil && ctx.Err() == nil {
+		k.Log.Warn("the certificate has not been renewed", "error", err)
+	}
+}
+
+// Run renews the certificate whenever it is refused or near its end, until ctx ends.
+func (r *Renewer) Run(ctx context.Context) {
+	pause := firstRenewalPause
+	for refused := false; ctx.Err() == nil; {
+		changed, wait := r.keeper.State().Changed, lookEvery
+		if left := r.left(); refused || left < renewWithin {
+			r.renew(ctx)
+			sched.Rest(ctx, pause)
+			if pause = min(2*pause, lastRenewalPause); r.left() == 0 {
+				wait = 0
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-r.refused:
+			refused = true
+		case <-changed:
+			refused, pause = false, firstRenewalPause
+		case <-time.After(wait):
+			refused = false
+		}
+	}
+}
