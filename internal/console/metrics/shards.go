@@ -27,10 +27,11 @@ const (
 const maxCause = 200
 
 // ShardCatalogue lists the metrics that name a shard, a replica or a host. They are served apart, so that each fleet can choose how
-// often to scrape them. A sound replica has two series at most, from one agent. The rest exist only while something is wrong.
+// often to scrape them. A sound replica has two series at most, from one agent, besides those of its clients.
+// The rest exist only while something is wrong.
 func ShardCatalogue() []Metric {
 	of := func(name, help string, labels ...string) Metric { return Metric{prefix + name, "gauge", help, labels} }
-	return []Metric{
+	return append([]Metric{
 		of(replicaWorking, "1 if a replica serves or follows. The role is the last that it reported, and the version is its database server's.",
 			"shard", "replica", "host", "role", "version"),
 		of(replicaLag, "Age of the oldest entry that a follower or an observer is known to have yet to apply. Absent while it does not answer, or has applied all that it knows of and does not hear its primary.",
@@ -47,7 +48,7 @@ func ShardCatalogue() []Metric {
 		of(backupFailing, "1 for such a shard whose latest attempt at a backup failed. Otherwise absent.", "shard"),
 		of(hostTrouble, "1 for a host that is down, or whose machine is full, sick or silent.", "host", "state"),
 		of(holdAge, "Age of a hold (kind repairs) or a drain (kind primaries).", "kind", "scope"),
-	}
+	}, sessionCatalogue()...)
 }
 
 type shardGauges gauges
@@ -65,7 +66,7 @@ func (g shardGauges) Collect(out chan<- prometheus.Metric) {
 	for _, r := range reading.Replicas {
 		m := r.GetMember()
 		s.gauge(replicaWorking, r.GetShard(), m.GetId(), m.GetHost(), r.Role, r.GetStatus().GetDatabaseVersion()).Set(truth(r.Working))
-		if r.LagKnown {
+		if s.collectSessions(r, out); r.LagKnown {
 			s.gauge(replicaLag, r.GetShard(), m.GetId()).Set(r.Lag.Seconds())
 		}
 		if c := r.GetStatus().GetCopy(); c != nil && r.GetUnreachable() == "" {
