@@ -85,7 +85,7 @@ func (s *Shard) onPrimarysWord(a *api.Status) Verdict {
 	case !a.GetLeading() || a.GetCutOff() || !shard.Synced(s.Record, s.Record.GetPrimary(), a.GetBootId()):
 		return Verdict{Outcome: Leaderless}
 	case a.GetDisk() != api.Disk_DISK_OK, misconfigured(a) != "", a.GetUnusable() != "",
-		a.GetFlow() == api.Flow_FLOW_STALLED, len(a.GetStranded()) > 0:
+		a.GetFlow() == api.Flow_FLOW_STALLED, len(a.GetStranded()) > 0, stillApplying(a):
 		return Verdict{Stalled, true}
 	case a.GetFlow() == api.Flow_FLOW_SLOW || a.GetPrimaryOverdue() || s.evacuated():
 		return Verdict{Outcome: Slow}

@@ -33,6 +33,10 @@ func sicknessFaults(p timing.Policy) Faults {
 			},
 		}, func(s *Shard) string { return s.primary().GetUnusable() }),
 		move(Entry{
+			Name: "primary-still-applying", Patience: p.Announce(), leaders: relief.readySooner,
+			Test: "a new primary has yet to apply the log that it inherited, and another member has applied all of it",
+		}, func(*Shard) string { return "it takes no writes until it has applied its log" }),
+		move(Entry{
 			Name: "primary-port-closed", Patience: p.Announce(), leaders: relief.portOpen,
 			Test: "no follower can open a connection to the primary's database port, and another member's is open",
 		}, (*Shard).PortClosed),

@@ -58,7 +58,8 @@ func (e *Engine) State() engine.State {
 		state.Applied, state.Alerts = e.commit, r.alerts
 	default:
 		state.Applied, state.ApplyWaits = log.PastMarkers(r.reached), r.applierBusy
-		state.Backlogged = r.heldUp || log.End.Index > state.Applied+maxBacklog
+		// A few large transactions may take as long as many small ones, which matters once clients wait for them.
+		state.Backlogged = r.heldUp || log.End.Index > state.Applied+maxBacklog || e.term.leading() && r.roomUntil > 0
 	}
 	if e.run != nil {
 		state.Crowded = e.run.crowd.Present()

@@ -112,7 +112,7 @@ func (db *DB) State() engine.State {
 		state.Report(engine.Unusable, "the log can't be read: "+db.unreadable.Error())
 	}
 	// A replica that has just started has not been told what is committed, so all of its log counts.
-	state.Backlogged = db.lead == nil && st.durable.Index > st.machine.applied+maxBacklog
+	state.Backlogged = !db.serving() && st.durable.Index > st.machine.applied+maxBacklog
 	if db.damage != nil {
 		state.Disk = api.Disk_DISK_DAMAGED
 		state.Report(engine.Stopped, db.damage.Error())
