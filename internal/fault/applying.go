@@ -18,7 +18,8 @@ func stillApplying(primary *api.Status) bool {
 // as soon as it is back. One that has merely got further is not listed, since nobody knows how long the rest will take either.
 func (s relief) readySooner() []string {
 	end := s.primary().GetPosition().GetIndex()
-	if !stillApplying(s.primary()) || s.primary().GetAppliedIndex() >= end {
+	// A second term change would be no quicker than a backlog of a few tenths of a second.
+	if !stillApplying(s.primary()) || s.primary().GetAppliedIndex() >= end || s.TermAge < s.Timing.RoundTrip {
 		return nil
 	}
 	acknowledges := func(id string) bool {

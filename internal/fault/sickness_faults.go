@@ -33,7 +33,7 @@ func sicknessFaults(p timing.Policy) Faults {
 			},
 		}, func(s *Shard) string { return s.primary().GetUnusable() }),
 		move(Entry{
-			Name: "primary-still-applying", Patience: p.Announce(), leaders: relief.readySooner,
+			Name: "primary-still-applying", leaders: relief.readySooner,
 			Test: "a new primary has yet to apply the log that it inherited, and another member has applied all of it",
 		}, func(*Shard) string { return "it takes no writes until it has applied its log" }),
 		move(Entry{
