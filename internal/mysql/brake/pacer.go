@@ -12,6 +12,8 @@ const (
 	hopelessRest = time.Minute
 	// leastShare of their free rate is always left to them, and the follower is to gain the rest at least.
 	leastShare = 0.5
+	// longestPace bounds a pause. To halve the rate of many writers that each wait for their commit, it must be as long as their transactions.
+	longestPace = 500 * time.Millisecond
 )
 
 // Pacer slows a primary for the follower that is furthest behind, which the write quorum may do without. One that applies no faster
@@ -19,10 +21,10 @@ const (
 type Pacer struct {
 	roomUntil atomic.Uint64
 
-	// The rest belongs to the caller of Pause. Began is zero between rounds, and none begins before rested.
-	began, rested time.Time
-	// opened is the start of this window, and paced that of the round's second.
-	opened, paced sample
+	// The rest belongs to the caller of Pause. No round begins before rested.
+	rested time.Time
+	// began is the start of this round, and is zero between rounds. Opened is that of this window, and paced that of the round's second.
+	began, opened, paced sample
 	// free is the writers' own rate, and allowed theirs for now, in entries a second. It is 0 for no limit.
 	free, allowed float64
 	// due is when the entries up to end may have been written.
@@ -45,8 +47,8 @@ func (p *Pacer) Pause(now time.Time, end uint64) time.Duration {
 	written := float64(end - min(end, p.end))
 	switch p.end = end; {
 	case present.room == 0 || end <= present.room || now.Before(p.rested):
-		p.began, p.allowed = time.Time{}, 0
-	case p.began.IsZero() || now.Sub(p.opened.at) > round:
+		p.began, p.allowed = sample{}, 0
+	case p.began.at.IsZero() || now.Sub(p.opened.at) > round:
 		p.begin(present)
 	case now.Sub(p.opened.at) >= window:
 		p.adjust(present)
@@ -54,23 +56,23 @@ func (p *Pacer) Pause(now time.Time, end uint64) time.Duration {
 	if p.allowed == 0 {
 		return 0
 	}
-	// Neither an idle time nor one huge batch counts for more than the longest pause.
-	pause := min(max(p.due.Sub(now)+time.Duration(written/p.allowed*float64(time.Second)), -longestPause), longestPause)
+	// Neither an idle time nor one huge batch counts for long.
+	pause := min(max(p.due.Sub(now)+time.Duration(written/p.allowed*float64(time.Second)), -longestPause), longestPace)
 	p.due = now.Add(pause)
 	return max(pause, 0)
 }
 
 func (p *Pacer) begin(present sample) {
-	p.began, p.opened, p.free, p.allowed = present.at, present, 0, 0
+	p.began, p.opened, p.free, p.allowed = present, present, 0, 0
 }
 
 // adjust ends a window.
 func (p *Pacer) adjust(present sample) {
-	seconds := present.at.Sub(p.opened.at).Seconds()
-	applying := (float64(present.room) - float64(p.opened.room)) / seconds
+	seconds := present.at.Sub(p.began.at).Seconds()
+	applying := (float64(present.room) - float64(p.began.room)) / seconds
 	if p.free == 0 {
-		p.free, p.paced, p.due = float64(present.end-p.opened.end)/seconds, present, present.at
-	} else if present.at.Sub(p.began) >= round {
+		p.free, p.paced, p.due = float64(present.end-p.began.end)/seconds, present, present.at
+	} else if present.at.Sub(p.began.at) >= round {
 		if present.end-present.room >= p.paced.end-p.paced.room {
 			p.rested = present.at.Add(hopelessRest)
 		}
