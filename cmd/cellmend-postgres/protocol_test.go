@@ -232,6 +232,9 @@ type rawSession struct {
 	conninfo string
 	conn     net.Conn
 	answers  *pgproto3.Frontend
+	// zone is the TimeZone that it was last told of, and process the one in its key.
+	zone    string
+	process uint32
 }
 
 func (r *rawSession) close() {
@@ -246,7 +249,7 @@ func (r *rawSession) exchange(ctx context.Context, sent []pgproto3.FrontendMessa
 		if err != nil {
 			return transcript{}, err
 		}
-		r.conn, r.answers = conn.Conn(), conn.Frontend()
+		r.conn, r.answers, r.zone, r.process = conn.Conn(), conn.Frontend(), conn.ParameterStatus("TimeZone"), conn.PID()
 	}
 	_ = r.conn.SetDeadline(time.Now().Add(patience))
 	var sending sync.WaitGroup
@@ -282,6 +285,9 @@ func (r *rawSession) listen() (heard transcript, _ error) {
 		said := string(whole[:1])
 		switch message := message.(type) {
 		case *pgproto3.ParameterStatus:
+			if message.Name == "TimeZone" {
+				r.zone = message.Value
+			}
 			continue // A move may bring news of the server.
 		case *pgproto3.ErrorResponse:
 			if said += message.Code; message.Severity == "FATAL" {
@@ -293,7 +299,7 @@ func (r *rawSession) listen() (heard transcript, _ error) {
 		case *pgproto3.CommandComplete:
 			said += string(message.CommandTag)
 		case *pgproto3.ReadyForQuery:
-			said += string(message.TxStatus)
+			said += string(message.TxStatus) + r.zone
 		}
 		if heard.said = append(heard.said, said); last && whole[0] == 'Z' {
 			return heard, nil

@@ -15,6 +15,9 @@ func (e *Engine) gateSession(client port.Client) (gated bool) {
 	if !settings.GatesCommits(e.settings.ServerSettings()) || client.Parameters["replication"] != "" || e.room.Holds() || !e.commits.MayPull() {
 		return false
 	}
+	if client.Warms {
+		return true // it runs nothing, and its backends are to suit the sessions that will come
+	}
 	e.set(func() { gated, e.relaying.gated = e.leading, e.leading })
 	return gated
 }

@@ -86,6 +86,14 @@ func (p timedPort) Admit(ctx context.Context, client port.Client) (gate port.Gat
 		client.Arrived.Leave()
 		return p.portReplica.Admit(ctx, client) // a rebuild waits for a check of the files, which no client does
 	}
+	if client.Attached { // it starts no process, and is no search
+		err = p.e.logins.rules.Pass(func() error { gate, err = p.portReplica.Admit(ctx, client); return err })
+		if err == nil && !client.Warms {
+			p.e.logins.gotIn.Add(1)
+			feedPacer{p.e}.Hurry()
+		}
+		return gate, err
+	}
 	p.e.logins.clients.Add(1)
 	context.AfterFunc(ctx, func() { p.e.logins.clients.Add(-1) }) // ctx ends with the session
 	watched := new(searchGate)

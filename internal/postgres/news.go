@@ -49,7 +49,9 @@ func (n newsroom) observe() {
 // inspect takes whole records that begin at the boundary at, and returns the end of the last commit that changes a shared catalog, or 0.
 func (n newsroom) inspect(size wal.SegmentSize, records []byte, at wal.LSN) wal.LSN {
 	e := n.e
-	changed := size.LastRoleChange(records, at, func() int { return e.home.Version(currentData) })
+	version := func() int { return e.home.Version(currentData) }
+	size.CatalogChanges(records, at, version, e.front.Pools.Changes.Note)
+	changed := size.LastRoleChange(records, at, version)
 	if changed != 0 {
 		e.get(func() { e.news.catalog = changed })
 		e.home.Lull.Stir(server.CatalogChanged)

@@ -124,7 +124,7 @@ func (p *promotion) progress() (count uint64) {
 // connection is not enough, since its backend may have statements that it has yet to run.
 func (p *promotion) endStandbySessions(ctx context.Context) error {
 	p.e.front.Drop()
-	if err := supervisor.EndSessions(ctx, p.e.session); err != nil {
+	if err := supervisor.EndSessions(ctx, p.e.session, p.e.front.Pools.Idle()...); err != nil {
 		p.e.opts.Log.Warn("the standby's backends are left to notice that their clients have gone", "error", err)
 	}
 	return nil

@@ -104,7 +104,7 @@ func (r settingsReplica) Declare(given *api.Declaration) error {
 
 func (p portReplica) Defaults(ctx context.Context, client port.Client) (defaults port.Defaults, err error) {
 	var leading bool
-	if p.e.get(func() { leading = p.e.leading }); leading && !isPeer(client) {
+	if p.e.get(func() { leading = p.e.leading }); (leading || client.Warms) && !isPeer(client) {
 		user, database := access.LoginNames(client)
 		var wait settings.Wait
 		wait, err = p.e.commitDefaults.Wait(ctx, user, database)

@@ -33,6 +33,8 @@ type Pipeline struct {
 	running byte
 	queue   []byte
 	reached int
+	// taken counts the messages that have joined the queue, and runningNumber is the place of the running one among those.
+	taken, runningNumber int
 	// batch says that the server has reached a command of the extended protocol since it was last ready, and skipping that one failed.
 	batch, skipping bool
 	// copying says that the server is reading a COPY's data, and ignored counts the Sync messages among that.
@@ -72,7 +74,7 @@ func (q *Pipeline) add(kind byte) {
 	default:
 		return
 	}
-	q.queue = append(q.queue, kind)
+	q.queue, q.taken = append(q.queue, kind), q.taken+1
 	q.advance()
 }
 
@@ -100,6 +102,7 @@ func (q *Pipeline) advance() {
 			q.noteFate(kind, sessionstate.Skipped)
 		default:
 			q.noteFate(kind, sessionstate.Ran)
+			q.runningNumber = q.taken - (len(q.queue) - 1 - q.reached)
 			q.running, q.skipping, q.batch = kind, false, q.batch || !simple && kind != 'S'
 		}
 	}

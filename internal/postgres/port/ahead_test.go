@@ -142,3 +142,5 @@ func TestAnOverduePipelineOfReadsLeavesNoCommitInDoubt(t *testing.T) {
 		t.Errorf("%d of %d commits were acknowledged, then came %q; cancelled: %v", acknowledged, commits.Load(), last, usher.cancelled.Load())
 	}
 }
+
+func (*bouncer) Account(context.Context, Client) (*Account, error) { return nil, nil }

@@ -29,7 +29,9 @@ func (s *portSession) toClient(answer []byte) error {
 // letIn gives the server a request that has passed the door.
 func (s *portSession) letIn(request []byte) error {
 	s.arrived.Admit()
-	s.arrived = nil
+	if s.arrived = nil; s.pooled != nil {
+		return s.pooled.Request(request)
+	}
 	return s.pump.ToServer(request)
 }
 

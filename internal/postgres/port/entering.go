@@ -39,10 +39,10 @@ func (s *portSession) toServer(request []byte) error {
 	case e.waiting != nil:
 		e.waiting = append(e.waiting, request...)
 		return nil
-	case s.answers.Readies == 0:
+	case s.answers.Readies == 0 && s.pooled == nil:
 		s.timeLogin()
 		return s.pump.ToServer(request)
-	case d == nil || e.inside || s.requests.Answered(s.answers.Readies):
+	case d == nil || s.pooled != nil || e.inside || s.requests.Answered(s.answers.Readies):
 		return s.letIn(request)
 	}
 	if e.inside = true; d.Enter(&e.visitor, s.answers.Outside && len(s.held.bytes) == 0) {

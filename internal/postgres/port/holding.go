@@ -27,6 +27,7 @@ var errOverdue = errors.New("the shard's primary is being moved, and this transa
 
 // Usher is what a port asks of the engine when sessions move to another primary.
 type Usher interface {
+	Pooler
 	// Cancel cancels a backend's statement.
 	Cancel(ctx context.Context, backend uint32)
 	// Terminate ends a backend. It spares one that is committing, and reports that.
@@ -149,7 +150,7 @@ func (s *portSession) awaitMove(client Client) (proxy.Policy, error) {
 		return s, nil
 	}
 	held := &heldSession{portSession: s, who: client, codeChanges: s.port.Code.Count()}
-	ctx := s.pump.Context()
+	ctx := s.ctx
 	context.AfterFunc(ctx, s.port.holder.add(held))
 	for {
 		var present *hold
@@ -398,14 +399,18 @@ func (s *heldSession) End(force bool) {
 			s.committing = false
 		} else if cancel := s.unanswered() <= 1 || !s.ahead.overlap; !s.interrupting && (cancel || force) {
 			s.interrupting = true
-			s.pump.Go(func() { s.interrupt(cancel, force) })
+			if s.pooled != nil {
+				s.pooled.Interrupt()
+			}
+			backend := s.state.Backend()
+			s.pump.Go(func() { s.interrupt(backend, cancel, force) })
 		}
 		return nil
 	})
 }
 
-func (s *heldSession) interrupt(cancel, terminate bool) {
-	ctx, backend := s.pump.Context(), s.state.Backend()
+func (s *heldSession) interrupt(backend uint32, cancel, terminate bool) {
+	ctx := s.pump.Context()
 	committing := terminate && s.port.Usher.Terminate(ctx, backend)
 	if cancel {
 		s.port.Usher.Cancel(ctx, backend)

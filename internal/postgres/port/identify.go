@@ -28,10 +28,13 @@ type Gateway struct {
 	// moves says that it takes the session to the next primary, and ticket is set if it has brought it from the last.
 	moves  bool
 	ticket string
+	// pools says that it can carry a pooled session.
+	pools bool
 }
 
 // identify returns who has asked for a session, and its startup packet. The first packet is that, or a gateway's introduction.
-func (s *portSession) identify(packet []byte) (Client, []byte, error) {
+// A startup packet that is nil is then read from the connection.
+func (s *portSession) identify(packet, startup []byte) (Client, []byte, error) {
 	client := Client{Addr: s.client.Socket.RemoteAddr(), Drop: s.pump.Close, Session: &s.state, Shown: new(Shown)}
 	if conn, ok := s.client.Conn.(pgwire.TLSConn); ok {
 		if client.TLS = new(conn.ConnectionState()); !pgwire.OfFleet(conn) {
@@ -58,6 +61,7 @@ func (s *portSession) identify(packet []byte) (Client, []byte, error) {
 	}
 	client.Gateway = &Gateway{
 		Name: name, Target: said.GetTarget(), Standby: said.GetStandby(), moves: said.GetMoves(), ticket: string(said.GetTicket()),
+		pools: said.GetPools(),
 	}
 	if said.GetStandby() {
 		s.reader.bound = cmp.Or(time.Duration(said.GetMaxStalenessMs())*time.Millisecond, pgwire.DefaultStaleness)
@@ -67,10 +71,13 @@ func (s *portSession) identify(packet []byte) (Client, []byte, error) {
 	if !said.GetTls() {
 		client.TLS = nil
 	}
-	if packet, err = pgwire.Greet(&s.client, s.port.tls); err == nil && len(said.GetAsked()) > 0 {
-		err = s.watchForStray(&said, packet)
+	if startup == nil {
+		startup, err = pgwire.Greet(&s.client, s.port.tls)
 	}
-	return client, packet, err
+	if err == nil && len(said.GetAsked()) > 0 {
+		err = s.watchForStray(&said, startup)
+	}
+	return client, startup, err
 }
 
 // watchForStray has a session's requests checked for a restore that has strayed into the wrong database. It applies when the gateway

@@ -13,6 +13,7 @@ import (
 	"cellmend/internal/arrival"
 	"cellmend/internal/postgres/door"
 	"cellmend/internal/postgres/pgwire"
+	"cellmend/internal/postgres/pool"
 	"cellmend/internal/postgres/sessionstate"
 	"cellmend/internal/postgres/stray"
 	"cellmend/internal/quiesce"
@@ -41,6 +42,8 @@ type Client struct {
 	Certified *tls.ConnectionState
 	// Shown is what the client has shown for itself, as opposed to a certificate of the fleet's.
 	Shown *Shown
+	// Attached says that a gateway has brought a pooled session which logged in earlier, and Warms that it only wants backends for that.
+	Attached, Warms bool
 	// Drop ends the session.
 	Drop func()
 	// Arrived times its wait to get in.
@@ -76,6 +79,8 @@ type Port struct {
 	// Code must be told of a primary's changes of functions and views.
 	Code  sessionstate.CodeLog
 	Moves quiesce.Quiescer
+	// Pools is set by New. Without an Usher, no client is pooled.
+	Pools *pool.Pools
 	// Door may be set before Serve. Without it, the server gets every request at once.
 	Door *door.Door
 	// MayAskNoPassword may be set before Serve. It reports whether the server that was just dialled might let a client in without one.
@@ -100,7 +105,7 @@ type Port struct {
 // New returns a Port. With a nil config it offers no TLS. It leaves the server half of the processors.
 func New(replica Replica, config *tls.Config) *Port {
 	p := &Port{
-		replica: replica, tls: pgwire.Offered(config), lobby: lobby.New(maxGreeting),
+		Pools: pool.New(), replica: replica, tls: pgwire.Offered(config), lobby: lobby.New(maxGreeting),
 		pool: proxy.NewPool(runtime.GOMAXPROCS(0) / 2), limit: lobby.Sessions(maxSessions, filesPerSession),
 	}
 	p.holder.sessions, p.Moves.Port = map[*heldSession]struct{}{}, &p.holder
@@ -128,6 +133,7 @@ func (p *Port) Serve(ctx context.Context, listener net.Listener) error {
 	stop()
 	p.Drop()
 	sessions.Wait()
+	p.Pools.Close()
 	return p.pool.Close()
 }
 
@@ -159,9 +165,9 @@ func (p *Port) begin(ctx context.Context, conn net.Conn, sessions *sync.WaitGrou
 // Sessions counts the connections that are open.
 func (p *Port) Sessions() int { return p.pool.Len() }
 
-// Drop ends every session. No client hears anything after it returns.
+// Drop ends every session. No client hears anything after it returns. Idle backends stay, as do links with no session.
 func (p *Port) Drop() {
 	p.holder.dismiss()
-	p.pool.Each((*proxy.Pump).Close)
+	p.pool.Each((*proxy.Pump).Dismiss)
 	p.Moves.Finish()
 }

@@ -1,6 +1,7 @@
 package port
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -8,11 +9,15 @@ import (
 
 	"cellmend/internal/arrival"
 	"cellmend/internal/postgres/pgwire"
+	"cellmend/internal/postgres/pool"
 	"cellmend/internal/transport/proxy"
 )
 
 // portSession is one client's at a replica's port. Its own goroutine opens it. It is then its pump's policy, under the pump's lock.
 type portSession struct {
+	// ctx ends with the session, which its pump may outlast.
+	ctx    context.Context
+	stop   context.CancelFunc
 	port   *Port
 	pump   *proxy.Pump
 	client proxy.End
@@ -44,16 +49,16 @@ type portSession struct {
 	firstAnswer []byte
 	// policy is the session itself, or a heldSession around it.
 	policy proxy.Policy
+	// pooled stands between the session and the server, if it has no backend of its own.
+	pooled *pool.Session
 }
 
 // run returns when the session has ended. It calls greeted once the client has said what it wants, or has failed to.
 func (s *portSession) run(greeted func()) {
+	s.ctx, s.stop = context.WithCancel(s.pump.Context())
 	defer func() {
 		s.pump.Finish()
-		s.leave(false)
-		if s.reader.endReading(); s.loggedOut != nil {
-			s.loggedOut()
-		}
+		s.pump.Locked(s.end)
 	}()
 	_ = s.client.Socket.SetDeadline(time.Now().Add(pgwire.GreetTimeout)) // if it is closed, the read says so
 	packet, err := pgwire.Greet(&s.client, s.port.tls)
@@ -64,12 +69,14 @@ func (s *portSession) run(greeted func()) {
 		s.pump.Release()
 		return
 	}
+	if pgwire.IsLink(packet) {
+		s.arrived.Leave()
+		s.carry(nil)
+		return
+	}
 	if pgwire.IsCancel(packet) {
 		s.arrived.Leave()
-		if server, err := s.send(packet); err == nil {
-			_, _ = io.Copy(io.Discard, server) // it hangs up once it has sent the signal
-			_ = server.Close()
-		}
+		s.cancel(packet)
 		s.client.CloseTLS() // or libpq reports that the request failed
 		return
 	}
@@ -84,9 +91,36 @@ func (s *portSession) run(greeted func()) {
 		s.partWith(err, err)
 		return
 	}
+	if server == nil {
+		s.carry(s)
+		return
+	}
 	defer server.Close()
 	socket := proxy.NewSocket(server)
 	s.pump.Run(s.client, proxy.End{Socket: socket, Conn: socket}, s.policy, s.firstAnswer)
+}
+
+// end frees all that the session has, apart from its connection. It may be called again.
+func (s *portSession) end() {
+	s.stop()
+	s.arrived.Leave()
+	if s.leave(false); s.pooled != nil {
+		s.pooled.Close()
+	}
+	if s.reader.endReading(); s.loggedOut != nil {
+		s.loggedOut()
+		s.loggedOut = nil
+	}
+}
+
+func (s *portSession) cancel(packet []byte) {
+	if s.port.Pools.Cancel(s.ctx, packet[pgwire.PacketHeadBytes:]) {
+		return
+	}
+	if server, err := s.send(packet); err == nil {
+		_, _ = io.Copy(io.Discard, server) // it hangs up once it has sent the signal
+		_ = server.Close()
+	}
 }
 
 // refuse tells the client why its session ends. It is for use within a step.
@@ -100,52 +134,65 @@ var errLoginCutShort = errors.New("this replica has stopped its server, or has a
 // partWith sets what the client is told if its session ends during its login. An end that is not nil ends it now.
 func (s *portSession) partWith(why, end error) {
 	s.pump.Step(func() error {
-		s.pump.SetParting(s.client, pgwire.Refusal(why))
+		s.pump.SetParting(s.client, pool.Farewell(why))
 		return end
 	})
 }
 
-// open has the replica judge the client, and returns a connection on which the server has its startup packet.
-func (s *portSession) open(packet []byte) (net.Conn, error) {
-	client, startup, err := s.identify(packet)
-	if err == nil {
-		client.Parameters, packet, err = pgwire.ReadStartup(startup, pgwire.Durably)
-	}
-	if err != nil {
+// judge has the replica judge a client, and returns the startup packet that the server is to get.
+func (s *portSession) judge(client *Client, startup []byte) (packet []byte, err error) {
+	if client.Parameters, packet, err = pgwire.ReadStartup(startup, pgwire.Durably); err != nil {
 		return nil, err
 	}
 	s.requests.BeginLogin()
 	s.answers.backup, s.answers.greeting = client.Parameters["replication"] == "true", true
 	s.replicates = client.Parameters["replication"] == "database"
-	s.entering.visitor.Exempt = neverWaits(client)
+	s.entering.visitor.Exempt = neverWaits(*client)
 	client.Arrived = s.arrived
 	s.arrived.Pause() // a planned move reports its own hold
-	if s.policy, err = s.awaitMove(client); err != nil {
-		return nil, err
+	if !client.Warms {
+		if s.policy, err = s.awaitMove(*client); err != nil {
+			return nil, err
+		}
 	}
 	s.arrived.Resume()
 	var defaults Defaults
-	if s.gate, err = s.port.replica.Admit(s.pump.Context(), client); err == nil {
-		defaults, err = s.port.replica.Defaults(s.pump.Context(), client)
+	if s.gate, err = s.port.replica.Admit(s.ctx, *client); err == nil {
+		defaults, err = s.port.replica.Defaults(s.ctx, *client)
 	}
-	if err == nil {
+	if err == nil && !client.Warms {
 		err = s.judgeLogin()
 	}
-	var logIn func(io.ReadWriter) error
-	if err == nil {
-		logIn, err = s.prepareLogin()
-	}
-	if err != nil {
-		if watch := s.port.WatchLogins; watch != nil {
-			watch(Login{Client: client, Refusal: err})()
-		}
-		return nil, err
-	}
-	s.login = &loginReader{client: client}
 	if defaults.WaitsForApply {
 		_, packet, _ = pgwire.ReadStartup(startup, pgwire.Applied) // it has been read once
 	} else if defaults.WaitsAtGate {
 		_, packet, _ = pgwire.ReadStartup(startup, pgwire.Gated)
+	}
+	return packet, err
+}
+
+// open judges a new client, and returns a connection on which the server has its startup packet. For a pooled client that is nil.
+func (s *portSession) open(packet []byte) (net.Conn, error) {
+	client, startup, err := s.identify(packet, nil)
+	if err != nil {
+		return nil, err
+	}
+	var account *Account
+	if packet, err = s.judge(&client, startup); err == nil {
+		account, err = s.account(client)
+	}
+	var logIn func(io.ReadWriter) error
+	if err == nil && account == nil {
+		logIn, err = s.prepareLogin()
+	}
+	if err != nil {
+		if watch := s.port.WatchLogins; watch != nil && s.policy != nil {
+			watch(Login{Client: client, Refusal: err})()
+		}
+		return nil, err
+	}
+	if s.login = (&loginReader{client: client}); account != nil {
+		return nil, s.openPooled(client, account, packet)
 	}
 	server, err := s.send(packet)
 	if err != nil {

@@ -24,6 +24,12 @@ var (
 	conversion = regexp.MustCompile(`^(?:utf8|euc_\w+|latin2?|cyrillic)_and_\w+$`)
 )
 
+// Forgetful reports whether a library is known to keep nothing of a session. It takes a name, or a path such as pg_proc has.
+func Forgetful(library string) bool {
+	name, _, _ := strings.Cut(strings.TrimSuffix(path.Base(library), ".so"), "-")
+	return strings.Contains(forgetful, " "+name+" ") || strings.Contains(forgetful, " "+name+"\n")
+}
+
 // KeepingLibrary takes a backend's /proc/PID/maps. It names a library there that may keep something of the session, as dblink keeps
 // connections and PL/Python variables, or returns "". No query shows what a backend has loaded, or what that holds.
 func KeepingLibrary(maps []byte) string {
@@ -37,8 +43,7 @@ func KeepingLibrary(maps []byte) string {
 		name, _, _ = strings.Cut(name, "-") // a version may follow
 		ofSystem := systemLibrary.MatchString(dir+file) || name == "ld" || strings.HasSuffix(dir, "/gconv/") || strings.Contains(dir, "/ossl-")
 		converts := conversion.MatchString(name)
-		known := strings.Contains(forgetful, " "+name+" ") || strings.Contains(forgetful, " "+name+"\n")
-		if shared && !ofSystem && !converts && !known {
+		if shared && !ofSystem && !converts && !Forgetful(name) {
 			return name
 		}
 	}

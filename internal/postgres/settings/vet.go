@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"cellmend/api"
+	"cellmend/internal/postgres/pool"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/unlogged"
 )
@@ -29,6 +30,9 @@ func (k *Keeper) Vet(ctx context.Context, request *api.VetRequest) ([]string, er
 	objections := slices.Concat(k.reserved(d), d.missingLibraries(row[1], row[2]), d.badAddresses())
 	if err := CheckCommitWait(d.Settings); err != nil {
 		objections = append(objections, err.Error())
+	}
+	if _, wrong := pool.ReadConfig(d.Settings); wrong != nil {
+		objections = append(objections, wrong.Error())
 	}
 	if !request.GetForNewShard() {
 		var table string

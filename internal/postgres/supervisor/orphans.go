@@ -2,6 +2,8 @@ package supervisor
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"time"
 
 	"cellmend/internal/postgres/commitgate"
@@ -28,12 +30,13 @@ func (w *watch) endOrphans() {
 
 // endSessionsQuery is needed since a session whose client has left goes on until its statement ends.
 const endSessionsQuery = `select count(pg_terminate_backend(pid)) from pg_stat_get_activity(null)
-	where backend_type in ('client backend', 'walsender') and usesysid <> session_user::text::regrole`
+	where backend_type in ('client backend', 'walsender') and usesysid <> session_user::text::regrole and pid <> all ('{%s}')`
 
-// EndSessions ends every client's session, through a session of the guard's.
-func EndSessions(ctx context.Context, session *server.Session) error {
+// EndSessions ends every client's session but the spared processes, through a session of the guard's.
+func EndSessions(ctx context.Context, session *server.Session, spared ...uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
 	defer cancel()
-	_, err := session.Row(ctx, server.Briefly+endSessionsQuery)
+	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(spared), "[]"), " ", ",")
+	_, err := session.Row(ctx, server.Briefly+fmt.Sprintf(endSessionsQuery, list))
 	return err
 }

@@ -68,8 +68,10 @@ type Pump struct {
 	client, server End
 	// policy is nil until Run.
 	policy Policy
-	// paused says that the policy takes no requests for now.
-	paused bool
+	// paused and congested each say that the policy takes no requests for now.
+	paused, congested bool
+	// spared says that Dismiss leaves it open.
+	spared bool
 	// parting is what the client hears if the session ends now.
 	parting []byte
 }
@@ -180,12 +182,14 @@ func (p *Pump) AnswersInTransit() bool {
 	return unread || p.AnswersQueued() || p.client.Socket.unacknowledged() > 0
 }
 
-func (p *Pump) takesRequests() bool { return !p.paused && len(p.server.Socket.unsent) == 0 }
-func (p *Pump) takesAnswers() bool  { return !p.AnswersQueued() && p.policy.TakesAnswers() }
+func (p *Pump) takesRequests() bool {
+	return !p.paused && !p.congested && len(p.server.Socket.unsent) == 0
+}
+func (p *Pump) takesAnswers() bool { return !p.AnswersQueued() && p.policy.TakesAnswers() }
 
 func (p *Pump) watch(socket *Socket, reading bool) error {
 	var events uint32
-	if reading {
+	if reading && !socket.vacant() {
 		events |= unix.EPOLLIN
 	}
 	if len(socket.unsent) > 0 {

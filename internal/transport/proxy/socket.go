@@ -54,6 +54,9 @@ func (s *Socket) PeerLeft() (left bool) {
 
 // detach closes the connection, and keeps its descriptor.
 func (s *Socket) detach() error {
+	if s.vacant() {
+		return nil
+	}
 	conn, ok := s.Conn.(syscall.Conn)
 	if !ok {
 		return errors.ErrUnsupported
@@ -76,7 +79,7 @@ func (s *Socket) Read(p []byte) (int, error) {
 	if !s.detached {
 		return s.Conn.Read(p)
 	}
-	if !s.readable || len(p) == 0 {
+	if !s.readable || len(p) == 0 || s.vacant() {
 		return 0, unix.EAGAIN
 	}
 	s.readable = false
@@ -134,6 +137,9 @@ func (s *Socket) transfer(trap uintptr, p []byte) (int, error) {
 
 // Close may be called more than once.
 func (s *Socket) Close() error {
+	if s.vacant() {
+		return nil
+	}
 	if s.fd < 0 {
 		return s.Conn.Close()
 	}

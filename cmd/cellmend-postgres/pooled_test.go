@@ -1,0 +1,226 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"golang.org/x/sync/errgroup"
+
+	"cellmend/internal/lab"
+	"cellmend/internal/postgres/pgwire"
+)
+
+// leastPooledProcess is the lowest number that a pooled session is told for its process. No real process has one so high.
+const leastPooledProcess = 1 << 30
+
+// pooledSchema has code that leaves state behind with no sign of that in a request.
+const pooledSchema = `create role other; create role app login password 'secret' in role other;
+	create table marks (seed int); create index on marks (seed); create view seen as select distinct seed from marks;
+	create sequence draws; create table watched (v int);
+	create function choose(v text) returns text language sql as $$ select set_config('app.tenant', v, false) $$;
+	create function lock() returns void language plpgsql as $$ begin perform pg_advisory_lock_shared(1); end $$;
+	create function watch() returns trigger language plpgsql as $$ begin perform set_config('lock_timeout', new.v::text, false); return null; end $$;
+	create trigger watch before insert on watched for each row execute function watch();
+	grant all on marks, seen, watched, draws to app, other`
+
+// TestAPoolAnswersAsAPlainServerDoes has many clients share three backends. Each also sends its messages to a session of its own on a
+// server's socket. They keep their sessions for several sequences, so that any state which is lost, or is another's, shows.
+func TestAPoolAnswersAsAPlainServerDoes(t *testing.T) {
+	t.Parallel()
+	d := startFleetWith(t, map[string]string{"cellmend.pool_size": "3", "cellmend.pool_roles": "app"}).startGateway(t)
+	for _, name := range []string{"s0001", "s0002"} {
+		d.psql(t, name, pooledSchema)
+	}
+	const login = "user=app password=secret"
+	var hosts, ports []string
+	for _, m := range d.record(t, "s0001").GetCohort() {
+		host, port, _ := net.SplitHostPort(m.GetDbAddr())
+		hosts, ports = append(hosts, host), append(ports, port)
+	}
+	c := &pooledComparison{plain: d.conninfo("postgres", d.socketOf(t, "s0002"), login)}
+	direct := d.conninfo("postgres", login, "target_session_attrs=primary", "host="+strings.Join(hosts, ","), "port="+strings.Join(ports, ","))
+	never := func() bool { return false }
+	must(t, c.run(t, direct, never))
+	must(t, c.run(t, d.conninfo("s0001", login), never))
+
+	var moving atomic.Bool
+	moving.Store(true)
+	c.faults = true
+	ended := make(chan error, 1)
+	go func() { ended <- c.run(t, d.conninfo("s0001", login), moving.Load) }()
+	defer func() { moving.Store(false); must(t, <-ended) }()
+	awaitMore := func() {
+		for goal := c.seed.Load() + 500; c.seed.Load() < goal && len(ended) == 0; {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	for n := 0; n < 1 || c.seed.Load() < 3**sequences && len(ended) == 0; n++ {
+		d.switchOver(t, "--grace", "1m")
+		awaitMore()
+		c.kills.Add(1)
+		primary := d.record(t, "s0001").GetPrimary()
+		undo := d.inject(t, lab.Kill, primary)
+		awaitText(t, func() string { return d.psql(t, "s0001", "select 'served'") }, "served")
+		undo()
+		d.awaitHealth(t)
+		c.kills.Add(1)
+		awaitMore()
+	}
+}
+
+type pooledComparison struct {
+	plain  string
+	faults bool
+	seed   atomic.Uint64
+	// kills is odd from before a primary is killed until the shard is healthy.
+	kills atomic.Uint64
+}
+
+func (c *pooledComparison) run(t *testing.T, pooled string, goOn func() bool) error {
+	running, ctx := errgroup.WithContext(t.Context())
+	first := c.seed.Load()
+	more := func() bool { return ctx.Err() == nil && (c.seed.Load() < first+*sequences || goOn()) }
+	var cut atomic.Uint64
+	running.Go(func() error { cancelAtRandom(ctx, pooled, more); return nil })
+	for n := range comparers {
+		running.Go(func() error {
+			name := fmt.Sprintf(" application_name=client%d", n)
+			for more() {
+				if err := c.compareSession(ctx, &rawSession{conninfo: c.plain + name}, &rawSession{conninfo: pooled + name}, &cut); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	err := running.Wait()
+	t.Logf("of %d sequences, %d were ended by the gateway or the port", c.seed.Load()-first, cut.Load())
+	if err == nil && cut.Load() > (c.seed.Load()-first)/10 {
+		return errors.New("too few sequences were compared to their ends")
+	}
+	return err
+}
+
+func (c *pooledComparison) compareSession(ctx context.Context, plain, pooled *rawSession, cut *atomic.Uint64) error {
+	const sequencesEach = 8
+	defer plain.close()
+	defer pooled.close()
+	var history string
+	for range sequencesEach {
+		sent := newPooledSequence(c.seed.Add(1))
+		history += fmt.Sprintf("seed %d: %s\n", sent.seed, sent)
+		kills := c.kills.Load()
+		want, err := plain.exchange(ctx, sent.messages, nil)
+		got, failure := pooled.exchange(ctx, sent.messages, sent.pauses)
+		killed := kills%2 == 1 || kills != c.kills.Load()
+		if _, refused := errors.AsType[*pgconn.ConnectError](failure); refused && c.faults {
+			return nil
+		}
+		agree := 0
+		for agree < min(len(got.said), len(want.said)) && got.said[agree] == want.said[agree] {
+			agree++
+		}
+		excused := want.ended || killed || c.faults && got.fatal == pgwire.AdminShutdown || sent.omitsSync && slices.Contains(want.said, "G")
+		switch err = errors.Join(err, failure); {
+		case err != nil, got.ended && (!excused || agree < len(got.said)), !got.ended && !slices.Equal(got.said, want.said):
+			return errors.Join(err, fmt.Errorf("%sthey differ at %d\n got %+v\nwant %+v", history, agree, got, want))
+		case pooled.process < leastPooledProcess:
+			return errors.New("a session was not pooled")
+		case got.ended && !want.ended:
+			cut.Add(1)
+			return nil
+		}
+	}
+	return nil
+}
+
+// cancelAtRandom is a pooled client whose cancels come just about when its statements end. No other client may get one.
+func cancelAtRandom(ctx context.Context, conninfo string, goOn func() bool) {
+	for goOn() {
+		conn, err := pgconn.Connect(ctx, conninfo)
+		for err == nil && goOn() && !conn.IsClosed() {
+			answer := conn.Exec(ctx, fmt.Sprintf("select pg_sleep(%f)", rand.Float64()/50))
+			_, _ = conn.CancelRequest(ctx), answer.Close() // either may fail
+			time.Sleep(10 * time.Millisecond)
+		}
+		if err == nil {
+			_ = conn.Close(ctx)
+		}
+	}
+}
+
+func newPooledSequence(seed uint64) *sequence {
+	s := &sequence{Rand: rand.New(rand.NewPCG(seed, 1)), seed: seed, pauses: map[int]time.Duration{}}
+	for range 1 + s.IntN(10) {
+		switch n := s.IntN(100); {
+		case n < 2:
+			s.addRequest(s.pinning())
+		case n < 17:
+			s.addRequest(s.setting())
+		case n < 20:
+			// After a RESET, the login's name comes back only once that request has ended.
+			s.add(&pgproto3.CopyFail{}, &pgproto3.Sync{}, &pgproto3.Query{String: "show application_name"})
+		case n < 45:
+			s.addRequest(s.probe())
+		case n < 70:
+			s.addStatementUse()
+		default:
+			if statement := s.statement(); !strings.Contains(statement, "pg_backend_pid") { // that would pin every session
+				s.addRequest(statement)
+			}
+		}
+	}
+	s.add(&pgproto3.CopyFail{}, &pgproto3.Sync{}, &pgproto3.Query{String: "rollback"})
+	s.add(&pgproto3.Parse{Name: "last", Query: "select '" + lastRow + "'"}, &pgproto3.Bind{PreparedStatement: "last"}, &pgproto3.Execute{})
+	s.add(&pgproto3.Close{ObjectType: 'S', Name: "last"}, &pgproto3.Sync{})
+	return s
+}
+
+func (s *sequence) setting() string {
+	v := 100_000 + s.IntN(3)
+	return pick(s, fmt.Sprint("set work_mem = ", v), fmt.Sprint("set local app.tenant = ", v), fmt.Sprintf("select choose('%d')", v),
+		fmt.Sprintf("insert into watched values (%d)", v), fmt.Sprintf("do $$ begin set work_mem = %d; end $$", v), "set role other", "reset role",
+		fmt.Sprint("set time zone ", v%10), "set local time zone 7", fmt.Sprintf("set application_name = a%d", v), "reset work_mem",
+		"reset all", "discard all", "deallocate all", "deallocate named", "select nextval('draws') > 0", "savepoint p", "rollback to p")
+}
+
+func (s *sequence) pinning() string {
+	return pick(s, "select lock()", "create temp table mine as select 1", "listen news", "declare held cursor with hold for select 1",
+		"prepare named as select 9", "select set_config('app.' || 'hidden', 'x', false)", "select setseed(0)")
+}
+
+func (s *sequence) probe() string {
+	return pick(s, "select concat_ws(' ', current_user, current_setting('work_mem'), current_setting('lock_timeout'), current_setting('timezone'))",
+		"select concat_ws(' ', quote_nullable(current_setting('app.tenant', true)), quote_nullable(current_setting('app.hidden', true)))",
+		"select pg_advisory_unlock_shared(1)", "select count(*) from pg_listening_channels()",
+		"select to_regclass('mine') is null", "select count(*) from pg_cursors where is_holdable",
+		"select count(*) || coalesce(string_agg(name || statement, '' order by name), '') from pg_prepared_statements")
+}
+
+// addStatementUse adds a request about a prepared statement, which an earlier transaction may have made.
+func (s *sequence) addStatementUse() {
+	name := pick(s, "", "named", "second")
+	switch s.IntN(8) {
+	case 0, 1, 2:
+		s.add(&pgproto3.Parse{Name: name, Query: pick(s, "select 1", "select 2", "select choose('prepared')", "select 'a', 2", "begin")})
+	case 3:
+		s.add(&pgproto3.Close{ObjectType: 'S', Name: name})
+	case 4:
+		s.add(&pgproto3.Query{String: "execute second"})
+		return
+	default:
+		s.add(&pgproto3.Bind{PreparedStatement: name}, &pgproto3.Execute{})
+		s.omitsSync = true // the statement may be a COPY
+	}
+	s.addEnd()
+}

@@ -1,0 +1,221 @@
+package pool
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"strings"
+
+	"cellmend/internal/postgres/pgwire"
+)
+
+// treatment is what becomes of a message from the server.
+type treatment uint8
+
+const (
+	passed treatment = iota
+	// A gathered message is read whole, and is then passed on or not.
+	gathered
+	dropped
+)
+
+var errTooLong = errors.New("the server's answer to the port's own query is too long")
+
+// Answer takes the next bytes from the session's backend.
+func (s *Session) Answer(p []byte) error {
+	for len(p) > 0 && s.loan != nil {
+		l := s.loan
+		if l.answers.AtBoundary() {
+			l.treatment = l.treat(p[0])
+		}
+		_, rest, _ := l.answers.Next(p)
+		part := p[:len(p)-len(rest)]
+		switch p = rest; l.treatment {
+		case passed:
+			l.toClient = append(l.toClient, part...)
+		case gathered:
+			if l.gathered = append(l.gathered, part...); len(l.gathered) > maxCode {
+				return errTooLong
+			}
+		case dropped:
+		}
+		step := l.step()
+		if !l.pipeline.Hear(part) {
+			return s.end(pgwire.ErrOutOfStep)
+		}
+		if l.treatment == gathered && l.answers.AtBoundary() {
+			message := l.gathered
+			l.gathered = emptied(message)
+			if err := s.take(step, message, len(p) > 0); err != nil {
+				return err
+			}
+		}
+	}
+	if l := s.loan; l != nil {
+		if l.loading && l.pipeline.CaughtUp() {
+			l.loading, l.loaded, l.manner = false, true, inFull
+		}
+		if err := s.deliver(); err != nil {
+			return err
+		}
+	}
+	return s.advance()
+}
+
+func (s *Session) deliver() error {
+	l := s.loan
+	if len(l.toClient) == 0 {
+		return nil
+	}
+	answer := l.toClient
+	l.toClient = emptied(answer)
+	return s.client.Hear(answer)
+}
+
+func (l *loan) treat(kind byte) treatment {
+	switch why := l.step().purpose; {
+	case kind == 'A' && !l.resetting:
+		return passed
+	case strings.IndexByte("ZS13", kind) >= 0:
+		return gathered
+	case !why.own():
+		if kind == 'C' || kind == 'E' && why == clientParse {
+			return gathered
+		}
+		return passed
+	case kind == 'E', kind == 'D' && why == ownQuery, why == ownDescribe && kind != 'N', why == ownVerify && kind != 'N':
+		return gathered
+	}
+	return dropped
+}
+
+// take acts on a whole message that answers a step. more says that the server has sent something after it.
+func (s *Session) take(step step, message []byte, more bool) error {
+	l, kind, body := s.loan, message[0], message[pgwire.HeaderBytes:]
+	switch kind {
+	case 'S':
+		name, value, _ := strings.Cut(string(body), "\x00")
+		l.reported = with(l.reported, name, strings.TrimSuffix(value, "\x00"))
+		l.heardSetting = l.heardSetting || name != applicationName
+		return nil
+	case 'Z':
+		l.readies++
+		return s.ready(step, body, more)
+	case 'E':
+		return s.failed(step, message)
+	case 'D':
+		l.takeRow(body)
+	case 'C':
+		s.completed(step, body)
+	case 't', 'T', 'n':
+		s.described(step, kind, body)
+	case '1':
+		s.parsed(step)
+	case '3':
+		if step.purpose == clientClose {
+			s.forget(step.statement.name)
+		} else if step.purpose == ownLastReset {
+			l.resetting, l.unproven, s.failedResets = false, nil, 0
+		}
+	}
+	if !step.purpose.own() {
+		l.toClient = append(l.toClient, message...)
+	}
+	return nil
+}
+
+func (s *Session) parsed(step step) {
+	l, st := s.loan, step.statement
+	switch {
+	case step.purpose == clientParse && st.name == "":
+		s.state.put(st)
+		l.statements[""] = [sha256.Size]byte{1} // no other session gets it
+	case step.purpose == clientParse:
+		s.keep(st) // and again once it has been described, which may fail
+	case step.purpose == ownParse && s.state.statements[st.name] == st:
+		l.statements[st.name] = st.identity()
+	case step.purpose == ownParse:
+		l.statements[st.name] = [sha256.Size]byte{}
+	}
+}
+
+func (s *Session) failed(step step, message []byte) error {
+	l, refusal := s.loan, new(Refusal)
+	fatal := refusal.Said.Decode(message[pgwire.HeaderBytes:]) != nil || refusal.Said.SeverityUnlocalized != "ERROR"
+	switch why := step.purpose; {
+	case why == ownReset || why == ownLastReset:
+		return s.resetFailed(refusal)
+	case fatal:
+	case why == ownQuery:
+		l.queryFailed = true
+		return nil
+	case l.manner&atRisk != 0:
+		return s.end(errMixed)
+	case why == ownMismatch:
+		l.toClient = appendMismatch(l.toClient)
+		return nil
+	case l.manner&apart != 0 || why == ownRename:
+		return nil
+	case why == clientParse && step.statement.name == "":
+		s.forget("")
+	}
+	l.toClient = append(l.toClient, message...)
+	return nil
+}
+
+// ready takes the body of a ReadyForQuery.
+func (s *Session) ready(step step, body []byte, more bool) error {
+	l := s.loan
+	switch step.purpose {
+	case ownSync:
+		return nil
+	case ownQuery:
+		s.endQuery()
+		return s.finish(more)
+	case clientQuery:
+		s.forget("")
+	default:
+	}
+	if l.renaming = step.purpose != ownRename && s.rename(body[0]); l.renaming {
+		return nil
+	}
+	if bytes.Equal(body, []byte("I")) && l.pipeline.Answered(l.readies) && l.pipeline.Doubtful == 0 {
+		return s.finish(more)
+	}
+	l.kept = true
+	l.toClient = s.appendReady(s.report(l.toClient, l.reported), body[0])
+	return nil
+}
+
+// finish follows the end of a transaction. It asks the server whatever must be known first, and then ends the client's request,
+// and gives the backend back if it can.
+func (s *Session) finish(more bool) error {
+	l, g := s.loan, s.kind.pool
+	if s.ask() {
+		return nil
+	}
+	l.kept, l.asked, l.portals, s.canceled = l.pinned || l.holding, false, nil, false
+	s.turn = g.all.turns.Add(1)
+	l.turn = s.turn
+	l.toClient = s.appendReady(s.report(l.toClient, l.reported), 'I')
+	if err := s.deliver(); err != nil {
+		return err
+	}
+	switch {
+	case l.kept:
+		g.pin(l.backend)
+	case l.spoiled || l.signalled || more:
+		g.discard(s.endLoan())
+	default:
+		g.giveBack(s.endLoan(), s.greeting(l))
+	}
+	return nil
+}
+
+// greeting returns what a new backend would report, if this one shows that, and otherwise nil. A reload may have changed it.
+func (s *Session) greeting(l *loan) []setting {
+	if len(s.state.settings) > 0 || !l.heardSetting {
+		return nil
+	}
+	return with(l.reported, applicationName, l.firstName)
+}

@@ -1,0 +1,211 @@
+package pool
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"unicode/utf8"
+
+	"cellmend/internal/postgres/sessionstate"
+)
+
+const (
+	// maxCode bounds the text that is read of a database's code. With more, every session there is pinned.
+	maxCode = 64 << 20
+	// recentChanges is how many commits can be looked for by their transactions' IDs.
+	recentChanges = 256
+)
+
+// Changes counts the commits in a replica's log that change a catalog. The zero value is ready, and is safe for concurrent use.
+type Changes struct {
+	count atomic.Uint64
+
+	mu     sync.Mutex
+	recent [recentChanges]uint32
+	end    uint64
+}
+
+// Note takes such a commit, and the position after it, before the server can show it. The ID is 0 for a prepared transaction.
+func (c *Changes) Note(transaction uint32, end uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.recent[c.count.Load()%recentChanges], c.end = transaction, end
+	c.count.Add(1)
+}
+
+// query returns codeQuery, and the count for which its answer holds. A standby must also have replayed up to floor.
+func (c *Changes) query(since, floor uint64) (query string, count uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var ids []string
+	count = c.count.Load()
+	for n := max(since, count-min(count, recentChanges)); n < count; n++ {
+		ids = append(ids, strconv.FormatUint(uint64(c.recent[n%recentChanges]), 10))
+	}
+	end := max(c.end, floor)
+	return fmt.Sprintf(pendingQuery, end>>32, uint32(end), strings.Join(ids, ",")) + codeQuery, count
+}
+
+// pendingQuery gives a row if the server does not yet show one of the commits. A transaction holds the lock on its ID until it is shown.
+const pendingQuery = ownTransaction + `set local search_path = pg_catalog, pg_temp; set local jit = off; set local statement_timeout = 0;
+select 'pending', '', '' where case when pg_is_in_recovery() then pg_last_wal_replay_lsn() < '%X/%X' else exists (select from pg_locks
+	where locktype = 'transactionid' and case when pid is null then '0' else transactionid::text end = any ('{%s}')) end;
+`
+
+// codeQuery lists what may run when a request has a name, in rows of a kind, that name and a text. The empty name is in every request.
+// It takes no lock on a table.
+//
+//   - opaque may do anything. Among the server's own functions, that is each volatile one that is not known to be safe.
+//   - source has SQL or PL/pgSQL, library the file of a function in C, and setting a function's SET clause.
+//   - uses has another name, which this one can reach: by a trigger, a view, a default, a policy, a cascade, a partition and so on.
+const codeQuery = `with unsafe as (
+	select oid, proname, prosrc from pg_proc where oid < 16384 and provolatile = 'v' and not 'internal'::regtype = any (proargtypes)
+		and proname !~ '^(nextval|setval|random(_normal)?|array_(sample|shuffle)|clock_timestamp|timeofday|gen_random_uuid|uuidv.|current_query)$'
+		and proname !~ '^(lo_.*|loread|lowrite|txid_status|pg_(sleep.*|notify|(try_)?advisory_xact_.*|stat_.*|.*_size|current_.*|last_.*|is_.*))$'
+		and proname !~ '^pg_(xact_.*|lock_status|blocking_pids|prepared_xact|(cancel|terminate)_backend|ls_.*|read_.*|control_.*|partition_.*)$'
+		and proname !~ '^pg_(sequence_last_value|export_snapshot|logical_emit_message|notification_queue_usage|switch_wal|reload_conf)$'
+		and prorettype <> 'trigger'::regtype
+), part (class, id, relation, tree) as (
+	select tableoid, oid, ev_class, ev_action::text || ev_qual::text from pg_rewrite where oid >= 16384
+	union all select tableoid, oid, tgrelid, tgqual::text from pg_trigger where not tgisinternal
+	union all select tableoid, oid, polrelid, concat(polqual, polwithcheck) from pg_policy
+	union all select tableoid, oid, adrelid, adbin::text from pg_attrdef
+	union all select tableoid, oid, conrelid, conbin::text from pg_constraint where conbin is not null and oid >= 16384
+	union all select 'pg_class'::regclass, indexrelid, indrelid, null from pg_index where indexprs is not null or indpred is not null
+), owner (class, id, name, tree) as (
+	select class, id, coalesce(relname, ''), tree from part left join pg_class c on c.oid = relation
+	union all select tableoid, oid, proname, concat(prosqlbody, proargdefaults) from pg_proc where oid >= 16384
+	union all select tableoid, oid, '', typdefaultbin::text from pg_type where typdefaultbin is not null and oid >= 16384
+)
+select 'opaque', proname::text, '' from unsafe
+union all select case when lanname in ('sql', 'plpgsql') then 'source' when lanname = 'c' then 'library' else 'opaque' end, proname,
+		case when lanname = 'c' then probin else prosrc end
+	from pg_proc p join pg_language l on l.oid = prolang where p.oid >= 16384 and (lanname <> 'c' or provolatile <> 'i')
+		and (lanname <> 'internal' or prosrc in (select prosrc from unsafe))
+union all select 'setting', proname, lower(split_part(given, '=', 1)) from pg_proc, unnest(proconfig) given where oid >= 16384
+union all select 'opaque', relname, '' from pg_class where relkind = 'f'
+union all select 'opaque', '', '' from pg_event_trigger where evtevent = 'login'
+union all select distinct 'uses', coalesce(name, ''), proname::text from pg_depend d join pg_proc p on p.oid = refobjid
+		left join owner on class = classid and id = objid
+	where refclassid = 'pg_proc'::regclass and objid >= 16384 and deptype = 'n' and classid <> 'pg_event_trigger'::regclass
+union all select distinct 'uses', name, relname::text from pg_depend d join pg_class c on c.oid = refobjid join owner on class = classid and id = objid
+	where refclassid = 'pg_class'::regclass and relname <> name
+union all select distinct 'uses', name, proname::text from owner, regexp_matches(tree, ':funcid ([0-9]{1,4}) ', 'g') called, pg_proc p
+	where p.oid = called[1]::oid and provolatile <> 'i'
+union all select 'uses', '', proname from unsafe
+	where oid in (select oprcode from pg_operator where oid >= 16384 union all select castfunc from pg_cast where oid >= 16384)
+union all select 'uses', a.relname, b.relname from (
+		select inhparent, inhrelid from pg_inherits
+		union select confrelid, conrelid from pg_constraint where contype = 'f' and (confdeltype not in ('a', 'r') or confupdtype not in ('a', 'r'))
+	) edge (one, other) join pg_class a on a.oid = one join pg_class b on b.oid = other`
+
+// code is what a database's names stand for, as far as that may leave something in a backend. It does not change.
+type code struct {
+	// count is that of the Changes which it shows. With pending it may lack some, and serves only the transaction that read it.
+	count   uint64
+	pending bool
+	names   map[string]effect
+	// everywhere is the effect of any request, and worst that of all the database's own names together.
+	everywhere, worst effect
+}
+
+// effectOf judges a client's request. The code may be nil, and then only the request's own commands count.
+func (c *code) effectOf(text string) (e effect) {
+	if c != nil {
+		e = c.everywhere
+	}
+	own := scan(text, false, func(name string) {
+		if t, known := builtinTraits(name); known {
+			e.traits |= t
+		} else if c != nil {
+			e.add(c.names[name])
+		}
+	})
+	e.add(own)
+	return e
+}
+
+// codeReader gathers the rows of Changes.query.
+type codeReader struct {
+	code
+	// users has, for each name, those that can reach it.
+	users map[string][]string
+	size  int
+}
+
+func newCodeReader(count uint64) *codeReader {
+	return &codeReader{code: code{count: count, names: map[string]effect{}}, users: map[string][]string{}}
+}
+
+func (r *codeReader) row(kind, name, text string) {
+	if r.size += len(name) + len(text); r.size > maxCode {
+		r.raise("", effect{traits: pins})
+		return
+	}
+	name = strings.ToLower(name)
+	uses := func(other string) {
+		if users := r.users[other]; len(users) == 0 || users[len(users)-1] != name {
+			r.users[other] = append(users, name)
+		}
+	}
+	switch kind {
+	case "pending":
+		r.pending = true
+	case "source":
+		r.worst.add(r.raise(name, scan(text, true, uses)))
+	case "uses":
+		uses(strings.ToLower(text))
+	case "setting":
+		var s scanner
+		s.setting(text, true)
+		r.worst.add(r.raise(name, effect{s.traits &^ varies, s.custom}))
+	case "library":
+		if !sessionstate.Forgetful(text) {
+			r.worst.add(r.raise(name, effect{traits: pins}))
+		}
+	default:
+		if _, known := builtinTraits(name); !known {
+			r.raise(name, effect{traits: pins})
+		}
+	}
+}
+
+func (r *codeReader) raise(name string, by effect) effect {
+	if e := r.names[name]; e.add(by) {
+		r.names[name] = e
+	}
+	return by
+}
+
+// finish gives each name the effects of all that it can reach.
+func (r *codeReader) finish() *code {
+	var work []string
+	for name := range r.users {
+		if t, known := builtinTraits(name); known {
+			r.raise(name, effect{traits: t})
+		}
+	}
+	for name := range r.names {
+		work = append(work, name)
+	}
+	for len(work) > 0 {
+		name := work[len(work)-1]
+		work = work[:len(work)-1]
+		for _, user := range r.users[name] {
+			if e := r.names[user]; e.add(r.names[name]) {
+				r.names[user], work = e, append(work, user)
+				r.worst.add(e)
+			}
+		}
+	}
+	for name, e := range r.names {
+		// Outside ASCII, a name's bytes depend on the client's encoding, so it may be in any request.
+		if name == "" || strings.ContainsFunc(name, func(c rune) bool { return c >= utf8.RuneSelf }) {
+			r.everywhere.add(e)
+		}
+	}
+	r.worst.add(r.everywhere)
+	return new(r.code)
+}

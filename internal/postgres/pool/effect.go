@@ -1,0 +1,271 @@
+package pool
+
+import (
+	"slices"
+	"strings"
+)
+
+// traits are what some SQL may do to its backend, beyond its transaction.
+type traits uint16
+
+const (
+	// changes says that it may leave something which a survey shows.
+	changes traits = 1 << iota
+	// pins says that it may leave, or depend on, something which no survey shows.
+	pins
+	// spoils says that the backend may keep a trace which means nothing to this session, but which no other should find.
+	spoils
+	// varies says that it may change a setting which bears on how statements are parsed.
+	varies
+	// namesStatements says that it runs, makes or drops prepared statements by name, and listsStatements that it shows them all.
+	namesStatements
+	listsStatements
+	// resets says that it may put application_name back to its default.
+	resets
+	// begins says that it has a BEGIN.
+	begins
+)
+
+const (
+	// maxCustom bounds the custom settings that a session may have and be pooled.
+	maxCustom = 64
+	// maxNesting bounds the DO blocks within each other that are read.
+	maxNesting = 4
+)
+
+// effect is all that is known of some SQL. The zero value is for SQL that leaves nothing behind.
+type effect struct {
+	traits
+	// custom has the names, such as app.tenant, that it may define. Even SET LOCAL defines one for good, and no query lists them.
+	custom []string
+}
+
+func (t traits) has(any traits) bool { return t&any != 0 }
+
+// add reports whether the other effect has anything new.
+func (e *effect) add(other effect) (grown bool) {
+	before, known := e.traits, len(e.custom)
+	e.traits |= other.traits
+	for _, name := range other.custom {
+		switch {
+		case slices.Contains(e.custom, name):
+		case len(e.custom) == maxCustom:
+			e.traits |= pins
+		default:
+			e.custom = append(slices.Clip(e.custom), name)
+		}
+	}
+	return e.traits != before || len(e.custom) != known
+}
+
+// builtinTraits covers the server's own functions and views that are not simply safe or unsafe by their volatility. See codeQuery.
+func builtinTraits(name string) (t traits, known bool) {
+	switch name {
+	case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared",
+		"pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all":
+		return changes, true
+	case "pg_prepared_statements", "pg_prepared_statement":
+		return listsStatements, true
+	case "pg_backend_pid", "set_config", "table_to_xml", "table_to_xml_and_xmlschema", "schema_to_xml", "schema_to_xml_and_xmlschema",
+		"database_to_xml", "database_to_xml_and_xmlschema":
+		return pins, true
+	}
+	return 0, false
+}
+
+// scanner finds the effect of a text's own commands, and shows its names to a visitor, which knows what those stand for.
+type scanner struct {
+	effect
+	visit func(name string)
+}
+
+// scan reads a client's request, or with inCode the source of a function.
+func scan(text string, inCode bool, visit func(name string)) effect {
+	s := scanner{visit: visit}
+	// Which way the server reads a backslash depends on a setting, so both are tried.
+	if s.read(lexer{rest: text}, inCode, 0); strings.Contains(text, `\`) {
+		s.read(lexer{rest: text, escapes: true}, inCode, 0)
+	}
+	return s.effect
+}
+
+func (s *scanner) read(l lexer, inCode bool, depth int) {
+	last := token{sign, ";"}
+	var updates bool
+	for t := l.next(); t.kind != end; last, t = t, l.next() {
+		if t.kind != word {
+			continue
+		}
+		if last.is(";") || inCode && slices.ContainsFunc([]string{"begin", "then", "else", "loop"}, last.is) {
+			s.command(t.text, l, inCode, depth)
+		}
+		switch t.text {
+		case "set_config":
+			s.setConfig(l)
+			continue
+		case "update":
+			updates = true
+		case "pg_settings":
+			if updates {
+				s.traits |= changes | varies
+			}
+		case "into":
+			if !inCode && !last.is("insert") && !last.is("merge") {
+				s.traits |= changes // it may make a temporary table
+			}
+		case "hold":
+			if last.is("with") {
+				s.traits |= changes
+			}
+		case "execute":
+			if inCode {
+				s.traits |= pins // it runs SQL that is put together in the server
+			} else {
+				s.traits |= namesStatements
+			}
+		case "u":
+			if strings.HasPrefix(l.rest, `&"`) {
+				s.traits |= pins // the name is in escapes
+			}
+		}
+		s.visit(t.text)
+	}
+}
+
+// command takes the first word of a command, and a lexer for the rest.
+func (s *scanner) command(first string, l lexer, inCode bool, depth int) {
+	switch first {
+	case "begin", "start":
+		if !inCode {
+			s.traits |= begins
+		}
+	case "reset":
+		s.traits |= resets
+		s.set(l)
+	case "set":
+		s.set(l)
+	case "discard":
+		s.traits |= changes | varies | resets
+	case "listen", "unlisten", "explain":
+		s.traits |= changes | varies
+	case "close":
+		if !inCode {
+			s.traits |= changes
+		}
+	case "prepare", "deallocate":
+		switch {
+		case inCode:
+			s.traits |= pins
+		case first == "deallocate" || !l.next().is("transaction") || l.next().kind == word || l.peek().is("("):
+			s.traits |= changes | namesStatements
+		}
+	case "create", "alter":
+		s.traits |= changes | varies | spoils
+	case "load":
+		s.traits |= pins
+	case "do":
+		s.block(l, depth)
+	}
+}
+
+// block reads a DO command, which must be plain PL/pgSQL between dollar signs.
+func (s *scanner) block(l lexer, depth int) {
+	s.traits |= changes
+	for t := l.next(); t.kind != end && !t.is(";"); t = l.next() {
+		switch {
+		case t.is("language") && l.next().text == "plpgsql":
+		case t.kind == body && depth < maxNesting:
+			s.read(lexer{rest: t.text, escapes: l.escapes}, true, depth+1)
+		default:
+			s.traits |= pins
+		}
+	}
+}
+
+// set reads what follows SET or RESET.
+func (s *scanner) set(l lexer) {
+	t := l.next()
+	local := t.is("local") && l.peek().kind == word && !l.peek().is("to")
+	if local || t.is("session") && l.peek().kind == word && !l.peek().is("to") {
+		t = l.next()
+	}
+	name := t.text
+	for l.peek().is(".") {
+		l.next()
+		name += "." + l.next().text
+	}
+	if l.next(); l.next().is("default") {
+		s.traits |= resets
+	}
+	if name != "transaction" && name != "constraints" {
+		s.setting(name, local)
+	}
+}
+
+// setConfig reads the arguments of set_config. The name must be a plain literal.
+func (s *scanner) setConfig(l lexer) {
+	opens, name, after := l.next(), l.next(), l.next()
+	if after.is(":") && l.next().is(":") && l.next().is("text") {
+		after = l.next()
+	}
+	if !opens.is("(") || name.kind != literal || !after.is(",") {
+		s.traits |= pins
+		return
+	}
+	for depth, t := 0, l.next(); t.kind != end && (depth > 0 || !t.is(",")); t = l.next() {
+		if t.is("(") || t.is("[") {
+			depth++
+		} else if t.is(")") || t.is("]") {
+			depth--
+		}
+	}
+	l.skipBlanks()
+	quoted := strings.HasPrefix(l.rest, `"`)
+	s.setting(strings.ToLower(name.text), !quoted && l.next().is("true") && l.next().is(")"))
+}
+
+func (s *scanner) setting(name string, local bool) {
+	if !local {
+		s.traits |= changes
+	}
+	switch name {
+	case "seed", "dynamic_library_path", "extension_control_path", "temp_buffers":
+		s.traits |= pins
+	case "statement_timeout", "lock_timeout", "idle_in_transaction_session_timeout", "role", "application_name", "work_mem":
+	default:
+		switch {
+		case !plainName(name):
+			s.traits |= pins
+		case strings.Contains(name, "."):
+			s.add(effect{custom: []string{name}})
+		default:
+			s.traits |= varies
+		}
+	}
+}
+
+// plainName reports whether a setting's name is in lower case, and needs no quoting or conversion.
+func plainName(name string) bool {
+	return name != "" && len(name) <= 4*maxName && strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789_.$") == ""
+}
+
+// tagTraits judges a command by the tag with which the server completes it. The words of the listed ones show all that they may do.
+func tagTraits(tag string) traits {
+	switch strings.TrimRight(tag, " 0123456789\x00") {
+	case "SELECT", "INSERT", "UPDATE", "DELETE", "MERGE", "COPY", "CALL", "DO", "SHOW", "EXPLAIN", "SET", "RESET", "SET CONSTRAINTS",
+		"BEGIN", "START TRANSACTION", "COMMIT", "ROLLBACK", "SAVEPOINT", "RELEASE", "PREPARE TRANSACTION", "COMMIT PREPARED", "ROLLBACK PREPARED",
+		"DECLARE CURSOR", "FETCH", "MOVE", "CLOSE CURSOR", "CLOSE CURSOR ALL", "LOCK TABLE", "NOTIFY", "TRUNCATE TABLE":
+		return 0
+	case "PREPARE", "DEALLOCATE", "DEALLOCATE ALL", "LISTEN", "UNLISTEN", "DISCARD ALL", "DISCARD PLANS", "DISCARD SEQUENCES", "DISCARD TEMP":
+		return changes
+	}
+	return changes | spoils
+}
+
+// callTraits judges a FunctionCall message by the function's number. Drivers use it for large objects, whose functions these are.
+func callTraits(function uint32) traits {
+	if function >= 952 && function <= 958 || slices.Contains([]uint32{715, 964, 1004, 3170, 3171, 3172}, function) {
+		return 0
+	}
+	return pins
+}

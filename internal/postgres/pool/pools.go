@@ -1,0 +1,297 @@
+package pool
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cellmend/internal/postgres/relogin"
+	"cellmend/internal/sched"
+)
+
+const (
+	// A backend closes after idleFor with no work, or after deserted with no session that could use it. The latter is well within the
+	// five seconds for which DROP DATABASE waits.
+	idleFor, deserted = 5 * time.Minute, 2 * time.Second
+	tendEvery         = 250 * time.Millisecond
+	// mostWarm is how many backends wait for a login that has no session here yet.
+	mostWarm = 4
+)
+
+// Server is a replica's, as one login sees it.
+type Server interface {
+	Dial(context.Context) (net.Conn, error)
+	// CheckUnchanged fails if the login would now have another Identity.
+	CheckUnchanged(context.Context) error
+}
+
+// Login is all that decides what a new backend is like. Its client has proved the password, and has passed the access rules.
+type Login struct {
+	User, Database string
+	// Packet is the startup packet, with no application_name. Identity stands for the role, the database and their defaults.
+	Packet   []byte
+	Identity string
+	Key      relogin.Key
+	Config   Config
+	Server   Server
+	// Standby says that the server is one, and LogEnd is where the replica's log ended at the login.
+	Standby bool
+	LogEnd  uint64
+}
+
+// Pools has one server's pools, one for each role and database. It is safe for concurrent use.
+type Pools struct {
+	// Changes must be told of each commit that changes a catalog.
+	Changes Changes
+
+	life    context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	turns   atomic.Uint64
+
+	// mu guards all pools, their kinds and their queues.
+	mu      sync.Mutex
+	pools   map[[2]string]*pool
+	tending bool
+	// sessions has the open ones by their keys for cancelling.
+	sessions map[CancelKey]*Session
+}
+
+// New returns Pools with no backend. The caller must call Close.
+func New() *Pools {
+	p := &Pools{pools: map[[2]string]*pool{}, sessions: map[CancelKey]*Session{}}
+	p.life, p.stop = context.WithCancel(context.Background())
+	return p
+}
+
+// Close ends the idle backends. Every session must have been closed.
+func (p *Pools) Close() {
+	p.stop()
+	p.running.Wait()
+	p.Flush()
+}
+
+// pool is that of one role in one database.
+type pool struct {
+	all    *Pools
+	config Config
+	kinds  map[string]*kind
+	// idle has the longest idle first. None of them fits any of the first waiters.
+	idle  []*backend
+	queue []*waiter
+	// backends counts those that take up a place, which include the opening ones.
+	backends, opening int
+	stats             Stats
+	// code may be read without the lock.
+	code atomic.Pointer[code]
+}
+
+// kind is a login whose backends can stand for each other.
+type kind struct {
+	pool  *pool
+	login Login
+	// greeting is what a new backend last reported, or nil.
+	greeting []setting
+	// users counts its sessions and those who keep it warm, and left is when the last of them went.
+	users, warmers, backends int
+	left                     time.Time
+	// No backend is opened before restUntil, since the last try failed.
+	restUntil time.Time
+}
+
+// Stats describes one pool.
+type Stats struct {
+	User, Database string
+	// Backends counts those in the pool, of which some are Busy. Pinned ones are not among them.
+	Size, Backends, Busy, Pinned int
+	// Sessions counts those that are attached here, of which some are Waiting.
+	Sessions, Waiting int
+	// Of the Borrows of a backend, some were Waits, which took Waited in all. Refusals got none.
+	Borrows, Waits, Refusals uint64
+	Waited                   time.Duration
+}
+
+// Stats describes each pool, by role and then by database.
+func (p *Pools) Stats() (all []Stats) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, g := range p.pools {
+		s := g.stats
+		s.Size, s.Backends, s.Waiting = g.config.Size, g.backends-g.opening, len(g.queue)
+		s.Busy = s.Backends - len(g.idle)
+		all = append(all, s)
+	}
+	slices.SortFunc(all, func(a, b Stats) int { return cmp.Or(cmp.Compare(a.User, b.User), cmp.Compare(a.Database, b.Database)) })
+	return all
+}
+
+// Idle lists the processes of the backends that no session has. They have no request to run, so they may outlast a promotion.
+func (p *Pools) Idle() (processes []uint32) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, g := range p.pools {
+		for _, b := range g.idle {
+			processes = append(processes, b.pid)
+		}
+	}
+	return processes
+}
+
+// Flush ends the idle backends.
+func (p *Pools) Flush() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, g := range p.pools {
+		g.closeIdle(func(*backend) bool { return true })
+	}
+}
+
+// Warm keeps some backends ready for a login until ctx ends. It returns once there is one.
+func (p *Pools) Warm(ctx context.Context, login Login) error {
+	p.mu.Lock()
+	k := p.join(login)
+	k.warmers++
+	p.mu.Unlock()
+	context.AfterFunc(ctx, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		k.warmers--
+		k.leave()
+	})
+	_, err := p.greet(ctx, k)
+	return err
+}
+
+// join counts one more user of a login's kind. The caller holds mu.
+func (p *Pools) join(login Login) *kind {
+	names, id := [2]string{login.User, login.Database}, login.Identity+"\x00"+string(login.Packet)
+	g := p.pools[names]
+	if g == nil {
+		g = &pool{all: p, kinds: map[string]*kind{}, stats: Stats{User: login.User, Database: login.Database}}
+		p.pools[names] = g
+	}
+	k := g.kinds[id]
+	if k == nil {
+		k = &kind{pool: g}
+		g.kinds[id] = k
+	}
+	if k.login.Key != login.Key {
+		k.restUntil = time.Time{}
+	}
+	// The latest login has the present password, and the present configuration.
+	k.login, g.config = login, login.Config
+	if k.users++; !p.tending {
+		p.tending = true
+		p.running.Go(p.tend)
+	}
+	return k
+}
+
+func (k *kind) leave() { k.users, k.left = k.users-1, time.Now() }
+
+// greet returns what a new backend of a kind reports. Only the first login of a kind waits for one.
+func (p *Pools) greet(ctx context.Context, k *kind) ([]setting, error) {
+	p.mu.Lock()
+	greeting := k.greeting
+	if p.mu.Unlock(); greeting != nil {
+		return greeting, nil
+	}
+	w := &waiter{kind: k}
+	b, err := k.pool.borrow(w)
+	if b == nil && err == nil {
+		b, err = k.pool.await(ctx, w)
+	}
+	if err != nil {
+		return nil, err
+	}
+	k.pool.giveBack(b, nil)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return k.greeting, nil
+}
+
+// tend runs while there is a pool.
+func (p *Pools) tend() {
+	for more := true; more && sched.Rest(p.life, tendEvery); {
+		p.mu.Lock()
+		for names, g := range p.pools {
+			if g.tend(time.Now()); len(g.kinds) == 0 {
+				delete(p.pools, names)
+			}
+		}
+		more = len(p.pools) > 0
+		p.tending = more
+		p.mu.Unlock()
+	}
+}
+
+func (g *pool) tend(now time.Time) {
+	g.closeIdle(func(b *backend) bool {
+		k := b.kind
+		spare := now.Sub(b.idleSince) > idleFor && k.backends > g.warmCount(k)
+		return spare || g.backends > g.config.Size || k.users == 0 && now.Sub(k.left) > deserted || b.socket.Stirred()
+	})
+	g.supply()
+	for id, k := range g.kinds {
+		if k.users == 0 && k.backends == 0 {
+			delete(g.kinds, id)
+		}
+		for k.backends < g.warmCount(k) && g.backends < g.config.Size && g.opening < maxOpening && now.After(k.restUntil) {
+			g.open(k, nil)
+		}
+	}
+}
+
+func (g *pool) warmCount(k *kind) int { return min(k.warmers*mostWarm, mostWarm, g.config.Size) }
+
+func (g *pool) closeIdle(due func(*backend) bool) {
+	g.idle = slices.DeleteFunc(g.idle, func(b *backend) bool {
+		if !due(b) {
+			return false
+		}
+		g.close(b)
+		return true
+	})
+}
+
+// close ends a backend that is not among the idle ones. The caller holds the lock.
+func (g *pool) close(b *backend) {
+	_, _ = b.socket.Write(appendMessage(nil, 'X')) // without it, the server would log a lost connection
+	_ = b.socket.Close()
+	if !b.counted {
+		g.stats.Pinned--
+	} else if g.uncount(b.kind); g.backends == 0 {
+		g.code.Store(nil) // the next backend may be of a server with other data
+	}
+}
+
+func (g *pool) uncount(k *kind) { g.backends, k.backends = g.backends-1, k.backends-1 }
+
+// current returns the pool's code if no commit has outdated it, and otherwise nil.
+func (g *pool) current() *code {
+	if c := g.code.Load(); c != nil && c.count == g.all.Changes.count.Load() {
+		return c
+	}
+	return nil
+}
+
+// beginReading returns the query for the pool's code, and the reader for its rows.
+func (g *pool) beginReading(logEnd uint64) (*codeReader, string) {
+	var since uint64
+	if c := g.code.Load(); c != nil {
+		since, logEnd = c.count, 0
+	}
+	query, count := g.all.Changes.query(since, logEnd)
+	return newCodeReader(count), query
+}
+
+// learn keeps some code that has been read, unless it is in doubt or the pool has newer.
+func (g *pool) learn(c *code) {
+	if old := g.code.Load(); !c.pending && (old == nil || old.count < c.count) {
+		g.code.CompareAndSwap(old, c)
+	}
+}

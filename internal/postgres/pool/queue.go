@@ -1,0 +1,224 @@
+package pool
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"cellmend/internal/postgres/pgwire"
+)
+
+const (
+	// maxOpening bounds the logins that one pool has under way.
+	maxOpening = 4
+	// A backend that does not fit the first waiter may go to a later one, among the first lookAhead. Once a waiter has been
+	// passed over for patience, such a backend is replaced with one for it.
+	lookAhead = 64
+	patience  = 50 * time.Millisecond
+	// openRest follows a login that failed.
+	openRest = time.Second
+)
+
+// waiter is one session's wish for a backend. The pools' lock guards it.
+type waiter struct {
+	kind   *kind
+	custom []string
+	// turn is that of the session's last transaction.
+	turn uint64
+
+	since, passedOver time.Time
+	// served says that a backend is being opened for it.
+	served bool
+	// done is closed once it has left the queue with a backend or an error.
+	done    chan struct{}
+	backend *backend
+	err     error
+}
+
+// borrow returns an idle backend, or an error if the queue is full. With neither, the waiter has joined the queue, and await must follow.
+func (g *pool) borrow(w *waiter) (*backend, error) {
+	g.all.mu.Lock()
+	defer g.all.mu.Unlock()
+	for {
+		// The session's last backend needs no reset. Otherwise the longest idle goes, so that the others may still meet their last sessions.
+		i := slices.IndexFunc(g.idle, func(b *backend) bool { return b.turn == w.turn && w.turn != 0 })
+		if i < 0 {
+			i = slices.IndexFunc(g.idle, func(b *backend) bool { return b.fits(w.kind, w.custom) })
+		}
+		if i < 0 {
+			break
+		}
+		b := g.idle[i]
+		// A server says nothing to an idle backend's client, except that it is ending it.
+		if g.idle = slices.Delete(g.idle, i, i+1); !b.socket.Stirred() {
+			g.stats.Borrows++
+			return b, nil
+		}
+		g.close(b)
+	}
+	if len(g.queue) >= g.config.Queue {
+		g.stats.Refusals++
+		return nil, fmt.Errorf("%w wait for the %d backends of this role and database, so this transaction was not begun", pgwire.ErrFull, g.config.Size)
+	}
+	w.since, w.done = time.Now(), make(chan struct{})
+	g.queue = append(g.queue, w)
+	g.supply()
+	return nil, nil
+}
+
+// await returns a waiter's backend. If ctx ends first, the error is its cause.
+func (g *pool) await(ctx context.Context, w *waiter) (*backend, error) {
+	g.all.mu.Lock()
+	config := g.config
+	g.all.mu.Unlock()
+	timeout := time.NewTimer(config.Wait)
+	defer timeout.Stop()
+	select {
+	case <-w.done:
+		return w.backend, w.err
+	case <-ctx.Done():
+	case <-timeout.C:
+	}
+	g.all.mu.Lock()
+	defer g.all.mu.Unlock()
+	i := slices.Index(g.queue, w)
+	if i < 0 {
+		return w.backend, w.err
+	}
+	if g.queue = slices.Delete(g.queue, i, i+1); ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	g.stats.Refusals++
+	return nil, fmt.Errorf("%w: none of the %d backends of this role and database came free within %v, so this transaction was not begun",
+		pgwire.ErrFull, config.Size, config.Wait)
+}
+
+// giveBack takes a backend that is between transactions. A greeting that is not nil replaces its kind's.
+func (g *pool) giveBack(b *backend, greeting []setting) {
+	g.all.mu.Lock()
+	defer g.all.mu.Unlock()
+	if greeting != nil {
+		b.kind.greeting = greeting
+	}
+	if !b.counted {
+		g.stats.Pinned--
+		g.backends, b.kind.backends, b.counted = g.backends+1, b.kind.backends+1, true
+	}
+	g.offer(b)
+}
+
+func (g *pool) offer(b *backend) {
+	if g.backends > g.config.Size {
+		g.close(b)
+		return
+	}
+	now := time.Now()
+	for i, w := range g.queue[:min(len(g.queue), lookAhead)] {
+		if b.fits(w.kind, w.custom) {
+			// The few before it move back, so that a long queue need not move up.
+			copy(g.queue[1:], g.queue[:i])
+			g.queue[0], g.queue, w.backend = nil, g.queue[1:], b
+			g.stats.Borrows, g.stats.Waits, g.stats.Waited = g.stats.Borrows+1, g.stats.Waits+1, g.stats.Waited+now.Sub(w.since)
+			close(w.done)
+			return
+		}
+		if w.passedOver.IsZero() {
+			w.passedOver = now
+		} else if !w.served && now.Sub(w.passedOver) > patience && now.After(w.kind.restUntil) {
+			break
+		}
+	}
+	b.idleSince, g.idle = now, append(g.idle, b)
+	g.supply()
+}
+
+// discard ends a backend that a session had.
+func (g *pool) discard(b *backend) {
+	g.all.mu.Lock()
+	defer g.all.mu.Unlock()
+	g.close(b)
+	g.supply()
+}
+
+// pin frees the place of a backend that its session keeps.
+func (g *pool) pin(b *backend) {
+	g.all.mu.Lock()
+	defer g.all.mu.Unlock()
+	if b.counted {
+		b.counted = false
+		g.stats.Pinned++
+		g.uncount(b.kind)
+		g.supply()
+	}
+}
+
+// supply opens backends for the first waiters, as far as there are free places, or idle backends to make way.
+func (g *pool) supply() {
+	for _, w := range g.queue[:min(len(g.queue), lookAhead)] {
+		if g.opening >= maxOpening || g.backends >= g.config.Size && len(g.idle) == 0 {
+			return
+		}
+		if w.served || time.Now().Before(w.kind.restUntil) {
+			continue
+		}
+		if g.backends >= g.config.Size {
+			g.close(g.idle[0])
+			g.idle = slices.Delete(g.idle, 0, 1)
+		}
+		w.served = true
+		g.open(w.kind, w)
+	}
+}
+
+// open begins the login of a backend, for a waiter or for none. The caller holds the lock.
+func (g *pool) open(k *kind, w *waiter) {
+	if g.all.life.Err() != nil {
+		k.restUntil = time.Now().Add(openRest)
+		return
+	}
+	var reader *codeReader
+	var query string
+	if g.current() == nil && g.opening == 0 {
+		reader, query = g.beginReading(k.login.LogEnd)
+	}
+	g.backends, g.opening, k.backends = g.backends+1, g.opening+1, k.backends+1
+	login := k.login
+	g.all.running.Go(func() {
+		b, err := open(g.all.life, k, login, reader, query)
+		if err == nil && reader != nil {
+			g.learn(reader.finish())
+		}
+		g.all.mu.Lock()
+		defer g.all.mu.Unlock()
+		if g.opening--; w != nil {
+			w.served = false
+		}
+		if err != nil {
+			g.fail(k, err)
+		} else {
+			b.counted, k.greeting = true, b.reported
+			g.offer(b)
+		}
+		g.supply()
+	})
+}
+
+// fail takes the error of a login. The kind's waiters go on with the backends that it has, as a plain server's sessions would.
+func (g *pool) fail(k *kind, err error) {
+	if g.uncount(k); k.backends > 0 || k.warmers > 0 {
+		k.restUntil = time.Now().Add(openRest)
+	}
+	if k.backends > 0 {
+		return
+	}
+	k.greeting = nil // so that the server judges the next login
+	g.queue = slices.DeleteFunc(g.queue, func(w *waiter) bool {
+		if w.kind == k {
+			w.err = err
+			g.stats.Refusals++
+			close(w.done)
+		}
+		return w.kind == k
+	})
+}

@@ -1,0 +1,195 @@
+package pool
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"cellmend/internal/postgres/pgwire"
+)
+
+const (
+	// maxText bounds the statements that are read. A longer one pins its session.
+	maxText = 4 << 20
+	// maxHead is how much is read of any other message, for the names at its start.
+	maxHead = 1 << 10
+)
+
+var errLongName = fmt.Errorf("%w: a pooled session's portals and statements have names of at most %d bytes", pgwire.ErrForbidden, maxHead/2)
+
+func messageSize(p []byte) int { return 1 + max(int(binary.BigEndian.Uint32(p[1:])), 4) }
+
+// Request takes the client's next bytes.
+func (s *Session) Request(p []byte) error {
+	if len(s.input) > 0 {
+		s.input = append(s.input, p...)
+		return s.advance()
+	}
+	s.input = slices.Clip(p)
+	err := s.advance()
+	s.input = bytes.Clone(s.input)
+	return err
+}
+
+// advance deals with as much of the input as can go on now.
+func (s *Session) advance() (err error) {
+	for moved := true; moved && err == nil && len(s.input) > 0; {
+		moved, err = s.next()
+	}
+	if len(s.input) == 0 {
+		s.input = nil
+	}
+	s.client.Pump.Congest(len(s.input) >= pgwire.MaxWaiting && len(s.input) >= s.wanted())
+	if l := s.loan; l != nil && len(l.toServer) > 0 && err == nil {
+		err = s.client.Pump.ToServer(l.toServer)
+		l.toServer = emptied(l.toServer)
+	}
+	return err
+}
+
+func emptied(buffer []byte) []byte {
+	if cap(buffer) > keptBuffer {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// wanted is how much of the next message must have come before it can be judged.
+func (s *Session) wanted() int {
+	if s.passing > 0 || len(s.input) < pgwire.HeaderBytes {
+		return pgwire.HeaderBytes
+	}
+	size := messageSize(s.input)
+	if kind := s.input[0]; (kind == 'P' || kind == 'Q') && size <= maxText {
+		return size
+	}
+	return min(size, maxHead)
+}
+
+// next deals with one message, or with a part of one, and reports whether it got any further.
+func (s *Session) next() (moved bool, _ error) {
+	if s.passing > 0 {
+		s.pass()
+		return true, nil
+	}
+	wanted := s.wanted()
+	if len(s.input) < wanted || s.stopWaiting != nil {
+		return false, nil
+	}
+	kind, size, l := s.input[0], messageSize(s.input), s.loan
+	switch {
+	case l != nil:
+	case kind == 'X':
+		return false, io.EOF
+	case s.refusing && kind == 'S':
+		s.refusing, s.passing = false, size
+		return true, s.client.Hear(s.appendReady(nil, 'I'))
+	case s.refusing || strings.IndexByte("dcfH", kind) >= 0: // an idle server ignores these
+		s.passing = size
+		return true, nil
+	default:
+		return true, s.borrow()
+	}
+	if l.reader != nil || l.survey != nil || l.loading || l.renaming {
+		return false, nil
+	}
+	if l.resetting && (l.terminated || size > len(s.input) || len(l.unproven)+size > keptBuffer) {
+		if !l.terminated {
+			l.flush()
+		}
+		return false, nil
+	}
+	why, st, ready, err := s.judge(kind, s.input[pgwire.HeaderBytes:wanted], wanted == size)
+	if !ready || err != nil {
+		return false, err
+	}
+	ends := kind == 'S' || kind == 'Q' || kind == 'F'
+	if l.resetting {
+		l.unproven, l.terminated = append(l.unproven, s.input[:size]...), ends
+	}
+	s.passing, l.asked, l.loaded, l.flushed = size, true, false, false
+	l.parsedUnnamed, l.spoiled = l.parsedUnnamed && !ends, l.spoiled || kind == 'X'
+	if s.pass(); why != clientOther && s.passing == 0 {
+		l.expect(why, st)
+		if why == clientParse && st.name != "" {
+			l.send(ownDescribe, st, 'D', "S", st.name, "\x00")
+		}
+	}
+	return true, nil
+}
+
+// pass gives the backend what has come of the present message. With no backend, that is dropped.
+func (s *Session) pass() {
+	n := min(s.passing, len(s.input))
+	if l := s.loan; l != nil {
+		l.toServer = append(l.toServer, s.input[:n]...)
+		l.pipeline.Take(s.input[:n])
+	}
+	s.input, s.passing = s.input[n:], s.passing-n
+}
+
+// judge notes what a message may do, and reports whether the backend has all that it needs. If so, it returns the message's step.
+func (s *Session) judge(kind byte, body []byte, whole bool) (why purpose, st *statement, ready bool, err error) {
+	l := s.loan
+	first, rest, found := bytes.Cut(body, []byte{0})
+	switch kind {
+	case 'Q':
+		if !whole {
+			s.loseUnnamed()
+			return clientOther, nil, true, nil
+		}
+		st = &statement{text: string(first)}
+		return clientQuery, st, s.provideNamedIn(st, true), nil
+	case 'P':
+		text, types, _ := bytes.Cut(rest, []byte{0})
+		st = &statement{name: cutName(string(first)), text: string(text), types: string(types)}
+		l.parsedUnnamed = l.parsedUnnamed || st.name == ""
+		if !whole {
+			s.loseUnnamed()
+			return clientOther, nil, true, nil
+		}
+		// The server must refuse a name that the session has already.
+		ready = st.name == "" || s.provide([]string{st.name}, placeholders)
+		return clientParse, st, ready && s.provideNamedIn(st, false), nil
+	case 'B':
+		name, _, found := bytes.Cut(rest, []byte{0})
+		if !found && !whole {
+			return why, nil, false, s.end(errLongName)
+		}
+		l.notePortal(cutName(string(first)), s.latest(cutName(string(name))))
+		return why, nil, s.bind(cutName(string(name))), nil
+	case 'E':
+		if st = l.portals[cutName(string(first))]; st != nil {
+			return clientExecute, st, true, nil
+		}
+	case 'D', 'C':
+		if len(first) == 0 || first[0] != 'S' || !found && whole {
+			break
+		}
+		name := cutName(string(first[1:]))
+		if kind == 'C' {
+			return clientClose, &statement{name: name}, true, nil
+		}
+		return why, nil, name == "" && l.parsedUnnamed || s.provide([]string{name}, inFull), nil
+	case 'F':
+		if len(body) >= 4 {
+			l.effect.traits |= callTraits(binary.BigEndian.Uint32(body))
+		}
+	}
+	return why, nil, true, nil
+}
+
+// loseUnnamed is for a statement that is too long to read. From here on the backend's own unnamed statement is the session's.
+func (s *Session) loseUnnamed() {
+	s.loan.effect.traits |= pins
+	s.state.drop("")
+}
+
+func (s *Session) bind(name string) (ready bool) {
+	// A statement whose Parse is still under way has been judged with that.
+	st := s.state.statements[name]
+	return st == nil || name == "" && s.loan.parsedUnnamed || s.provide([]string{name}, inFull) && s.provideNamedIn(st, false)
+}

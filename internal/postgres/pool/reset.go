@@ -1,0 +1,116 @@
+package pool
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+)
+
+// A reset goes to the backend in one write with the session's first request, so it costs no round trip. It is a transaction of its own,
+// in the extended protocol, with no Sync after it. So if any part fails, the server skips the client's request too. The port gives it
+// no second request until it has seen the reset's end.
+
+// maxFailedResets is how often one request tries another backend.
+const maxFailedResets = 2
+
+// reset clears the backend of its last session, and gives it the present one's settings.
+func (s *Session) reset() {
+	l := s.loan
+	_, named := valueOf(s.state.settings, applicationName)
+	named = named || s.client.Application == ""
+	if l.turn == 0 && named && len(s.state.settings) == 0 {
+		return
+	}
+	// The last session's default might make this wait for other transactions.
+	l.execute("begin isolation level read committed")
+	if l.turn != 0 {
+		// A backend that comes back should have none of the last three. They are cleared in case its session was misjudged.
+		l.execute("reset session authorization")
+		l.execute("reset role")
+		l.execute("reset all")
+		l.execute("discard sequences")
+		l.execute("close all")
+		l.execute("unlisten *")
+		l.execute("discard temp")
+	}
+	alike := !l.varied && slices.Equal(parsing(l.settings), parsing(s.state.settings))
+	if delete(l.statements, ""); !alike && len(l.statements) > 0 {
+		l.execute("deallocate all")
+		clear(l.statements)
+	}
+	if !named {
+		l.execute("set application_name = " + quoteName(s.client.Application))
+	}
+	for _, set := range s.state.settings {
+		l.set(set)
+	}
+	l.execute("commit")
+	for name, identity := range l.statements {
+		if st := s.state.statements[name]; st == nil || st.identity() != identity {
+			l.send(ownReset, nil, 'C', "S", name, "\x00")
+			delete(l.statements, name)
+		}
+	}
+	l.send(ownLastReset, nil, 'C', "S\x00")
+	l.resetting, l.varied, l.settings, l.custom = true, false, s.state.settings, s.state.custom
+}
+
+// parsing leaves out the settings that have no bearing on how a statement is parsed.
+func parsing(settings []setting) (kept []setting) {
+	for _, set := range settings {
+		var s scanner
+		if s.setting(set.name, true); s.has(varies|pins) || set.name == "role" {
+			kept = append(kept, set)
+		}
+	}
+	return kept
+}
+
+func (l *loan) set(set setting) {
+	l.execute("select pg_catalog.set_config($1, $2, false)", set.name, set.value)
+}
+
+// execute adds one statement to a reset.
+func (l *loan) execute(sql string, parameters ...string) {
+	values := binary.BigEndian.AppendUint16(make([]byte, 0, 64), uint16(len(parameters)))
+	for _, parameter := range parameters {
+		values = append(binary.BigEndian.AppendUint32(values, uint32(len(parameter))), parameter...)
+	}
+	l.send(ownReset, nil, 'P', "\x00", sql, "\x00\x00\x00")
+	l.send(ownReset, nil, 'B', "\x00\x00\x00\x00", string(values), "\x00\x00")
+	l.send(ownReset, nil, 'E', "\x00\x00\x00\x00\x00")
+}
+
+// resetFailed ends the backend, which has run nothing of the client's, and tries the request on another.
+func (s *Session) resetFailed(said *Refusal) error {
+	s.input = append(s.loan.unproven, s.input...)
+	s.kind.pool.discard(s.endLoan())
+	switch s.failedResets++; {
+	case s.canceled:
+		return s.refuse(errCanceled)
+	case s.failedResets > maxFailedResets:
+		said.Said.Message = "this session's settings can't be given to a pooled backend: " + said.Said.Message
+		return s.end(said)
+	}
+	return nil
+}
+
+// rename follows a request that has left the transaction with some status. Backends are shared among applications, so the name that RESET
+// gives is not that of the session's login. If that has happened, it begins to put that right, and reports so.
+func (s *Session) rename(status byte) bool {
+	l := s.loan
+	if !l.effect.has(resets) || status == 'E' || s.client.Application == "" || !l.pipeline.Answered(l.readies) || l.pipeline.Doubtful > 0 {
+		return false
+	}
+	if name, _ := valueOf(l.reported, applicationName); name != l.firstName {
+		return false
+	}
+	delete(l.statements, "")
+	l.send(ownRename, nil, 'Q', "set application_name = ", quoteName(s.client.Application), "\x00")
+	return true
+}
+
+// quoteName returns a literal for an application's name, which has only printable ASCII.
+func quoteName(name string) string {
+	return "e'" + strings.ReplaceAll(strings.ReplaceAll(name, `\`, `\\`), "'", "''") + "'"
+}

@@ -1,0 +1,301 @@
+package pool
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cellmend/internal/postgres/pgwire"
+	"cellmend/internal/transport/proxy"
+)
+
+const (
+	applicationName = "application_name"
+	queryCanceled   = "57014"
+	// keptBuffer is the most that a backend keeps allocated in each of its buffers.
+	keptBuffer = 64 << 10
+)
+
+var errCanceled = errors.New("canceling statement due to user request")
+
+// CancelKey is the body of a pooled session's BackendKeyData.
+type CancelKey [pgwire.CancelKeyBytes]byte
+
+// NewCancelKey returns a random one, whose process number no real process has.
+func NewCancelKey() (key CancelKey) {
+	_, _ = rand.Read(key[:]) // it never fails
+	key[0] = key[0]&0x3F | 0x40
+	return key
+}
+
+// Process is the number that a client takes for its backend's.
+func (k CancelKey) Process() uint32 { return binary.BigEndian.Uint32(k[:]) }
+
+// Client is a session's other end.
+type Client struct {
+	// Pump carries the session. All of a Session's methods are for use within its steps.
+	Pump *proxy.Pump
+	// Hear takes what a backend of the client's own would have said.
+	Hear func([]byte) error
+	// Part takes the last message of a session that is ending.
+	Part func([]byte)
+	// Uses is told of the session's present process, which is that of the Key while it has no backend.
+	Uses func(process uint32)
+	Key  CancelKey
+	// Application is the application_name that it logged in with, and Address is where it is.
+	Application, Address string
+	// Asides says that a gateway keeps the session's state.
+	Asides bool
+}
+
+// Session is one client's use of a pool.
+type Session struct {
+	client Client
+	kind   *kind
+	user   string
+	server Server
+	logEnd uint64
+	state  state
+	// turn numbers the session's last transaction. A backend with the same has had no other since, nor has the session had another backend.
+	turn uint64
+
+	// input has the client's bytes that have yet to be dealt with. passing counts those that remain of a message which has been begun.
+	input   []byte
+	passing int
+	// stopWaiting is set while the session is in the queue.
+	stopWaiting context.CancelCauseFunc
+	// loan is nil while it has no backend.
+	loan *loan
+	// refusing says that the present request has got an error from the port, and is dropped.
+	refusing bool
+	// canceled says that the client has asked for that since its last answer, and failedResets counts those of the present request.
+	canceled     bool
+	failedResets int
+	closed       bool
+}
+
+// Begin returns a new session, and the messages of its login from AuthenticationOk to BackendKeyData. It may wait for a first backend.
+func (p *Pools) Begin(ctx context.Context, login Login, client Client) (*Session, []byte, error) {
+	s := p.newSession(login, client)
+	reported, err := p.greet(ctx, s.kind)
+	if err != nil {
+		s.Close()
+		return nil, nil, err
+	}
+	// The backend may have logged in before a promotion.
+	reported = with(reported, "in_hot_standby", map[bool]string{false: "off", true: "on"}[login.Standby])
+	if client.Application != "" {
+		reported = with(reported, applicationName, client.Application)
+	}
+	greeting := appendMessage(nil, 'R', "\x00\x00\x00\x00")
+	greeting = s.report(greeting, reported)
+	return s, appendMessage(greeting, 'K', string(client.Key[:])), nil
+}
+
+// Ready returns the end of a new session's login.
+func (s *Session) Ready() []byte { return s.appendReady(nil, 'I') }
+
+// Resume returns a session that a gateway has kept the state of.
+func (p *Pools) Resume(login Login, client Client, state []byte) (*Session, error) {
+	s := p.newSession(login, client)
+	if err := s.state.decode(state); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (p *Pools) newSession(login Login, client Client) *Session {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := &Session{client: client, kind: p.join(login), user: login.User, server: login.Server, logEnd: login.LogEnd}
+	s.kind.pool.stats.Sessions++
+	p.sessions[client.Key] = s
+	return s
+}
+
+// Idle reports whether the session has no backend, and no request.
+func (s *Session) Idle() bool {
+	return s.loan == nil && len(s.input) == 0 && s.passing == 0 && !s.refusing
+}
+
+// Close ends the session, and any backend that it has. It may also be called once the pump has finished.
+func (s *Session) Close() {
+	if s.closed {
+		return
+	}
+	g := s.kind.pool
+	if s.closed = true; s.loan != nil {
+		g.discard(s.endLoan())
+	}
+	g.all.mu.Lock()
+	defer g.all.mu.Unlock()
+	if g.all.sessions[s.client.Key] == s {
+		delete(g.all.sessions, s.client.Key)
+	}
+	g.stats.Sessions--
+	s.kind.leave()
+}
+
+// Cancel acts on a cancel request, and reports whether its key is a pooled session's. It returns once the server has the signal.
+func (p *Pools) Cancel(ctx context.Context, key []byte) (found bool) {
+	if len(key) != len(CancelKey{}) {
+		return false
+	}
+	p.mu.Lock()
+	s := p.sessions[CancelKey(key)]
+	if p.mu.Unlock(); s == nil {
+		return false
+	}
+	var packet []byte
+	s.client.Pump.Step(func() error {
+		if s.Interrupt() {
+			packet = s.loan.cancel
+		}
+		return nil
+	})
+	if packet != nil {
+		if conn, err := s.server.Dial(ctx); err == nil {
+			_, _ = conn.Write(packet)        // a cancel has no answer
+			_, _ = io.Copy(io.Discard, conn) // the server hangs up once it has sent the signal
+			_ = conn.Close()
+		}
+	}
+	return true
+}
+
+// Interrupt ends the session's wait for a backend, or reports that it has one which may be signalled. Nothing says when a signal has
+// arrived, so that backend then serves nobody else.
+func (s *Session) Interrupt() (mayBeSignalled bool) {
+	switch {
+	case s.stopWaiting != nil:
+		s.canceled = true
+		s.stopWaiting(errCanceled)
+	case s.loan != nil:
+		s.canceled, s.loan.signalled = true, true
+		return true
+	}
+	return false
+}
+
+// borrow gets the session a backend, or puts it in the queue, or refuses its request.
+func (s *Session) borrow() error {
+	g, pump := s.kind.pool, s.client.Pump
+	w := &waiter{kind: s.kind, custom: s.state.custom, turn: s.turn}
+	if b, err := g.borrow(w); b != nil || err != nil {
+		return s.borrowed(b, err)
+	}
+	ctx, stop := context.WithCancelCause(pump.Context())
+	s.stopWaiting = stop
+	pump.Go(func() {
+		b, err := g.await(ctx, w)
+		stop(nil)
+		pump.Step(func() error {
+			lent := b
+			if s.stopWaiting = nil; s.canceled {
+				lent, err = nil, errCanceled
+			} else {
+				b = nil
+			}
+			if err := s.borrowed(lent, err); err != nil {
+				return err
+			}
+			return s.advance()
+		})
+		if b != nil {
+			g.giveBack(b, nil)
+		}
+	})
+	return nil
+}
+
+func (s *Session) borrowed(b *backend, err error) error {
+	if err != nil {
+		return s.refuse(err)
+	}
+	s.loan = &loan{backend: b, code: s.kind.pool.code.Load()}
+	s.client.Pump.Lend(b.socket)
+	if s.client.Uses(b.pid); b.turn != s.turn || b.turn == 0 {
+		s.reset()
+	}
+	return nil
+}
+
+func (s *Session) endLoan() *backend {
+	b := s.loan.backend
+	s.loan = nil
+	s.client.Pump.TakeBack()
+	s.client.Uses(s.client.Key.Process())
+	return b
+}
+
+// refuse fails the request at the start of the input, none of which has run.
+func (s *Session) refuse(why error) error {
+	failure := pgproto3.ErrorResponse{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: queryCanceled, Message: why.Error()}
+	if errors.Is(why, pgwire.ErrFull) {
+		failure.Code = pgwire.TooManyConnections
+	}
+	// A client that overlooked a failed BEGIN would go on outside its transaction, so its session ends.
+	if !errors.Is(why, errCanceled) && (failure.Code == queryCanceled || s.beginsBlock()) {
+		return s.end(why)
+	}
+	answer, _ := failure.Encode(nil) // it is short
+	s.refusing, s.canceled, s.failedResets = true, false, 0
+	if kind := s.input[0]; kind == 'Q' || kind == 'F' {
+		s.refusing, s.passing = false, messageSize(s.input)
+		answer = s.appendReady(answer, 'I')
+	}
+	return s.client.Hear(answer)
+}
+
+// end tells the client why its session ends, and returns that.
+func (s *Session) end(why error) error {
+	s.client.Part(Farewell(why))
+	return why
+}
+
+// beginsBlock reports whether the first message of the input may be part of a BEGIN.
+func (s *Session) beginsBlock() bool {
+	body := string(s.input[pgwire.HeaderBytes:min(len(s.input), messageSize(s.input))])
+	first, rest, _ := strings.Cut(body, "\x00")
+	second, _, _ := strings.Cut(rest, "\x00")
+	switch s.input[0] {
+	case 'Q':
+		second = first
+	case 'P':
+	case 'B':
+		st := s.state.statements[cutName(second)]
+		return st == nil || st.effectUnder(st.code).has(begins)
+	default:
+		return true
+	}
+	return (*code)(nil).effectOf(second).has(begins)
+}
+
+// report tells the client of the settings that differ from what it last heard.
+func (s *Session) report(out []byte, reported []setting) []byte {
+	if slices.Equal(reported, s.state.reported) {
+		return out
+	}
+	for _, set := range reported {
+		if value, found := valueOf(s.state.reported, set.name); !found || value != set.value {
+			out, s.state.outdated = appendMessage(out, 'S', set.name, "\x00", set.value, "\x00"), true
+		}
+	}
+	s.state.reported = reported
+	return out
+}
+
+// appendReady ends a request.
+func (s *Session) appendReady(out []byte, status byte) []byte {
+	if s.client.Asides && status == 'I' {
+		out = s.state.appendAside(out, s.loan != nil && s.loan.kept)
+	}
+	return append(out, 'Z', 0, 0, 0, 5, status)
+}

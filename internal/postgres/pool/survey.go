@@ -1,0 +1,153 @@
+package pool
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+// ownTransaction begins each of the port's queries. Under the session's default, one might wait for other transactions.
+const ownTransaction = "/* cellmend's pool */ set transaction isolation level read committed; "
+
+// surveyQuery takes the possible names of custom settings. It runs under the session's own settings and role, and gives rows of a kind,
+// a name and a value. The encoding comes first, since the rest is in it, and the role last, since it may lack the right to the others.
+const surveyQuery = ownTransaction + `select kind, name, value from (
+	select case vartype when 'real' then 'fraction' else 'setting' end, name, setting, case name when 'client_encoding' then 0 else 1 end
+		from pg_catalog.pg_settings where source = 'session' and name not in ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')
+	union all select 'custom', name, pg_catalog.current_setting(name, true), 2 from pg_catalog.unnest('{%s}'::pg_catalog.text[]) name
+		where pg_catalog.current_setting(name, true) is not null
+	union all select 'role', pg_catalog.current_setting('role'), session_user::pg_catalog.text, 3
+	union all select 'superuser', '', '', 4 from pg_catalog.pg_roles where rolname = session_user and rolsuper and current_user <> session_user
+	union all select case when from_sql then 'holds' else 'statement' end, name, '', 4 from pg_catalog.pg_prepared_statements
+	union all select 'holds', '', '', 4 where exists (select from pg_catalog.pg_lock_status() where locktype = 'advisory' and pid = pg_catalog.pg_backend_pid())
+		or exists (select from pg_catalog.pg_listening_channels()) or exists (select from pg_catalog.pg_cursors where is_holdable)
+	union all select case when exists (select from pg_catalog.pg_depend where refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass
+		and refobjid = pg_catalog.pg_my_temp_schema()) then 'holds' else 'spoiled' end, '', '', 4 where pg_catalog.pg_my_temp_schema() <> 0
+) found (kind, name, value, rank) order by rank, name`
+
+// survey gathers the rows of surveyQuery.
+type survey struct {
+	settings   []setting
+	custom     []string
+	statements map[string]bool
+	// role is the value of that setting, and user is the session's.
+	role, user           string
+	holds, spoiled, pins bool
+	size                 int
+}
+
+func (v *survey) row(kind, name, value string) {
+	// A fraction is shown with six digits, so one that fills them may have had more.
+	const exactDigits, maxSettings = 5, 1 << 20
+	v.size += len(name) + len(value)
+	switch kind {
+	case "setting", "fraction":
+		v.settings = append(v.settings, setting{name, value})
+		v.pins = v.pins || v.size > maxSettings || kind == "fraction" && len(strings.TrimLeft(strings.Replace(value, ".", "", 1), "-0")) > exactDigits
+	case "custom":
+		v.settings, v.custom = with(v.settings, name, value), append(v.custom, name)
+		v.pins = v.pins || v.size > maxSettings
+	case "role":
+		v.role, v.user = name, value
+	case "statement":
+		v.statements[name] = true
+	case "spoiled":
+		v.spoiled = true
+	default: // a superuser under another role may have settings that it can't see
+		v.holds = true
+	}
+}
+
+func (l *loan) takeRow(body []byte) {
+	var row pgproto3.DataRow
+	switch {
+	case row.Decode(body) != nil || len(row.Values) != 3:
+		l.queryFailed = true
+	case l.reader != nil:
+		l.reader.row(string(row.Values[0]), string(row.Values[1]), string(row.Values[2]))
+	default:
+		l.survey.row(string(row.Values[0]), string(row.Values[1]), string(row.Values[2]))
+	}
+}
+
+// ask begins the next query that must be answered before the backend can go back, and reports whether there is one.
+func (s *Session) ask() bool {
+	l, g := s.loan, s.kind.pool
+	var query string
+	if !l.pinned && !l.judged && !l.effect.has(pins) && len(l.ran)+l.ranBytes > 0 {
+		if c := g.current(); c == nil {
+			l.reader, query = g.beginReading(s.logEnd)
+		} else if c != l.code {
+			l.rejudge(c)
+		}
+	}
+	l.pinned = l.pinned || l.effect.has(pins) || hidesQuotes(l.reported)
+	l.spoiled, l.varied = l.spoiled || l.effect.has(spoils), l.varied || l.effect.has(varies)
+	known := effect{custom: s.state.custom}
+	switch unknown := known.add(effect{custom: l.effect.custom}); {
+	case l.reader != nil:
+	case l.pinned || !unknown && !l.effect.has(changes):
+		l.effect, l.ran, l.ranBytes, l.judged = effect{}, nil, 0, false
+		return false
+	default:
+		l.pinned, l.judged = known.has(pins), true
+		l.survey, query = &survey{statements: map[string]bool{}}, fmt.Sprintf(surveyQuery, strings.Join(known.custom, ","))
+	}
+	delete(l.statements, "")
+	l.send(ownQuery, nil, 'Q', query, "\x00")
+	return true
+}
+
+// hidesQuotes reports whether a client's encoding can have a backslash as part of another character, which the lexer does not know.
+func hidesQuotes(reported []setting) bool {
+	switch encoding, _ := valueOf(reported, "client_encoding"); encoding {
+	case "SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "UHC", "GB18030", "JOHAB":
+		return true
+	}
+	return false
+}
+
+// endQuery acts on the answer to the port's own query.
+func (s *Session) endQuery() {
+	const maxTries = 3
+	l, reader, found := s.loan, s.loan.reader, s.loan.survey
+	failed := l.queryFailed
+	switch l.reader, l.survey, l.queryFailed = nil, nil, false; {
+	case failed:
+		// A late cancel or a short statement_timeout may have ended it.
+		l.failedQueries++
+		l.pinned = l.pinned || l.failedQueries >= maxTries
+	case reader != nil:
+		c := reader.finish()
+		s.kind.pool.learn(c)
+		l.rejudge(c)
+		l.judged = true
+	default:
+		s.adopt(found)
+		l.effect = effect{}
+	}
+}
+
+// adopt makes what a survey has found the session's state.
+func (s *Session) adopt(found *survey) {
+	l := s.loan
+	settings := slices.DeleteFunc(found.settings, func(set setting) bool {
+		return set == setting{applicationName, s.client.Application} && set.value != ""
+	})
+	if found.role != l.firstRole {
+		settings = append(settings, setting{"role", found.role})
+	}
+	if !slices.Equal(settings, s.state.settings) || !slices.Equal(found.custom, s.state.custom) {
+		s.state.settings, s.state.custom, s.state.outdated = settings, found.custom, true
+	}
+	l.settings, l.custom = s.state.settings, s.state.custom
+	for name := range l.statements {
+		if !found.statements[name] {
+			s.forget(name)
+		}
+	}
+	l.holding = found.holds || found.user != s.user
+	l.pinned, l.spoiled = l.pinned || found.pins, l.spoiled || found.spoiled
+}

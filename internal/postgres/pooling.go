@@ -1,0 +1,83 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"cellmend/internal/postgres/access"
+	"cellmend/internal/postgres/pgwire"
+	"cellmend/internal/postgres/pool"
+	"cellmend/internal/postgres/port"
+	"cellmend/internal/postgres/relogin"
+	"cellmend/internal/postgres/server"
+)
+
+// sequencesPatience is how long a pooled client waits for its database's sequences to be passed over, before the backends from
+// before the promotion are given up. New ones wait at the server's entrance, which also has a way in for when that pass is stuck.
+const sequencesPatience = time.Second
+
+// accountQuery gives a row if the server would let a role log in to a database, given the password. The second column stands for
+// all that a backend keeps from its login. The names are in hex, so that no client's text becomes SQL.
+const accountQuery = server.Briefly + `select rolpassword, concat(r.oid, ' ', d.oid, ' ', rolsuper, ' ', (
+		select sha256(textsend(string_agg(setconfig::text, ' ' order by setdatabase, setrole))) from pg_db_role_setting
+		where setrole in (0, r.oid) and setdatabase in (0, d.oid)
+	), ' ', (select sum(roleid::int8) from pg_auth_members where member = r.oid and exists (
+		select from pg_db_role_setting, unnest(setconfig) given where setrole in (0, r.oid) and given like 'role=%%'))), d.oid, rolsuper
+	from pg_authid r, pg_database d
+	where rolname = convert_from('\x%x', current_setting('server_encoding'))::name
+		and datname = convert_from('\x%x', current_setting('server_encoding'))::name
+		and rolcanlogin and coalesce(rolvaliduntil > clock_timestamp(), true) and rolpassword is not null
+		and datallowconn and datconnlimit >= -1 and (rolsuper or rolconnlimit <> 0 and datconnlimit <> 0)
+		and has_database_privilege(r.oid, d.oid, 'connect')`
+
+func (m moves) Account(ctx context.Context, client port.Client) (*port.Account, error) {
+	e := m.e
+	user, database := access.LoginNames(client)
+	config, _ := pool.ReadConfig(e.settings.ServerSettings()) // the declaration's checks report what is wrong
+	if !config.Covers(user) {
+		if !client.Attached {
+			return nil, nil
+		}
+		// Its role was pooled when it logged in, and it stays so.
+		const leftOver = 16
+		config.Size = max(config.Size, leftOver)
+	}
+	query := fmt.Sprintf(accountQuery, user, database)
+	row, err := e.access.AskForLogin(ctx, query)
+	if err != nil && client.Attached {
+		return nil, err
+	}
+	if row == nil || !relogin.IsVerifier(row[0]) || row[3] == "t" && !client.Attached && isOperatorsTool(client) {
+		return nil, nil //nolint:nilerr // the server judges the login itself
+	}
+	login := pool.Login{User: user, Database: database, Identity: row[1], Config: config}
+	if e.get(func() { login.Standby, login.LogEnd = !e.leading, uint64(e.end) }); !login.Standby {
+		id, _ := strconv.ParseUint(row[2], 10, 32) // it is an OID
+		m.awaitSequences(ctx, uint32(id))
+	}
+	return &port.Account{Login: login, Verifier: row[0], CheckUnchanged: func(ctx context.Context) error {
+		now, err := e.access.AskForLogin(ctx, query)
+		if err == nil && (now == nil || now[1] != login.Identity) {
+			err = fmt.Errorf("%w: the session's role or database, or their default settings, have changed since it logged in", pgwire.ErrForbidden)
+		}
+		return err
+	}}, ctx.Err()
+}
+
+// isOperatorsTool reports whether a superuser's client must get in while the pool is full.
+func isOperatorsTool(client port.Client) bool {
+	name := client.Parameters["application_name"]
+	return name == "psql" || strings.HasPrefix(name, "pg_")
+}
+
+// awaitSequences keeps the backends that logged in to a standby from drawing a value that the last primary may have given out.
+func (m moves) awaitSequences(ctx context.Context, database uint32) {
+	limited, cancel := context.WithTimeout(ctx, sequencesPatience)
+	defer cancel()
+	if m.e.sequences.Load().Admit(limited, server.Entrant{Database: database}) != nil && ctx.Err() == nil {
+		m.e.front.Pools.Flush()
+	}
+}

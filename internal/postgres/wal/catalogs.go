@@ -1,0 +1,14 @@
+package wal
+
+import "encoding/binary"
+
+// CatalogChanges visits each commit that has sessions forget something of a catalog, among whole records that begin at the boundary at.
+// The transaction is 0 for a prepared one.
+func (s SegmentSize) CatalogChanges(records []byte, at LSN, version func() int, visit func(transaction uint32, end uint64)) {
+	anything := func(invalidation) bool { return true }
+	for r, c := range s.detailedCommits(records, at) {
+		if r.length() >= shortestInvalidating && invalidates(c.gather(nil, r.length())[recordHeader:], version, anything) {
+			visit(binary.LittleEndian.Uint32(r.header[recordTransactionAt:]), uint64(r.end))
+		}
+	}
+}
