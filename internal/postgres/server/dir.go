@@ -26,6 +26,7 @@ type Dir struct {
 
 	dir       *os.File
 	treeSyncs atomic.Uint64
+	lateSyncs atomic.Uint64
 	// sharedRules is the text that ShareRules last gave.
 	sharedRules atomic.Pointer[string]
 	// sharing is held by ShareRules.

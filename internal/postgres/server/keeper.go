@@ -17,6 +17,7 @@ const leftoverPatience = 50 * time.Millisecond
 // outlive this process too, whereupon its sends would fail. So a process of its own takes over once the server has ended.
 func (l *Launcher) keep(ctx context.Context, g *syscallGate, ended <-chan struct{}, cleared Clearance) {
 	defer g.listener.Close()
+	defer time.AfterFunc(syncAfter, g.late.pay).Stop()
 	if l.Keeper != nil {
 		go func() {
 			<-ended

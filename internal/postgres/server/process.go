@@ -127,7 +127,7 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 		}
 		out.decodes, out.permits = func(pid uint32, slot string) { p.noteSlotUse(running, pid, slot) }, l.PermitInitFork
 		out.dialOwnPort, p.gate = l.connector.dialOwnPort, out
-		out.door = &p.door
+		out.door, out.late = &p.door, newLateSync(l.Dir, data)
 		go l.keep(running, out, p.exited, cleared)
 		return nil
 	}

@@ -46,7 +46,8 @@ var errUnused = errors.New("no process has the filter any more")
 //     process, so a server that has one is stopped whenever it opens a file only to read it;
 //   - puts a file in the archiver's queue (archivequeue.go);
 //   - lists a directory (decoding.go, entrance.go), creates a relation's file (initfork.go) or enters a database (entrance.go);
-//   - connects to a network address (cron.go).
+//   - connects to a network address (cron.go);
+//   - syncs a file system (latesync.go).
 type syscallGate struct {
 	listener *os.File
 	raw      syscall.RawConn
@@ -65,6 +66,8 @@ type syscallGate struct {
 	dialOwnPort func(context.Context) (net.Conn, error)
 	// door decides when a process may enter a database.
 	door *door
+	// late holds the first checkpoint back until the file system has been synced.
+	late *lateSync
 }
 
 // notification, verdict and addedFile are the kernel's seccomp_notif, seccomp_notif_resp and seccomp_notif_addfd.
@@ -128,6 +131,7 @@ func openSyscallGate(reads bool) (*syscallGate, error) {
 	}, filter...)
 	filter = append(stopInternetConnects(), filter...)
 	filter = append(entranceFilter(), filter...)
+	filter = append(stopSyncs(), filter...)
 	if reads {
 		filter = append([]unix.SockFilter{
 			{Code: load, K: numberAt},
@@ -189,6 +193,9 @@ func (g *syscallGate) serve(ctx context.Context, cleared Clearance, archivable A
 		} else if n.number == unix.SYS_CONNECT {
 			waiting.Go(func() { g.answerConnect(ctx, n) })
 			continue
+		} else if n.number == unix.SYS_SYNCFS {
+			waiting.Go(func() { g.answerSync(n) })
+			continue
 		} else if n.number == sysAccess {
 			waiting.Go(func() { g.answerEntry(ctx, n) })
 			continue
@@ -205,6 +212,10 @@ func (g *syscallGate) serve(ctx context.Context, cleared Clearance, archivable A
 				continue
 			}
 		} else if n.number == unix.SYS_OPENAT && n.args[2]&unix.O_DIRECTORY != 0 {
+			if g.late.owed() && n.opens(checkpointPath) != "" {
+				waiting.Go(func() { g.late.pay(); g.answer(n, true) })
+				continue
+			}
 			if slot := n.opens(slotPath); slot != "" && g.decodes != nil {
 				// A signal makes a process repeat its call. If the repeat went on first, the earlier verdict could cancel a later statement.
 				waiting.Go(decodings.next(n.pid, func() { g.decodes(n.pid, slot); g.answer(n, true) }))

@@ -107,6 +107,12 @@ func (s SegmentSize) ChangesAfter(dir string, at LSN) (bool, error) {
 	timelines, err := s.timelinesAt(dir, at)
 	for _, timeline := range timelines {
 		for files, from := (Files{Dir: dir, Size: s, Timeline: timeline}), at; ; {
+			// A file that has been recycled may have a sound old record at this very offset, which only its page's header gives away.
+			if written, err := files.HasPage(from); err != nil {
+				return false, err
+			} else if !written {
+				break
+			}
 			data, err := files.Records(from, math.MaxUint64, PageSize)
 			if errors.Is(err, ErrInvalid) {
 				break
