@@ -106,7 +106,7 @@ var pgBackRestPushOption = regexp.MustCompile(`(^| )--((compress-(type|level)|ar
 
 func parseCall(command string) (m Method, isCall bool) {
 	parts := oneCall.FindStringSubmatch(command)
-	plain := strings.NewReplacer("$(pwd -P)", "", "$(pwd)", "").Replace(strings.TrimSpace(command))
+	plain := strings.ReplaceAll(strings.ReplaceAll(strings.TrimSpace(command), "$(pwd -P)", ""), "$(pwd)", "")
 	if parts == nil || strings.ContainsAny(plain, ";&|<>()`\n") {
 		return m, false
 	}
@@ -132,7 +132,9 @@ func parseCall(command string) (m Method, isCall bool) {
 	return m, false
 }
 
-func unquote(text string) string { return strings.NewReplacer(`"`, "", `'`, "").Replace(text) }
+func unquote(text string) string {
+	return strings.ReplaceAll(strings.ReplaceAll(text, `"`, ""), `'`, "")
+}
 
 // isFolder reports whether a word names the same folder whenever the command runs.
 func isFolder(word string) bool { return path.IsAbs(word) && !strings.ContainsAny(word, `$%*?[\`) }

@@ -35,9 +35,8 @@ func (m Method) NamedPaths() []string { return shellPaths(m.Text) }
 
 // shellPaths returns the whole paths among the words of a command or a script, also by way of its own variables. Any other variable becomes a $.
 func shellPaths(text string) (paths []string) {
-	unquoted := strings.NewReplacer(`"`, "", `'`, "").Replace(text)
 	variables := map[string]string{}
-	for word := range strings.FieldsFuncSeq(unquoted, func(r rune) bool { return strings.ContainsRune(" \t\n;&|<>()", r) }) {
+	for word := range strings.FieldsFuncSeq(unquote(text), func(r rune) bool { return strings.ContainsRune(" \t\n;&|<>()", r) }) {
 		word = os.Expand(word, func(name string) string {
 			if value, set := variables[name]; set {
 				return value

@@ -24,6 +24,7 @@ type Features struct {
 	LogKeeper        LogKeeper
 	MemberKeeper     MemberKeeper
 	VerifierTaker    VerifierTaker
+	Positioner       Positioner
 }
 
 // VerifierTaker is implemented by an engine whose database stores the fleet's password as a SCRAM verifier.

@@ -16,7 +16,7 @@ func (g *Guard) Changed() {
 	}
 	state := g.db.Engine.State()
 	if g.leader != nil {
-		g.leader.LogMoved(state)
+		g.leader.LogMoved(state.Positions())
 	}
 	was, now := g.db.Seen, database.FactsOf(state)
 	if was.Equal(now) {
@@ -30,6 +30,13 @@ func (g *Guard) Changed() {
 		g.follower.Restart()
 	}
 	g.reporter.publish()
+}
+
+// LogMoved implements engine.LogWatcher.
+func (g *Guard) LogMoved() {
+	if g.leader != nil {
+		g.leader.LogMoved(g.db.Positions())
+	}
 }
 
 // ConfirmRead implements engine.Gate.

@@ -152,7 +152,7 @@ type Engine struct {
 
 	// mu guards the rest, and is never held across I/O.
 	mu      sync.Mutex
-	waiters waiters
+	waiters sched.Waiters
 	// ledger and log are nil while the replica is empty or damaged.
 	ledger *ledger
 	log    *wal.Log
@@ -361,7 +361,7 @@ func (e *Engine) set(change func()) {
 	change()
 	e.commits.Observe(gatedReplica{e}.gatedLog())
 	newsroom{e}.observe()
-	e.waiters.review()
+	e.waiters.Review()
 }
 
 // get reads the fields under mu.
@@ -381,7 +381,7 @@ func (e *Engine) announce(change func()) {
 
 // await waits for a condition, which is tested under mu.
 func (e *Engine) await(ctx context.Context, done func() bool) error {
-	return e.waiters.await(ctx, &e.mu, done)
+	return e.waiters.Await(ctx, &e.mu, done)
 }
 
 // outside does a guard's request without the turn, and notes a full or damaged disk.

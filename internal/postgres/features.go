@@ -8,6 +8,7 @@ func (e *Engine) Features() engine.Features {
 		Declarer:         settingsReplica{e},
 		FileKeeper:       checkedReplica{e},
 		LocalKeeper:      e,
+		Positioner:       e,
 		ApplyWaiter:      e,
 		LeisurelyApplier: feedPacer{e},
 		Streamer:         streamer{e},

@@ -51,7 +51,7 @@ func (in *intake) takeFinished(read func(after wal.LSN) ([]byte, error)) error {
 		in.mu.Unlock()
 	}
 	if err == nil {
-		e.announce(func() { e.relaying.synced = end })
+		e.announceWrite(func() { e.relaying.synced = end })
 	}
 	return err
 }

@@ -178,7 +178,7 @@ func (in *intake) publish(appended []byte, received wal.LSN) bool {
 		e.front.Code.Restamp(newest)
 	}
 	drawn, commits := in.drawing.Last(in.log.Size, appended, at)
-	e.announce(func() {
+	e.announceWrite(func() {
 		r := &e.relaying
 		if len(r.recent) > recentBytes && len(appended) > 0 {
 			r.recent = nil

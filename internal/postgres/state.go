@@ -6,9 +6,10 @@ import "cellmend/internal/engine"
 func (e *Engine) State() engine.State {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	state := engine.State{Settings: e.actualSettings(), Disk: e.disk, BusySince: e.busySince, DataBytes: e.dataBytes, SpareRest: feedEvery, Leases: true}
-	if pulse := e.pulse.Since(); !pulse.IsZero() && (e.busySince.IsZero() || pulse.Before(e.busySince)) {
-		state.BusySince = pulse
+	at := reporter{e}.positions()
+	state := engine.State{
+		End: at.End, Durable: at.Durable, Applied: at.Applied, Awaited: at.Awaited, Terms: at.Terms, BusySince: at.BusySince,
+		Settings: e.actualSettings(), Disk: e.disk, DataBytes: e.dataBytes, SpareRest: feedEvery, Leases: true,
 	}
 	state.Report(engine.Unready, e.unready())
 	state.WantsCopy = e.rebuilder.WantsCopy()
@@ -25,28 +26,68 @@ func (e *Engine) State() engine.State {
 	return state
 }
 
+// Positions implements engine.Positioner.
+func (e *Engine) Positions() engine.Positions {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return reporter{e}.positions()
+}
+
 // reporter fills in the parts of the state that the guard is told. Its caller holds mu.
 type reporter struct{ e *Engine }
 
-// reportLog fills in the positions of a replica that has a log.
-func (r reporter) reportLog(state *engine.State) {
+func (r reporter) positions() (at engine.Positions) {
 	e := r.e
-	state.End = e.ledger.position(e.end)
-	state.Durable, state.Terms = e.ledger.position(e.durable()), e.ledger.termsUpTo(e.end)
-	state.HasClientData = len(e.ledger.erasUpTo(e.end)) > 1 && !e.ledger.Founding || len(e.ledger.Restores) > 0
-	state.Founder = e.adoptedPrimary && !state.HasClientData
+	at.BusySince = e.busySince
+	if pulse := e.pulse.Since(); !pulse.IsZero() && (e.busySince.IsZero() || pulse.Before(e.busySince)) {
+		at.BusySince = pulse
+	}
+	if e.ledger == nil {
+		return at
+	}
+	at.End, at.Durable, at.Terms = e.ledger.position(e.end), e.ledger.position(e.durable()), e.ledger.termsUpTo(e.end)
 	switch {
 	case e.server.fault != "" || e.ledger.Data != sound:
 	case !e.server.Up:
-		// A closed server replays, and a promotion opens it. As a backlogged one, it comes after those that are open.
+		// A closed server replays, and a promotion opens it.
 		if e.server.Closed && !e.leading {
-			state.Applied, state.Backlogged = uint64(min(e.server.reported, e.end)), true
+			at.Applied = uint64(min(e.server.reported, e.end))
 		}
 	case e.leading:
-		state.Applied = uint64(e.commit)
+		at.Applied = uint64(e.commit)
 	default:
-		state.Applied = uint64(min(e.server.Replayed, e.end))
-		state.Awaited = uint64(min(e.server.feed.awaited, e.end))
+		at.Applied, at.Awaited = uint64(min(e.server.Replayed, e.end)), uint64(min(e.server.feed.awaited, e.end))
+	}
+	return at
+}
+
+// reportLog fills in what the log says of a replica that has one.
+func (r reporter) reportLog(state *engine.State) {
+	e := r.e
+	state.HasClientData = len(e.ledger.erasUpTo(e.end)) > 1 && !e.ledger.Founding || len(e.ledger.Restores) > 0
+	state.Founder = e.adoptedPrimary && !state.HasClientData
+	switch {
+	case e.server.fault != "" || e.ledger.Data != sound || e.leading:
+	case !e.server.Up:
+		state.Backlogged = e.server.Closed // it then comes after those that are open
+	default:
 		state.Backlogged = e.server.HeldUp || e.end > e.server.Replayed+maxBacklog
+	}
+}
+
+// announceWrite is announce, for a change to nothing but the ends of a primary's log. Until its term has opened,
+// the guard's other facts still depend on those.
+func (e *Engine) announceWrite(change func()) {
+	var opened bool
+	e.set(func() {
+		change()
+		opened = e.leading && e.opened == e.ledger.position(e.end).Term
+	})
+	tell := e.gate.Changed
+	if watcher, ok := e.gate.(engine.LogWatcher); ok && opened {
+		tell = watcher.LogMoved
+	}
+	if e.guarded.Load() {
+		_ = e.opts.Sched.Enter(tell) // a guard that has stopped needs no news
 	}
 }

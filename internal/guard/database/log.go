@@ -49,9 +49,18 @@ func (o Outline) shared(other Outline) shard.Position {
 	return shard.Position{}
 }
 
+// Positions is how far the engine's log has got.
+func (d *Database) Positions() engine.Positions {
+	if positioner := d.Features.Positioner; positioner != nil {
+		return positioner.Positions()
+	}
+	state := d.Engine.State()
+	return state.Positions()
+}
+
 // Outline is the shape of the engine's log now.
 func (d *Database) Outline() Outline {
-	state := d.Engine.State()
+	state := d.Positions()
 	return Outline{state.Terms, state.End}
 }
 
@@ -67,7 +76,7 @@ func (d *Database) Take(position shard.Position, batch *api.Batch, allowed func(
 	if err := d.YieldSuspended(); err != nil {
 		return err
 	}
-	state := d.Engine.State()
+	state := d.Positions()
 	if state.End != position {
 		return fmt.Errorf("the log ends at %s, and the batch is for %s", state.End, position)
 	}

@@ -23,7 +23,7 @@ func (s *stream) hastenAwaitedReplay() {
 	if s.DB.Features.ApplyWaiter == nil {
 		return
 	}
-	state, now := s.DB.Engine.State(), s.Sched.Now()
+	state, now := s.DB.Positions(), s.Sched.Now()
 	if state.Applied >= state.Awaited {
 		s.awaited = awaitedReplay{}
 		return

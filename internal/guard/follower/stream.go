@@ -202,7 +202,7 @@ func (s *stream) fetch(by *fetcher, among *pipeline) (transfer.Request, *api.Bat
 	r.BootId, r.Term, r.Commit, r.Round, r.WaitMs = s.Promise.BootID(), s.record.GetTerm(), s.told, s.round, env.Millis(s.wait)
 	r.Counts = s.Promise.Proven() && s.DB.Seen.Settings.GetAck() && s.DB.Seen.Blocking(engine.Acknowledge) == ""
 	if s.DB.Features.ApplyWaiter != nil {
-		r.Unapplied = position.Index - min(position.Index, s.DB.Engine.State().Applied)
+		r.Unapplied = position.Index - min(position.Index, s.DB.Positions().Applied)
 	}
 	if keeper := s.DB.Features.RoomKeeper; keeper != nil {
 		r.RoomUntil = keeper.RoomUntil()

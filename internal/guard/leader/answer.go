@@ -76,7 +76,7 @@ func (h *heldFetch) answer(at place, bare bool) (*api.Batch, error) {
 	}
 	// A log that does not agree is always told so.
 	if h.agrees && (bare || h.hush.holds) {
-		h.buffer.Ending(h.DB.Engine.State().End)
+		h.buffer.Ending(h.DB.Positions().End)
 		return h.sign(), nil
 	}
 	want := h.request.GetWant()

@@ -138,7 +138,7 @@ func (l *Leader) Watch(look *env.Look) {
 }
 
 // LogMoved offers new entries to followers, without waiting for the primary's own sync.
-func (l *Leader) LogMoved(state engine.State) {
+func (l *Leader) LogMoved(state engine.Positions) {
 	l.timeSync(state)
 	if state.End.Index != l.end {
 		if l.spareRest == 0 && l.end/spareLag != state.End.Index/spareLag {
@@ -157,7 +157,9 @@ func (l *Leader) LogMoved(state engine.State) {
 	}
 }
 
-func (l *Leader) unwitnessed(state engine.State) bool { return state.Durable != l.Promise.Witnessed() }
+func (l *Leader) unwitnessed(state engine.Positions) bool {
+	return state.Durable != l.Promise.Witnessed()
+}
 
 func acknowledged(f *follower) uint64 { return f.acked }
 
@@ -174,7 +176,7 @@ func (l *Leader) witnessSyncs() {
 	for s := l.Sched; l.current(); {
 		if l.countSyncs() != nil {
 			s.Sleep(l.Timing.Heartbeat())
-		} else if l.current() && !l.unwitnessed(l.DB.Engine.State()) {
+		} else if l.current() && !l.unwitnessed(l.DB.Positions()) {
 			s.Wait(&l.synced, sched.Forever)
 		}
 	}

@@ -142,7 +142,7 @@ func (l *Leader) FeedAll() {
 }
 
 // timeSync notes how long the primary's own syncs take.
-func (l *Leader) timeSync(state engine.State) {
+func (l *Leader) timeSync(state engine.Positions) {
 	if state.Durable.Index != l.durable && !l.busySince.IsZero() {
 		l.syncTook = l.Sched.Now().Sub(l.busySince)
 	}

@@ -79,7 +79,7 @@ type Gate struct {
 
 	// mu guards the rest. It is taken under the engine's lock, and is never held across a call or I/O.
 	mu      sync.Mutex
-	moved   sync.Cond
+	waiters sched.Waiters
 	log     Log
 	flushes flushes
 	pulls   pulls
@@ -94,7 +94,7 @@ type Gate struct {
 // New returns the Gate of a replica that does not lead.
 func New(opts Options) *Gate {
 	g := &Gate{opts: opts, stirred: make(chan struct{}, 1)}
-	g.moved.L, g.pulls.wake = &g.mu, make(chan struct{}, 1)
+	g.pulls.wake = make(chan struct{}, 1)
 	g.Term = readgate.New(readgate.Options{
 		Sched: opts.Sched, Quorum: opts.Quorum, OpeningPatience: opts.OpeningPatience, DropClients: opts.Replica.DropClients,
 		ServingChanged: func() { g.set(func() {}); opts.Replica.ServingChanged() },
@@ -130,7 +130,7 @@ func (g *Gate) set(change func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	change()
-	g.moved.Broadcast()
+	g.waiters.Review()
 }
 
 // now returns the log and the server's memory as they are.
@@ -142,7 +142,7 @@ func (g *Gate) now() (Log, memory) {
 
 // await waits for a condition, which is tested under mu. One that holds already is no error, even if ctx has ended.
 func (g *Gate) await(ctx context.Context, done func() bool) error {
-	return sched.Await(ctx, &g.moved, done)
+	return g.waiters.Await(ctx, &g.mu, done)
 }
 
 // awaitCommit waits until the log up to goal has a write quorum.

@@ -81,13 +81,26 @@ func (g *Gate) coverWAL(ctx context.Context, answer Answer) error {
 // has a commit of its own to wait for gains nothing from a search for the records that matter.
 func (g *Gate) coverAll(ctx context.Context, draws *wal.Draws) error {
 	end, err := draws.End()
-	if err == nil {
-		err = g.bringIn(ctx, end)
-	}
 	if err != nil {
 		return err
 	}
-	return g.awaitCommit(ctx, end)
+	return g.bringToQuorum(ctx, end)
+}
+
+// bringToQuorum is bringIn and then awaitCommit. While no flush is needed, its caller wakes only once.
+func (g *Gate) bringToQuorum(ctx context.Context, goal wal.LSN) error {
+	var committed bool
+	err := g.await(ctx, func() bool {
+		committed = g.log.Commit >= goal
+		return committed || !g.pull(goal) && g.log.End < goal
+	})
+	if err != nil || committed {
+		return err
+	}
+	if err := g.bringIn(ctx, goal); err != nil {
+		return err
+	}
+	return g.awaitCommit(ctx, goal)
 }
 
 // coverShown waits for each commit that the server shows without a write quorum, whatever let it do that: a session's
@@ -104,10 +117,7 @@ func (g *Gate) coverShown(ctx context.Context, unlogged wal.Commits) error {
 	if shown == 0 {
 		return nil
 	}
-	if err := g.bringIn(ctx, shown); err != nil {
-		return err
-	}
-	return g.awaitCommit(ctx, shown)
+	return g.bringToQuorum(ctx, shown)
 }
 
 // coverAbandoned waits for a write quorum for each commit whose backend gave up

@@ -1,4 +1,4 @@
-package postgres
+package sched
 
 import (
 	"context"
@@ -11,19 +11,19 @@ import (
 func TestAWaitEndsOnceItsConditionHasHeldOrItsContextHasEnded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
-		var w waiters
+		var w Waiters
 		var value, held int
 		set := func(to int) {
 			mu.Lock()
 			defer mu.Unlock()
 			value = to
-			w.review()
+			w.Review()
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		await := func(wanted int) <-chan error {
 			ended := make(chan error, 1)
 			go func() {
-				ended <- w.await(ctx, &mu, func() bool {
+				ended <- w.Await(ctx, &mu, func() bool {
 					if value == wanted {
 						held++
 					}
