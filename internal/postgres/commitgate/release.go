@@ -18,6 +18,9 @@ type Answer struct {
 	Need   readgate.Need
 }
 
+// usualLead is more WAL than is on its way to the followers at one time, unless some is of a bulk load.
+const usualLead = 64 << 10
+
 // settled counts one server's abandoned waits whose commits are known to have a write quorum.
 type settled struct {
 	process *server.Process
@@ -51,8 +54,11 @@ func (g *Gate) coverWAL(ctx context.Context, answer Answer) error {
 	drawn, unsure := everything, everything
 	var unlogged wal.Commits
 	if seen.draws != nil && (!answer.Values || !outrun(seen.transactions, &log.Drawing)) {
+		// An answer that most likely has a commit of its own to wait for gains nothing from a search for the records that matter.
 		if log.Gated && answer.Need == readgate.Commit {
-			return g.coverAll(ctx, seen.draws)
+			if end, err := seen.draws.End(); err == nil && end <= log.Commit+usualLead {
+				return g.bringToQuorum(ctx, end)
+			}
 		}
 		var err error
 		if drawn, err = seen.draws.Last(ctx, log.End, log.Drawing); err != nil {
@@ -75,16 +81,6 @@ func (g *Gate) coverWAL(ctx context.Context, answer Answer) error {
 	// One WAL record serves many of a sequence's values, and the transaction that made it may never commit.
 	log, _ = g.now()
 	return g.awaitCommit(ctx, min(drawn, log.Drawn))
-}
-
-// coverAll waits until all the WAL that the server has begun to make has a write quorum. An answer that most likely
-// has a commit of its own to wait for gains nothing from a search for the records that matter.
-func (g *Gate) coverAll(ctx context.Context, draws *wal.Draws) error {
-	end, err := draws.End()
-	if err != nil {
-		return err
-	}
-	return g.bringToQuorum(ctx, end)
 }
 
 // bringToQuorum is bringIn and then awaitCommit. While no flush is needed, its caller wakes only once.

@@ -151,6 +151,9 @@ func (k *Keeper) compareFiles(d *declaration, report *api.Declared) {
 	overridden := slices.DeleteFunc(k.overridden(), func(name string) bool { return !d.declares(name) })
 	report.Drift = append(report.Drift, naming("ALTER SYSTEM has overridden %s", overridden)...)
 	report.Objections = slices.Concat(report.Objections, k.undeclared(d), k.reserved(d))
+	if err := CheckCommitWait(d.Settings); err != nil {
+		report.Objections = append(report.Objections, err.Error())
+	}
 	if text, _ := k.home.ReadFile(k.rulesFile()); d.rules() != "" && string(text) != d.rules() { // one that is missing differs too
 		report.Drift = append(report.Drift, server.RulesFile+" has been changed")
 	}
