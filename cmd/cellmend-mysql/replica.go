@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,7 @@ import (
 	"cellmend/internal/engine"
 	"cellmend/internal/lab/inject"
 	"cellmend/internal/mysql"
+	"cellmend/internal/mysql/server"
 	"cellmend/internal/replica"
 	"cellmend/internal/sched"
 )
@@ -32,7 +34,7 @@ func replicaCommand() *cobra.Command {
 		// A host gives a replica one thread, and this one carries every client's traffic.
 		runtime.SetDefaultGOMAXPROCS()
 		sched.CalmMonitor()
-		return opener(mysql.Options{Program: mysqld, Settings: flags.settings, KeepLog: uint64(keepMiB) << 20, MaxStaleness: staleness}), err
+		return opener(mysql.Options{Program: mysqld, Settings: flags.settings, KeepLog: uint64(keepMiB) << 20, MaxStaleness: staleness}, flags.find), err
 	})
 	flags.addTo(cmd)
 	cmd.Flags().Uint32Var(&keepMiB, "keep-log-mib", mysql.DefaultKeepLog>>20, "how much log to keep for followers that fall behind")
@@ -45,20 +47,32 @@ func ownerOf(launch replica.Launch) string {
 	return launch.Identity.GetFleet() + "/" + launch.Identity.GetShard()
 }
 
-func opener(options mysql.Options) replica.Engine {
+func opener(options mysql.Options, find func() (server.Program, error)) replica.Engine {
 	return func(env *replica.Env, gate engine.Gate) (_ engine.Engine, err error) {
+		options := options
+		if env.Shared { // The server's program may have been upgraded since the node started.
+			if env.Real.Outside(func() { options.Program, err = find() }); err != nil {
+				return nil, err
+			}
+		}
 		options.Sched, options.Dir, options.Disk, options.Shard = env.Real, env.Launch.DataDir, env.Data, ownerOf(env.Launch)
 		options.TLS, options.Log, options.AbandonedDir = env.Creds.PublicTLS(), env.Log, env.Launch.AbandonedDir
 		if options.Password, err = config.LoadSHA2(env.Launch.PasswordFile, env.Launch.Identity.GetHost()); err != nil {
 			return nil, err
 		}
-		database, err := mysql.Open(options, gate)
+		var database *mysql.Engine
+		closeDatabase := sync.OnceFunc(func() { database.Close() })
+		env.Steadily(func() {
+			if database, err = mysql.Open(options, gate); err == nil {
+				env.Defer(closeDatabase)
+			}
+		})
 		if err != nil {
 			return nil, err
 		}
-		env.Serve(func(ctx context.Context) error { sched.Govern(ctx); return nil })
+		env.Govern()
 		env.Serve(func(ctx context.Context) error {
-			defer database.Close()
+			defer closeDatabase()
 			listener, err := env.Listen(ctx)
 			if err != nil {
 				return err

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"gopkg.in/natefinch/lumberjack.v2"
@@ -71,39 +72,55 @@ func forgetClientVariables() (err error) {
 }
 
 func opener(options postgres.Options, audit auditLog, unconfined bool) replica.Engine {
+	audit.files = new(sync.Map)
 	return func(env *replica.Env, gate engine.Gate) (engine.Engine, error) {
+		options := options
 		options.Sched, options.Dir, options.Password = env.Real, env.Launch.DataDir, string(env.Password.Verifier())
 		options.Shard = env.Launch.Identity.GetFleet() + "/" + env.Launch.Identity.GetShard()
 		options.AbandonedDir = env.Launch.AbandonedDir
 		options.HostDir = filepath.Dir(filepath.Dir(env.Launch.Dir))
-		options.Walls = new(plannerOf(env.Launch, options.HostDir, options.Settings, unconfined))
+		options.Walls = new(plannerOf(env.Launch, options.HostDir, options.Settings, unconfined && !env.Shared))
+		options.Walls.NoLandlock = env.Shared
 		options.Creds, options.Log = env.Creds, env.Log
 		options.Disk, options.FreeSpace = env.Data, disk.FreeSpace
 		if err := audit.logServer(env, &options); err != nil {
 			return nil, err
 		}
-		engine, err := postgres.Open(options, gate)
+		var engine *postgres.Engine
+		var err error
+		closeEngine := sync.OnceValue(func() error { return engine.Close() })
+		env.Steadily(func() {
+			if engine, err = postgres.Open(options, gate); err == nil {
+				env.Defer(func() { _ = closeEngine() }) // the service below reports it, if that has begun
+			}
+		})
 		if err != nil {
 			return nil, err
 		}
 		// The port has sized its loops by now, for all the processors that it may come to use.
-		env.Serve(func(ctx context.Context) error { sched.Govern(ctx); return nil })
+		env.Govern()
 		env.Serve(func(ctx context.Context) error {
 			listener, err := env.Listen(ctx)
 			if err == nil {
 				err = engine.Serve(ctx, listener)
 			}
-			return errors.Join(err, engine.Close())
+			if replica.Killed(ctx) {
+				engine.Abort()
+			}
+			return errors.Join(err, closeEngine())
 		})
 		return inject.Engine(engine, env.Data), nil
 	}
 }
 
 // auditLog says how much of an audit log to keep. With no size there is none.
-type auditLog struct{ mib, days uint32 }
+type auditLog struct {
+	mib, days uint32
+	// files has each replica's for all of its runs in this process, since the library's goroutine never ends.
+	files *sync.Map
+}
 
 // logServer sends the server's log to the replica's, which is small, or else to an audit log beside it.
-// The pipe stays open for as long as the process runs.
 func (a auditLog) logServer(env *replica.Env, options *postgres.Options) error {
 	reader, writer, err := os.Pipe()
 	if err != nil {
@@ -113,10 +130,20 @@ func (a auditLog) logServer(env *replica.Env, options *postgres.Options) error {
 	if a.mib > 0 {
 		const files = 8
 		each := max(1, int(a.mib)/files)
-		to = slog.New(slog.NewJSONHandler(&lumberjack.Logger{
+		kept, _ := a.files.LoadOrStore(env.Launch.Dir, &lumberjack.Logger{
 			Filename: filepath.Join(env.Launch.Dir, "audit-log", "server.log"), MaxSize: each, MaxBackups: max(1, int(a.mib)/each-1), MaxAge: int(a.days),
-		}, nil))
+		})
+		file := kept.(*lumberjack.Logger)
+		env.Real.Outside(func() {
+			var opening sync.WaitGroup
+			opening.Go(func() { sched.Apart(func() { _, _ = file.Write(nil) }) }) // this starts that goroutine
+			opening.Wait()
+		})
+		env.Defer(func() { _ = file.Close() }) // it has no buffer
+		to = slog.New(slog.NewJSONHandler(file, nil))
 	}
-	options.ServerLog, options.Logins = writer, serverlog.New(reader, to, a.mib > 0).Watch
+	lines := serverlog.New(reader, to, a.mib > 0)
+	env.Defer(func() { writer.Close(); lines.Close(); reader.Close() })
+	options.ServerLog, options.Logins = writer, lines.Watch
 	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync"
 
-	"cellmend/api"
 	"cellmend/internal/config"
 	"cellmend/internal/disk"
 	"cellmend/internal/host"
@@ -21,13 +20,13 @@ import (
 // plannerOf hides from a replica's server all that belongs to its host or to other shards.
 func plannerOf(launch replica.Launch, hostDir string, given []string, optional bool) enclosure.Planner {
 	layout := host.Layout{Data: hostDir, Witness: filepath.Dir(launch.WitnessPath)}
-	specs := &keptSpecs{layout: layout}
 	// A host's own directories are writable too, but hold no archive.
 	searched := slices.DeleteFunc(foreign.WritableMounts(), func(place string) bool { return place == enclosure.Resolved(hostDir) })
 	finder := foreign.Finder{Shard: launch.Identity.GetShard(), Given: given, Archive: foreign.UsualArchive, Searched: append(searched, foreign.UsualCredentials)}
+	specs := &keptSpecs{layout: layout, finder: finder, declared: finder.Read(nil)}
 	return enclosure.Planner{
 		Local:    func() enclosure.Walls { return secretsOf(launch).Join(dataOf(layout)) },
-		Shared:   func() enclosure.Walls { return finder.Walls(specs.current()) },
+		Shared:   func() enclosure.Walls { return specs.current().Walls() },
 		Optional: optional,
 	}
 }
@@ -35,24 +34,25 @@ func plannerOf(launch replica.Launch, hostDir string, given []string, optional b
 // keptSpecs decodes each of a host's copies of the orders once. It keeps to the last one that it could read.
 type keptSpecs struct {
 	layout host.Layout
+	finder foreign.Finder
 
-	mu    sync.Mutex
-	file  os.FileInfo
-	specs []*api.Spec
+	mu       sync.Mutex
+	file     os.FileInfo
+	declared foreign.Declared
 }
 
-func (k *keptSpecs) current() []*api.Spec {
+func (k *keptSpecs) current() foreign.Declared {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if file, err := k.layout.StatOrders(); err == nil && (!os.SameFile(file, k.file) || !file.ModTime().Equal(k.file.ModTime())) {
 		turns := sched.NewReal()
 		_ = turns.Enter(func() { // nothing stops it
 			if specs, err := k.layout.KeptSpecs(disk.NewOS(turns)); err == nil {
-				k.file, k.specs = file, specs
+				k.file, k.declared = file, k.finder.Read(specs)
 			}
 		})
 	}
-	return k.specs
+	return k.declared
 }
 
 // secretsOf hides the fleet's secrets. The operator's own files stay in view, and so does ca.crt, which a subscription may name.

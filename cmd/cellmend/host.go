@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +13,8 @@ import (
 	"cellmend/internal/host/daemon"
 	"cellmend/internal/lab/inject"
 )
+
+const guardsFlag, maxGuards = "guards-per-node", 256
 
 func hostCommand() *cobra.Command {
 	var opts daemon.Options
@@ -27,7 +30,20 @@ Stopping the host leaves its replicas running, and the next host finds them agai
 	requiredFlag(command, &opts.Name, "name", "the host's `name` in the configuration")
 	requiredFlag(command, &opts.Layout.Data, "data-dir", "the `directory` of its replicas")
 	requiredFlag(command, &opts.Layout.Witness, "witness-dir", "a `directory` that a reboot empties, such as one under /run")
+	// Nodes save processor time and memory. They are off by default, since one crash then ends many replicas. Turn them on
+	// where a machine has dozens of small shards. See journal/nodes.md.
+	command.Flags().IntVar(&opts.Sharing.Guards, guardsFlag, 1, "let up to this many replicas share a process; $"+daemon.GuardsEnv+" sets the default")
+	command.Flags().StringSliceVar(&opts.Sharing.Alone, "alone", nil, "`shards` whose replicas never share a process")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if guards := os.Getenv(daemon.GuardsEnv); guards != "" && !command.Flags().Changed(guardsFlag) {
+			if err := command.Flags().Set(guardsFlag, guards); err != nil {
+				return fmt.Errorf("$%s: %w", daemon.GuardsEnv, err)
+			}
+		}
+		if opts.Sharing.Guards < 1 || opts.Sharing.Guards > maxGuards {
+			return fmt.Errorf("--%s must be from 1 to %d, not %d", guardsFlag, maxGuards, opts.Sharing.Guards)
+		}
+		opts.Sharing.Addr = os.Getenv(daemon.SharedAddrEnv)
 		path, err := file()
 		if err != nil {
 			return err

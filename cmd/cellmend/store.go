@@ -41,7 +41,7 @@ removed, and joins as a new member.`,
 		if err != nil {
 			return err
 		}
-		if _, err := inject.Listen(o.Name, nil); err != nil {
+		if err := inject.Listen(o.Name); err != nil {
 			return err
 		}
 		if err := member.TrustOnlyFleet(o); err != nil {

@@ -66,7 +66,7 @@ func gatewayCommand() *cobra.Command {
 			}
 			port.TLS, port.TLSOnly = &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12}, true
 		}
-		if _, err := inject.Listen(cell+"-gateway", nil); err != nil {
+		if err := inject.Listen(cell + "-gateway"); err != nil {
 			return err
 		}
 		return runGateway(cmd.Context(), cell, listen, options, port)

@@ -62,7 +62,7 @@ type Crowd struct {
 
 // NewCrowd returns one that has put nobody behind.
 func NewCrowd(server Crowded) *Crowd {
-	return &Crowd{Weigh: cpu.Weigh, server: server, wanted: cpu.Wanted, filled: make(chan struct{}, 1)}
+	return &Crowd{Weigh: cpu.WeighServer, server: server, wanted: cpu.Wanted, filled: make(chan struct{}, 1)}
 }
 
 // Run weighs the backends until ctx ends.

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"time"
 
+	"cellmend/internal/cpu"
 	"cellmend/internal/sched"
 )
 
@@ -31,6 +32,9 @@ func Start(cmd *exec.Cmd, prepare func() error, ended func(error)) error {
 		}
 		if err == nil {
 			err = cmd.Start()
+		}
+		if err == nil {
+			cpu.FallBack(cmd.Process.Pid)
 		}
 		if started <- err; err == nil {
 			err = cmd.Wait()

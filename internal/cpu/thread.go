@@ -14,7 +14,7 @@ func OfThread(id int) Counts {
 	return Counts{Ran: ran, Waited: queue.Waited, Runnable: state == "R", Blocked: state == "D", Stopped: state == "T"}
 }
 
-// WeighThread is Weigh for one thread of a process in this one's session.
+// WeighThread is WeighServer for one thread of a process in this one's session.
 func WeighThread(id, steps int) {
-	_ = unix.Setpriority(unix.PRIO_PROCESS, id, niceness()+steps) // it may have exited
+	_ = unix.Setpriority(unix.PRIO_PROCESS, id, max(niceness(), 0)+steps) // it may have exited
 }

@@ -110,3 +110,23 @@ func weighSession(pid, nice int) {
 		}
 	}()
 }
+
+// PlaceShared weighs a new child that leads its own session, and does the work of many replicas. With the weight of one it would
+// be the first to starve, so it stays level with a process that has gone first. Its own children become ordinary by FallBack.
+func PlaceShared(pid int) {
+	if niceness() < 0 {
+		Weigh(pid, 0)
+	} else {
+		PutThreadsBehind(pid)
+	}
+}
+
+// FallBack makes a new child that leads a group of processes an ordinary one, if this process is ahead of those.
+func FallBack(pid int) {
+	if niceness() < 0 {
+		_ = unix.Setpriority(unix.PRIO_PGRP, pid, 0) // it may have exited
+	}
+}
+
+// WeighServer is Weigh for a process of a server. It counts from an ordinary process if this one is ahead of those.
+func WeighServer(pid, steps int) { Weigh(pid, steps+max(-niceness(), 0)) }

@@ -103,6 +103,10 @@ func (l *directLog) openDirect() {
 	if err != nil || d == nil {
 		return
 	}
+	// A call that waits for one replica's disk must not hold up a process that has others.
+	if s, ok := l.watcher.(interface{ HasNeighbours() bool }); ok {
+		d.ring.ByWorker = s.HasNeighbours()
+	}
 	if l.unwatch, err = l.watcher.Watch(d.ring.Descriptor(), l.collect); err != nil {
 		d.close()
 		return

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"cellmend/internal/host/daemon"
 	"cellmend/internal/lab/inject"
 	"cellmend/internal/replica"
@@ -18,51 +20,21 @@ import (
 // hostRestartDelay is how long a host stays down, as under a service manager.
 const hostRestartDelay = 200 * time.Millisecond
 
-func (s *supervisor) packed(p *part) bool { return p.Kind == Replica && s.layout.Topology.Packed }
-
-// processOf returns the part whose process p runs in.
-func (s *supervisor) processOf(p *part) *part {
-	if s.packed(p) {
-		return p.host
-	}
-	return p
-}
-
-// pid returns the process that p runs in, or 0. A packed replica in it may be down.
+// pid returns the process that p runs in, or 0.
 func (s *supervisor) pid(p *part) int {
-	if p = s.processOf(p); p.Kind != Replica || !p.Local {
+	if p.Kind != Replica || !p.Local {
 		return int(p.child.Load())
 	}
 	pid, _ := replica.Pid(p.files.Dir(p.Name)) // one that was just retired has none
 	return pid
 }
 
-// pidsOf returns pid, made exact for the packed replicas among parts.
-func (s *supervisor) pidsOf(parts []*part) func(*part) int {
-	if !s.layout.Topology.Packed {
-		return s.pid
-	}
-	running := map[*part][]string{}
-	for _, p := range ofKind(parts, Replica) {
-		if _, asked := running[p.host]; !asked && s.pid(p) != 0 && !s.isFrozen(p.host) {
-			reply, _ := s.control().Send(p.Host, inject.Order{Verb: inject.List}) // a host that is starting runs none
-			running[p.host] = reply.Running
-		}
-	}
-	return func(p *part) int {
-		if names, asked := running[p.host]; asked {
-			if _, runs := slices.BinarySearch(names, p.Name); !runs {
-				return 0
-			}
-		}
-		return s.pid(p)
-	}
+func (s *supervisor) isFrozen(p *part) bool {
+	return p.frozen.Load() != 0 && p.frozen.Load() == s.runOf(p)
 }
 
-func (s *supervisor) isFrozen(p *part) bool {
-	frozen := func(p *part) bool { return p.frozen.Load() != 0 && int(p.frozen.Load()) == s.pid(p) }
-	return frozen(p) || frozen(s.processOf(p))
-}
+// isStopped reports whether p is frozen with its whole process, which then takes no order.
+func (s *supervisor) isStopped(p *part) bool { return p.nodeStopped.Load() && s.isFrozen(p) }
 
 // tree returns the processes of parts. A replica's server goes with it.
 func (s *supervisor) tree(parts []*part) []int {
@@ -76,10 +48,9 @@ func (s *supervisor) tree(parts []*part) []int {
 			pids = append(pids, pid)
 		}
 	}
-	if len(parents) > 0 {
-		pids = append(pids, withDescendants(parents...)...)
-	}
-	return pids
+	slices.Sort(pids)
+	slices.Sort(parents)
+	return append(slices.Compact(pids), withDescendants(slices.Compact(parents)...)...)
 }
 
 func (s *supervisor) command(p *part) []string {
@@ -93,9 +64,6 @@ func (s *supervisor) command(p *part) []string {
 		return s.gatewayCommand(p)
 	case Host:
 		command := []string{s.program("cellmend"), "host"}
-		if s.layout.Topology.Packed {
-			command = []string{s.program("cellmend"), "lab", "packed-host"}
-		}
 		return slices.Concat(command, identity, []string{"--data-dir", p.files.Data, "--witness-dir", p.files.Witness})
 	default:
 		return slices.Concat([]string{s.program("cellmend"), "store"}, identity, []string{"--data-dir", p.DataDir})
@@ -108,9 +76,6 @@ func (s *supervisor) launch(p *part) error {
 	defer s.starting.RUnlock()
 	if s.life.Err() != nil {
 		return errors.New("the lab is ending")
-	}
-	if s.packed(p) {
-		return s.order(p, inject.Start)
 	}
 	p.launching.Lock()
 	defer p.launching.Unlock()
@@ -132,15 +97,15 @@ func (s *supervisor) launch(p *part) error {
 	command := s.installed(p, s.command(p))
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.Dir = log, log, s.Dir
-	if p.Kind == Host && s.layout.Topology.Packed {
-		// Many runtimes that each take every core spend their time spinning, and
-		// an idle replica's cost is largely that of scanning its stacks.
-		threads := max(2, 2*runtime.NumCPU()/len(s.roster.local(Host)))
-		cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", threads), "GOGC=200"}, os.Environ()...)
+	if p.sharedAddr != "" {
+		cmd.Env = append(cmd.Environ(), daemon.SharedAddrEnv+"="+p.sharedAddr)
 	}
 	if p.Kind == Host {
 		share := float64(runtime.GOMAXPROCS(0)) / float64(len(s.roster.local(Host)))
 		cmd.Env = append(cmd.Environ(), fmt.Sprint(daemon.ProcessorsEnv, "=", share))
+	}
+	if guards := s.layout.Topology.GuardsPerNode; p.Kind == Host && guards != 0 {
+		cmd.Env = append(cmd.Environ(), fmt.Sprint(daemon.GuardsEnv, "=", guards))
 	}
 	if p.Kind == Host && s.layout.shortOfPorts() {
 		cmd.Env = append(cmd.Environ(), daemon.LendPortsEnv+"=1")
@@ -173,55 +138,45 @@ func (s *supervisor) await(p *part, cmd *exec.Cmd) {
 	}
 }
 
-// order sends a packed replica's host a verb about it.
-func (s *supervisor) order(p *part, verb inject.Verb) error {
-	if s.isFrozen(p.host) {
-		return fmt.Errorf("%s is packed into %s, which is frozen", p.Name, p.Host)
-	}
-	_, err := s.control().Send(p.Host, inject.Order{Verb: verb, Target: p.Name})
-	return err
-}
-
-// split parts the packed replicas from the processes. It leaves out a packed
-// replica whose host is among them, or is down.
-func (s *supervisor) split(parts []*part) (processes, packed []*part) {
-	processes = filter(parts, func(p *part) bool { return !s.packed(p) })
-	return processes, filter(parts, func(p *part) bool {
-		return s.packed(p) && s.pid(p) != 0 && !slices.Contains(processes, p.host)
-	})
-}
-
 // stop kills parts all at once, and returns when they are gone.
 func (s *supervisor) stop(parts []*part) error {
-	processes, packed := s.split(parts)
+	processes, lodgers := s.split(parts)
 	pids := s.tree(processes)
+	var ending errgroup.Group
+	ending.Go(func() error { return s.killLodgers(lodgers) })
 	err := killAll(pids...)
 	for _, p := range processes {
 		if pid := p.child.Load(); slices.Contains(pids, int(pid)) {
 			p.child.CompareAndSwap(pid, 0)
 		}
 	}
-	return errors.Join(err, each(packed, func(p *part) error {
-		p.frozen.Store(0)
-		return s.order(p, inject.Kill)
-	}))
+	return errors.Join(err, ending.Wait())
 }
 
-// pause freezes parts all at once, and returns when none of them can run.
+// pause freezes parts all at once, and returns when none of them can run. A guard that shares a node only loses its turn.
 func (s *supervisor) pause(parts []*part) error {
-	processes, packed := s.split(parts)
-	pids := s.tree(processes)
-	err := errors.Join(send(syscall.SIGSTOP, pids...), each(packed, func(p *part) error { return s.order(p, inject.Freeze) }))
-	for _, p := range slices.Concat(processes, packed) {
-		p.frozen.Store(int64(s.pid(p)))
+	processes, lodgers := s.split(parts)
+	pids := slices.Concat(s.tree(processes), s.serversOf(lodgers))
+	err := errors.Join(send(syscall.SIGSTOP, pids...), s.order(lodgers, inject.Freeze))
+	for _, p := range lodgers {
+		p.nodeStopped.Store(s.isStopped(p))
+	}
+	for _, p := range processes {
+		p.nodeStopped.Store(true)
+	}
+	for _, p := range parts {
+		p.frozen.Store(s.runOf(p))
 	}
 	return errors.Join(err, each(pids, awaitStop))
 }
 
+// resume wakes the whole of a node that is stopped.
 func (s *supervisor) resume(parts []*part) error {
-	processes, packed := s.split(parts)
+	lodgers := filter(parts, func(p *part) bool { _, shared := s.seat(p); return shared && s.isFrozen(p) })
+	lodging := setOf(lodgers)
+	processes := filter(parts, func(p *part) bool { _, shared := s.seat(p); return !shared || lodging[p] && s.isStopped(p) })
 	for _, p := range parts {
 		p.frozen.Store(0)
 	}
-	return errors.Join(send(syscall.SIGCONT, s.tree(processes)...), each(packed, func(p *part) error { return s.order(p, inject.Thaw) }))
+	return errors.Join(send(syscall.SIGCONT, slices.Concat(s.tree(processes), s.serversOf(lodgers))...), s.order(lodgers, inject.Thaw))
 }

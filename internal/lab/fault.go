@@ -24,6 +24,10 @@ const (
 	Freeze         Action = "freeze"
 	Thaw           Action = "thaw"
 	FreezeServer   Action = "freeze-server"
+	KillNode       Action = "kill-node"
+	FreezeNode     Action = "freeze-node"
+	HangGuard      Action = "hang-guard"
+	CrashGuard     Action = "crash-guard"
 	PowerLoss      Action = "power-loss"
 	DiskEmpty      Action = "disk-empty"
 	DiskImage      Action = "disk-image"
@@ -131,6 +135,10 @@ func Actions() []ActionInfo {
 		{Action: Freeze, Summary: "stop without closing any connection; this makes a store silent", Kinds: all, inject: (*strike).freeze},
 		{Action: Thaw, Summary: "end a freeze", Kinds: all, inject: (*strike).thaw},
 		{Action: FreezeServer, Summary: "freeze one of a database server's processes, and leave its guard running", Kinds: replicas, inject: (*strike).freezeServer},
+		{Action: KillNode, Summary: "kill a replica's whole process, with every other replica in it", Kinds: replicas, inject: onNodes((*strike).kill)},
+		{Action: FreezeNode, Summary: "freeze a replica's whole process, with every other replica in it", Kinds: replicas, inject: onNodes((*strike).freeze)},
+		{Action: HangGuard, Summary: "hang a guard so that only the end of its process ends it", Kinds: replicas, inject: (*strike).hangGuard},
+		{Action: CrashGuard, Summary: "make a guard panic, which ends its process", Kinds: replicas, inject: (*strike).crashGuard},
 		{Action: PowerLoss, Summary: "kill, dropping unsynced data and the witness; a host takes its replicas along and stays off", Kinds: all, inject: (*strike).powerLoss},
 		{Action: DiskEmpty, Summary: "kill, and delete the data", Kinds: disks, check: checkDamage, inject: (*strike).diskEmpty},
 		{Action: DiskImage, Summary: "copy the data at one instant", Kinds: disks, check: checkImage, inject: (*strike).diskImage},

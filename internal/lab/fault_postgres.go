@@ -38,7 +38,7 @@ func (k *strike) freezeServer() error {
 		return strings.HasPrefix(program, "postgres: ") && strings.Contains(program, k.Value)
 	}
 	return each(k.targets, func(p *part) error {
-		pids := k.s.tree([]*part{p})
+		pids := k.s.serversOf([]*part{p})
 		i := slices.IndexFunc(pids, wanted)
 		if i < 0 {
 			return fmt.Errorf("%s has no such process of a PostgreSQL server", p.Name)

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"cellmend/internal/lab/inject"
+	"cellmend/internal/node"
 )
 
 // set connects to every target first, so that the changes land together.
@@ -68,8 +69,7 @@ func (k *strike) setAll(replicas []*part, value string, connected func()) error 
 
 // needRunning fails if this machine has targets, and all of them are down.
 func (k *strike) needRunning() error {
-	pid := k.s.pidsOf(k.targets)
-	if len(k.targets) > 0 && !slices.ContainsFunc(k.targets, func(p *part) bool { return pid(p) != 0 }) {
+	if len(k.targets) > 0 && !slices.ContainsFunc(k.targets, func(p *part) bool { return k.s.pid(p) != 0 }) {
 		return fmt.Errorf("%s is not running", k.targets[0].Name)
 	}
 	k.now()
@@ -130,18 +130,17 @@ func (k *strike) start() error {
 			return err
 		}
 	}
-	processes := filter(k.targets, func(p *part) bool { return !k.s.packed(p) })
-	_, packed := k.s.split(k.targets)
-	return each(slices.Concat(processes, packed), k.s.launch)
+	// A packed replica can run only in its host's node, so it is for agents to start.
+	return each(filter(k.targets, func(p *part) bool { return !k.s.packed(p) }), k.s.launch)
 }
 
 func (k *strike) freeze() error {
 	if err := k.needRunning(); err != nil {
 		return err
 	}
-	k.froze = map[*part]int{}
+	k.froze = map[*part]int64{}
 	for _, p := range k.targets {
-		k.froze[p] = k.s.pid(p)
+		k.froze[p] = k.s.runOf(p)
 	}
 	k.s.freezing.Lock()
 	k.s.freezes = append(k.s.freezes, k)
@@ -152,7 +151,7 @@ func (k *strike) freeze() error {
 		defer k.s.freezing.Unlock()
 		k.s.freezes = slices.DeleteFunc(k.s.freezes, func(other *strike) bool { return other == k })
 		return k.s.resume(filter(k.targets, func(p *part) bool {
-			return !slices.ContainsFunc(k.s.freezes, func(other *strike) bool { return other.froze[p] != 0 && other.froze[p] == k.s.pid(p) })
+			return !slices.ContainsFunc(k.s.freezes, func(other *strike) bool { return other.froze[p] != 0 && other.froze[p] == k.s.runOf(p) })
 		}))
 	})
 	return k.s.pause(k.targets)
@@ -176,13 +175,13 @@ func (k *strike) powerLoss() error {
 	replicas := ofKind(k.targets, Replica)
 	k.keepOff()
 	return k.whileNoneStarts(replicas, func() error {
-		pid := k.s.pidsOf(replicas)
-		err := each(filter(replicas, func(p *part) bool { return pid(p) != 0 && !k.s.isFrozen(k.s.processOf(p)) }), func(p *part) error {
+		err := each(filter(replicas, func(p *part) bool { return k.s.pid(p) != 0 && !k.s.isStopped(p) }), func(p *part) error {
 			_, err := k.s.tell(p, inject.Order{Verb: inject.CutPower})
 			return err
 		})
 		return errors.Join(err, k.s.stop(k.targets), each(replicas, func(p *part) error {
-			return os.RemoveAll(p.files.WitnessPath(p.Name))
+			witness := p.files.WitnessPath(p.Name)
+			return errors.Join(os.RemoveAll(witness), os.RemoveAll(node.SeatFile(witness)))
 		}))
 	})
 }

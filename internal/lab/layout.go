@@ -214,6 +214,9 @@ func (l *layout) sharePorts() error {
 
 func (l *layout) config() *config.Config {
 	command := []string{"simdb", "replica"}
+	if l.Topology.Packed {
+		command = append(command, "--small")
+	}
 	switch l.Topology.Engine {
 	case MySQL:
 		command = mysqlCommand()
@@ -245,7 +248,7 @@ func (l *layout) config() *config.Config {
 				cfg.Gateways = append(cfg.Gateways, config.Gateway{Name: p.Name, Cell: p.Cell, Addr: p.addr(0)})
 			}
 		case Host:
-			cell.Hosts = append(cell.Hosts, config.Host{Name: p.Name, Addr: p.addr(0), Ports: config.PortRange{First: p.Ports.First + 1, Last: p.Ports.Last}})
+			cell.Hosts = append(cell.Hosts, config.Host{Name: p.Name, Addr: p.addr(0), Ports: config.PortRange{First: p.Ports.First + l.hostsOwnPorts(), Last: p.Ports.Last}})
 		}
 	}
 	return cfg
@@ -311,4 +314,12 @@ func readJSON(path string, value any) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// hostsOwnPorts counts those that a host does not hand out: its own, and the one that its replicas share if they are packed.
+func (l *layout) hostsOwnPorts() uint16 {
+	if l.Topology.Packed {
+		return 2
+	}
+	return 1
 }

@@ -40,6 +40,13 @@ func procDir(pid int) string { return "/proc/" + strconv.Itoa(pid) }
 
 // Descendants returns every process below one. It reads only that tree's own entries in /proc, so a fault lands as soon on a crowded machine.
 func Descendants(pid int) (all []int) {
+	for _, child := range childrenOf(pid) {
+		all = append(append(all, child), Descendants(child)...)
+	}
+	return all
+}
+
+func childrenOf(pid int) (all []int) {
 	lists, _ := filepath.Glob(procDir(pid) + "/task/*/children") // the pattern is well formed
 	for _, list := range lists {
 		// The kernel may pass over a child if another ends during the read, so the list is read until it stays the same.
@@ -50,7 +57,7 @@ func Descendants(pid int) (all []int) {
 		}
 		for word := range strings.FieldsSeq(string(children)) {
 			if child, err := strconv.Atoi(word); err == nil {
-				all = append(append(all, child), Descendants(child)...)
+				all = append(all, child)
 			}
 		}
 	}

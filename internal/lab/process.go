@@ -37,13 +37,13 @@ func isKind(word string) bool {
 
 func reserved(word string) bool { return word == wholeFleet || word == allKinds || isKind(word) }
 
-// Process is one of a lab's processes, or a packed replica, as it is now.
+// Process is one of a lab's processes, or a replica in a node, as it is now.
 type Process struct {
 	Name string `json:"name"`
 	Kind Kind   `json:"kind"`
 	// Cell is where it runs, for a member of the global store too.
 	Cell string `json:"cell"`
-	// PID is 0 if it is down, or on another machine. A packed replica has its host's.
+	// PID is 0 if it is down, or on another machine. The replicas of a node have the same one.
 	PID int `json:"pid"`
 	// Addr is the database port of a replica or gateway, the HTTP port of an
 	// agent, the client port of a store, and the API port of a host.

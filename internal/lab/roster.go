@@ -17,7 +17,7 @@ import (
 	"cellmend/internal/lab/inject"
 )
 
-// part is a process, or a packed replica, as the supervisor keeps it.
+// part is a process, or a replica in a node, as the supervisor keeps it.
 type part struct {
 	// Process has neither PID nor Frozen, which change.
 	Process
@@ -27,6 +27,8 @@ type part struct {
 	// host is a replica's host, and files a host's and its replicas' files.
 	host  *part
 	files host.Layout
+	// sharedAddr is the address of the API of all of a packed host's replicas.
+	sharedAddr string
 	// members is the whole store that a store's member belongs to.
 	members []*part
 
@@ -34,8 +36,9 @@ type part struct {
 	child atomic.Int64
 	// exit is how its last such process ended.
 	exit atomic.Pointer[os.ProcessState]
-	// frozen is the PID at which it was frozen, so that a new run is not.
-	frozen atomic.Int64
+	// frozen is the run in which it was frozen, so that a new one is not. nodeStopped says that its whole process was.
+	frozen      atomic.Int64
+	nodeStopped atomic.Bool
 	// keptDown counts the faults that keep a host from being restarted.
 	keptDown atomic.Int64
 	// upgraded is set once it no longer starts from the older programs.
@@ -70,6 +73,9 @@ func newRoster(r run, l *layout) *roster {
 		for _, at := range l.Parts {
 			if at.Kind == kind {
 				p := newPart(r, at)
+				if kind == Host && l.Topology.Packed {
+					p.sharedAddr = at.addr(1)
+				}
 				o.fixed, o.byName[p.Name] = append(o.fixed, p), p
 			}
 		}
@@ -196,7 +202,7 @@ func newReplica(h *part, r *api.Registration) *part {
 		Host: h.Name, Observer: r.GetObserver(), Machine: h.Machine, Local: h.Local,
 	}
 	for _, addr := range []string{p.Addr, p.APIAddr} {
-		if addr != h.Addr { // a packed replica shares its host's listener
+		if addr != h.sharedAddr {
 			port := portOf(addr)
 			p.ports = append(p.ports, config.PortRange{First: port, Last: port})
 		}

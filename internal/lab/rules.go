@@ -18,22 +18,21 @@ const (
 // needs none, since a new run reads its rules, and a frozen one gets it later.
 func (s *supervisor) tell(p *part, order inject.Order) (inject.Outcome, error) {
 	order.Target = p.Name
-	process := s.processOf(p)
 	for deadline := time.Now().Add(startupGrace); ; time.Sleep(5 * time.Millisecond) {
 		var reply inject.Reply
 		var err error
-		before := s.pid(process)
-		if s.isFrozen(process) {
-			err = s.control().Post(process.Name, order)
+		before, pid := s.runOf(p), s.pid(p)
+		if s.isStopped(p) {
+			err = s.control().Post(p.Name, order)
 		} else {
-			reply, err = s.control().Send(process.Name, order)
+			reply, err = s.control().Send(p.Name, order)
 		}
 		if err == nil {
 			return reply.Outcome, nil
 		}
 		// One that another fault is killing hangs up a moment before it is gone.
-		ended := func() bool { return awaitExit(before, dyingGrace) == nil }
-		switch now := s.pid(process); {
+		ended := func() bool { return awaitExit(pid, dyingGrace) == nil || s.runOf(p) != before }
+		switch now := s.runOf(p); {
 		case now == 0:
 			return reply.Outcome, nil
 		case now == before && !errors.Is(err, inject.ErrDeaf) && !ended() || time.Now().After(deadline):

@@ -123,11 +123,10 @@ func (s *supervisor) processes(selectors []string) ([]Process, error) {
 		return nil, err
 	}
 	parts = ofKind(parts, processKinds()...)
-	pid := s.pidsOf(parts)
 	processes := make([]Process, len(parts))
 	for i, p := range parts {
 		processes[i] = p.Process
-		processes[i].PID = pid(p)
+		processes[i].PID = s.pid(p)
 		processes[i].Frozen = processes[i].PID != 0 && s.isFrozen(p)
 	}
 	return processes, nil

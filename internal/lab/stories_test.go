@@ -35,8 +35,10 @@ func packedStories(t *testing.T, programs string) {
 	topology := tiny()
 	topology.Packed = true
 	f := up(t, lab.Options{Topology: topology, Programs: programs})
-	if replica := f.one("replica"); replica.PID != f.one(replica.Host).PID {
-		t.Fatalf("%+v is not in its host's process", replica)
+	if replicas := f.all("replica"); !slices.ContainsFunc(replicas, func(p lab.Process) bool {
+		return slices.ContainsFunc(replicas, func(other lab.Process) bool { return other.Name != p.Name && other.PID == p.PID })
+	}) {
+		t.Fatalf("no two of %+v share a process", replicas)
 	}
 	f.story("a follower comes back from each kind of damage", damagedFollowers)
 	f.story("a replica that is kept down stays down", keptDown)

@@ -30,8 +30,8 @@ type strike struct {
 	outcome inject.Outcome
 	// keeps is the parts that it still keeps down.
 	keeps map[*part]bool
-	// froze has the process of each part that it froze, and does not change once it is among the freezes.
-	froze map[*part]int
+	// froze has the run of each part that it froze, and does not change once it is among the freezes.
+	froze map[*part]int64
 }
 
 // now marks the moment of injection, for an action that had to prepare.

@@ -37,10 +37,12 @@ const (
 type Topology struct {
 	// Engine is Simdb, Postgres or MySQL.
 	Engine string
-	// Packed replicas run inside their host's process, in about 160 KB each and not 4 MB. It is off by default, since a kill or a freeze
+	// Packed puts all of a host's replicas in one node, with one address and small buffers. It is off by default, since a freeze
 	// is then only imitated. Turn it on to test the control plane with more replicas than fit as processes (journal/lab.md).
 	Packed bool
-	Cells  []Cell
+	// GuardsPerNode is given to every host. If it is 0, they go by their environment.
+	GuardsPerNode int `json:",omitempty"`
+	Cells         []Cell
 	// Global names the cell of each member of the global store. By default
 	// there are three, in the first cells.
 	Global []string

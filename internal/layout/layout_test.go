@@ -17,7 +17,7 @@ import (
 
 // layers lists the packages, each with what is under it, from the bottom up.
 const layers = `api internal/need internal/loopback internal/hbaline internal/clientcert internal/archivecmd internal/backupplan internal/version internal/password internal/logqueue internal/overload internal/quiesce internal/timing internal/cpu internal/sched internal/child internal/disk internal/transport internal/arrival internal/engine/kind internal/config internal/pki internal/transport/mtls internal/roster internal/command
-	internal/shard internal/readgate internal/freshness internal/placement internal/fault internal/engine internal/guard internal/trail internal/replica internal/store internal/repair
+	internal/shard internal/readgate internal/freshness internal/placement internal/fault internal/engine internal/guard internal/trail internal/replica internal/node internal/store internal/repair
 	internal/host internal/plan internal/joining internal/agent internal/console client internal/upstream internal/simdb internal/postgres internal/mysql internal/lab cmd experiments record`
 
 // deterministic lists the packages that the simulation must replay exactly, beside the guard and all of its parts.
@@ -97,7 +97,7 @@ func TestDecisionsUseNoGoroutineChannelLockOrRealTime(t *testing.T) {
 }
 
 func TestTheControlPlaneNamesNoDatabase(t *testing.T) {
-	neutral := strings.Fields("agent config console fault guard host pki plan repair replica shard store")
+	neutral := strings.Fields("agent config console fault guard host node pki plan repair replica shard store")
 	names := regexp.MustCompile(`(?i)postgres|mysql|pg_hba`)
 	eachFile(t, func(name string, file *ast.File) {
 		if !slices.ContainsFunc(neutral, func(top string) bool { return under(path.Dir(name), "internal/"+top) }) {

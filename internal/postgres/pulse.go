@@ -15,7 +15,7 @@ import (
 const (
 	// A follower's appends time its disk whenever a commit depends on it, so one with ample room takes its pulse half as often.
 	pulseEvery, followerPulseEvery = 500 * time.Millisecond, time.Second
-	pulseFile                      = "pulse"
+	pulseFile                      = disk.PulseFile
 	// leastFree is room for a segment in the log and another in pg_wal, at their usual size.
 	leastFree = 32 << 20
 )

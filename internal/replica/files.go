@@ -6,7 +6,7 @@ import (
 )
 
 // openFiles is the machine's file system, remembering what is open, so that a
-// packed replica that stops leaves no handle behind.
+// replica that stops in a node leaves no handle behind.
 type openFiles struct {
 	disk.FS
 	via   *finalScheduler
@@ -16,8 +16,11 @@ type openFiles struct {
 // finalScheduler lets files be closed after their scheduler has stopped.
 type finalScheduler struct {
 	*sched.Real
-	stopped bool
+	stopped, neighbours bool
 }
+
+// HasNeighbours tells the disk that other replicas share the process.
+func (s *finalScheduler) HasNeighbours() bool { return s.neighbours }
 
 func (s *finalScheduler) Outside(block func()) {
 	if s.stopped {
@@ -32,8 +35,8 @@ type openFile struct {
 	owner *openFiles
 }
 
-func newOpenFiles(s *sched.Real) *openFiles {
-	via := &finalScheduler{Real: s}
+func newOpenFiles(s *sched.Real, neighbours bool) *openFiles {
+	via := &finalScheduler{Real: s, neighbours: neighbours}
 	return &openFiles{FS: disk.NewOS(via), via: via, files: map[*openFile]struct{}{}}
 }
 

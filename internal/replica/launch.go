@@ -1,5 +1,5 @@
 // Package replica runs a guard and its engine on a real machine: one to a
-// process, or many packed into one.
+// process, or several in a node.
 //
 // A replica is told everything by its launch file, and reads no configuration.
 // While it runs it holds a lock in its directory, which is how a host finds it.
@@ -37,6 +37,8 @@ type Launch struct {
 	// Certs holds the host's certificate, which its replicas use.
 	Certs        string `json:"certs"`
 	PasswordFile string `json:"password_file"`
+	// SharesAddr says that the other replicas of its node have the same address for their API.
+	SharesAddr bool `json:"shares_addr,omitempty"`
 	// ByHand is guard.Options.ByHand. It is in no file, since a start by hand reads the same one.
 	ByHand bool `json:"-"`
 }
@@ -51,8 +53,11 @@ type launchFile struct {
 }
 
 // Write saves a launch file. It is not synced, since each start puts it right.
-func (l Launch) Write(path string) error {
-	body, err := json.Marshal(l)
+func (l Launch) Write(path string) error { return WriteNote(path, l) }
+
+// WriteNote saves a value in the form of a launch file: as JSON with a version and a checksum, at one stroke and with no sync.
+func WriteNote(path string, value any) error {
+	body, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
@@ -75,20 +80,25 @@ func (l Launch) Write(path string) error {
 }
 
 // ReadLaunch reads a launch file.
-func ReadLaunch(path string) (Launch, error) {
-	var launch Launch
+func ReadLaunch(path string) (launch Launch, err error) {
+	err = ReadNote(path, "launch", &launch)
+	return launch, err
+}
+
+// ReadNote reads what WriteNote has saved. Its errors call the file by its kind.
+func ReadNote(path, kind string, value any) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return launch, err
+		return err
 	}
 	var file launchFile
 	switch err := json.Unmarshal(data, &file); {
 	case err != nil:
-		return launch, fmt.Errorf("%s is not a launch file: %w", path, err)
+		return fmt.Errorf("%s is not a %s file: %w", path, kind, err)
 	case file.Version != launchVersion:
-		return launch, fmt.Errorf("%s: format version %d is unknown: this build reads version %d", path, file.Version, launchVersion)
+		return fmt.Errorf("%s: format version %d is unknown: this build reads version %d", path, file.Version, launchVersion)
 	case file.Checksum != crc32.ChecksumIEEE(file.Launch):
-		return launch, fmt.Errorf("%s fails its checksum: the host writes it again at the next start", path)
+		return fmt.Errorf("%s fails its checksum: the host writes it again at the next start", path)
 	}
-	return launch, json.Unmarshal(file.Launch, &launch)
+	return json.Unmarshal(file.Launch, value)
 }

@@ -8,6 +8,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,6 +36,20 @@ import (
 // Engine opens a database for its guard. It is called with the turn.
 type Engine func(env *Env, gate engine.Gate) (engine.Engine, error)
 
+// With returns an Engine that also runs a function beside the database, as Env.Serve does.
+func (open Engine) With(beside func(context.Context, *Env)) Engine {
+	return func(env *Env, gate engine.Gate) (engine.Engine, error) {
+		env.Serve(func(ctx context.Context) error { beside(ctx, env); return nil })
+		return open(env, gate)
+	}
+}
+
+// ErrKilled is the cause of the end of a replica's context in a node, when it is to end as if its process had been killed.
+var ErrKilled = errors.New("the replica was killed")
+
+// Killed reports whether a service's context has ended with ErrKilled.
+func Killed(ctx context.Context) bool { return errors.Is(context.Cause(ctx), ErrKilled) }
+
 // Env is what a replica gives its engine.
 type Env struct {
 	Launch Launch
@@ -48,15 +65,48 @@ type Env struct {
 	// MachineDir is in memory, and common to the machine's replicas.
 	MachineDir string
 	Log        *slog.Logger
+	// Shared says that other replicas run in this process. The engine must then leave the runtime's settings alone.
+	Shared bool
 
-	tcp      *mtls.TCP
-	services []func(context.Context) error
-	arrivals arrival.Meter
+	// opening is held by Steadily, and closing to add to the closers.
+	opening, closing sync.Mutex
+	closers          []func()
+	tcp              *mtls.TCP
+	services         []func(context.Context) error
+	arrivals         arrival.Meter
 }
 
 // Serve runs a function on a goroutine with no turn, once the guard is open.
 // Its context ends when the replica stops, and its error stops the replica.
 func (e *Env) Serve(service func(context.Context) error) { e.services = append(e.services, service) }
+
+// Govern has the runtime fitted to the replica's load, unless its node does that for all.
+func (e *Env) Govern() {
+	if !e.Shared {
+		e.Serve(func(ctx context.Context) error { sched.Govern(ctx); return nil })
+	}
+}
+
+// Defer runs a function with no turn once the replica has stopped, even if that was before its services began.
+// In a node, no end of a process frees what an engine has left open.
+func (e *Env) Defer(closer func()) {
+	e.closing.Lock()
+	defer e.closing.Unlock()
+	e.closers = append(e.closers, closer)
+}
+
+// Steadily runs a part of an engine's opening that a stop must wait for, since unwinding it would leave a server that nobody owns.
+func (e *Env) Steadily(open func()) {
+	defer e.opening.Unlock()
+	e.Real.Outside(e.opening.Lock)
+	open()
+}
+
+func (e *Env) stop() {
+	e.opening.Lock()
+	defer e.opening.Unlock()
+	e.Real.Halt()
+}
 
 // Listen opens a database port.
 func Listen(ctx context.Context, addr string) (net.Listener, error) { return mtls.ListenTCP(ctx, addr) }
@@ -70,24 +120,33 @@ type Hooks struct {
 	Dial       func(mtls.DialFunc) mtls.DialFunc
 	// Opened is called with the turn, before the first request.
 	Opened func(*Env)
+	// Ended is for a node, which calls it once or twice when the run has ended.
+	Ended  func()
 	Shared *Shared
 	// MachineDir takes the place of the witness's directory, where several hosts have one machine's processors.
 	MachineDir string
 }
 
-// Shared is what the replicas packed into a process have in common.
+// Shared is what the replicas of a node have in common.
 type Shared struct {
+	// Queue counts their waits for a processor, most of which the kernel does not see.
+	Queue  func() cpu.Queue
+	Pulses *Pulses
+	// Links is nil if the replica has its own.
+	Links *Links
+}
+
+// Links carry a replica's calls, and those made to it.
+type Links struct {
 	Creds  *pki.Credentials
 	Dialer *mtls.Dialer
 	Server *mtls.Server
-	// Queue counts their waits for a processor, most of which the kernel does not see.
-	Queue func() cpu.Queue
 }
 
 // Run runs a replica until ctx ends. To the protocol a stop is a crash: nothing
 // is flushed, since nothing unsynced has been acknowledged.
 func Run(ctx context.Context, launch Launch, open Engine, hooks Hooks) error {
-	if err := errors.Join(os.MkdirAll(launch.PromiseDir, 0o700), os.MkdirAll(filepath.Dir(launch.WitnessPath), 0o700)); err != nil {
+	if err := os.MkdirAll(launch.Dir, 0o700); err != nil {
 		return err
 	}
 	lock, err := Lock(launch.Dir)
@@ -95,6 +154,28 @@ func Run(ctx context.Context, launch Launch, open Engine, hooks Hooks) error {
 		return err
 	}
 	defer lock.Close()
+	return RunLocked(ctx, launch, open, hooks)
+}
+
+// RunLocked is Run, for a caller that holds the Lock of the replica's directory.
+func RunLocked(ctx context.Context, launch Launch, open Engine, hooks Hooks) error {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	var panicked atomic.Pointer[error]
+	err := run(ctx, launch, open, hooks, func(cause error) {
+		panicked.CompareAndSwap(nil, &cause)
+		end(ErrKilled)
+	})
+	if cause := panicked.Load(); cause != nil {
+		return *cause
+	}
+	return err
+}
+
+func run(ctx context.Context, launch Launch, open Engine, hooks Hooks, panicked func(error)) error {
+	if err := errors.Join(os.MkdirAll(launch.PromiseDir, 0o700), os.MkdirAll(filepath.Dir(launch.WitnessPath), 0o700)); err != nil {
+		return err
+	}
 	locked, err := os.Stat(filepath.Join(launch.Dir, lockFile))
 	if err != nil {
 		return err
@@ -103,17 +184,20 @@ func Run(ctx context.Context, launch Launch, open Engine, hooks Hooks) error {
 	if err != nil {
 		return err
 	}
-	shared := hooks.Shared
+	var shared *Links
+	if hooks.Shared != nil {
+		shared = hooks.Shared.Links
+	}
 	if shared == nil {
 		creds, err := pki.Load(launch.Certs, launch.Identity.GetFleet(), launch.Identity.GetHost())
 		if err != nil {
 			return err
 		}
-		shared = &Shared{Creds: creds, Dialer: mtls.NewDialer(creds, mtls.Options{Source: launch.Member.GetAddr(), Wrap: hooks.Dial})}
+		shared = &Links{Creds: creds, Dialer: mtls.NewDialer(creds, mtls.Options{Source: launch.Member.GetAddr(), Wrap: hooks.Dial})}
 		defer shared.Dialer.Close()
 	}
 
-	turns, err := newScheduler(hooks)
+	turns, err := newScheduler(hooks, panicked)
 	if err != nil {
 		return err
 	}
@@ -124,12 +208,18 @@ func Run(ctx context.Context, launch Launch, open Engine, hooks Hooks) error {
 		tcp:    shared.Dialer.TCP,
 		Launch: launch, Sched: turns, Real: turns, Net: shared.Dialer.Network(turns), Mux: new(transport.Mux),
 		Creds: shared.Creds, Password: checker, MachineDir: cmp.Or(hooks.MachineDir, filepath.Dir(launch.WitnessPath)),
-		Log: slog.New(slog.NewJSONHandler(lines, nil)).With("replica", launch.Member.GetId()),
+		Log: slog.New(slog.NewJSONHandler(lines, nil)).With("replica", launch.Member.GetId()), Shared: hooks.Shared != nil,
 	}
-	files := newOpenFiles(turns)
+	// The replicas of a packed lab have one disk, and are too many for a worker each.
+	files := newOpenFiles(turns, env.Shared && !launch.SharesAddr)
 	defer files.closeAll()
+	defer func() {
+		for _, closer := range slices.Backward(env.closers) {
+			closer()
+		}
+	}()
 	defer turns.Stop()
-	defer context.AfterFunc(ctx, turns.Stop)()
+	defer context.AfterFunc(ctx, env.stop)()
 	if stopped := turns.Enter(func() { err = env.open(ctx, open, files, hooks) }); stopped != nil {
 		err = nil
 	}
@@ -140,9 +230,10 @@ func Run(ctx context.Context, launch Launch, open Engine, hooks Hooks) error {
 	return env.serve(ctx, shared.Server)
 }
 
-func newScheduler(hooks Hooks) (*sched.Real, error) {
+// In a node a panic of the guard ends only its own replica.
+func newScheduler(hooks Hooks, panicked func(error)) (*sched.Real, error) {
 	if hooks.Shared != nil {
-		return sched.NewReal(), nil
+		return sched.NewContained(panicked), nil
 	}
 	return sched.NewSole()
 }
@@ -163,6 +254,9 @@ func (e *Env) open(ctx context.Context, open Engine, files disk.FS, hooks Hooks)
 	meter := NewMeter(files, e.Launch.WitnessPath)
 	defer meter.Stop()
 	files = meter
+	if hooks.Shared != nil {
+		files = pulsingFS{files, hooks.Shared.Pulses, e.Real.Outside}
+	}
 	e.Data = wrapped(hooks.Data)
 	queue := cpu.OwnQueue
 	if hooks.Shared != nil {

@@ -19,7 +19,7 @@ const (
 	lightLoad = 0.15
 	// headroom is how many processors a process gets for each that it uses, beyond its first. While one
 	// is idle, each goroutine that wakes another wakes a thread too (journal/statement-cost.md).
-	headroom = 2
+	headroom, sharedHeadroom = 2, 1.4
 	// busyLasts is how long it keeps them after it last needed them.
 	busyLasts = 5 * time.Second
 	// busyGarbage is how much may gather in a busy process. With its small heap, it would otherwise stop many times a second to collect.
@@ -39,8 +39,13 @@ func CalmMonitor() { slackenThreads(briefSlack) }
 //
 // Under a light load the process has one processor, since each goroutine that wakes another would otherwise wake a thread too, and
 // it has a small heap. See journal/postgres-idle.md.
-func Govern(ctx context.Context) {
-	g := &governor{most: runtime.GOMAXPROCS(0), needed: time.Now(), loaded: time.Now()}
+func Govern(ctx context.Context) { govern(ctx, headroom) }
+
+// GovernShared is Govern for a process that many replicas share. It keeps to one processor for longer, since that is much of its gain.
+func GovernShared(ctx context.Context) { govern(ctx, sharedHeadroom) }
+
+func govern(ctx context.Context, headroom float64) {
+	g := &governor{headroom: headroom, most: runtime.GOMAXPROCS(0), needed: time.Now(), loaded: time.Now()}
 	g.processors = 2 // a start is busy
 	collected := make(chan struct{}, 1)
 	noteCollections(ctx, collected)
@@ -65,6 +70,7 @@ func Govern(ctx context.Context) {
 
 // governor decides how many processors a process has. The number rises at once, and falls only after busyLasts.
 type governor struct {
+	headroom         float64
 	most, processors int
 	// needed is when all of them were last needed, and next the most that have been since.
 	needed time.Time
@@ -77,7 +83,7 @@ type governor struct {
 
 // note takes the share of a processor that the process has just used.
 func (g *governor) note(now time.Time, load float64) {
-	needs := min(1+int(headroom*load), max(g.most, 2))
+	needs := min(1+int(g.headroom*load), max(g.most, 2))
 	if load > lightLoad {
 		g.loaded = now
 	}

@@ -8,7 +8,7 @@ import (
 func TestProcessorsRiseAtOnceWithTheLoadAndFallOnlyLater(t *testing.T) {
 	t.Parallel()
 	now := time.Now()
-	g := &governor{most: 16, processors: 1, needed: now}
+	g := &governor{headroom: headroom, most: 16, processors: 1, needed: now}
 	for _, step := range []struct {
 		lasts time.Duration
 		load  float64

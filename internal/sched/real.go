@@ -3,8 +3,11 @@ package sched
 import (
 	cryptorand "crypto/rand"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,7 +25,10 @@ type Real struct {
 	clock   deadlines
 	// ready counts the coroutines that have been woken, and do not have the turn yet.
 	ready int
-	idle  []*parked // reused, since a wait is on every write's path
+	turns atomic.Uint64
+	// panicked is nil unless panics are contained.
+	panicked func(error)
+	idle     []*parked // reused, since a wait is on every write's path
 }
 
 // maxIdle bounds the waiters kept for reuse.
@@ -54,6 +60,28 @@ func NewReal() *Real {
 	return r
 }
 
+// NewContained is NewReal for one of a process's many schedulers. A panic of a coroutine halts it before any other gets the turn,
+// and is given to panicked, which must not wait. The process goes on.
+func NewContained(panicked func(error)) *Real {
+	r := NewReal()
+	r.panicked = panicked
+	return r
+}
+
+// contain is deferred with the turn.
+func (r *Real) contain(result *error) {
+	if r.panicked == nil {
+		return
+	}
+	if cause := recover(); cause != nil {
+		r.panicked(fmt.Errorf("panic: %v\n\n%s", cause, debug.Stack()))
+		if r.halt() {
+			r.clock.alarm.close() // the runtime's alarm needs no wait
+		}
+		*result = ErrStopped
+	}
+}
+
 func newReal() *Real {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // documented never to fail
@@ -62,6 +90,7 @@ func newReal() *Real {
 
 // release gives up the turn. The last coroutine that has work to do leaves the alarm exactly right.
 func (r *Real) release() {
+	r.turns.Add(1)
 	if !r.stopped {
 		r.clock.arm(r.ready == 0)
 	}
@@ -72,12 +101,13 @@ func (r *Real) release() {
 func (r *Real) ring() {
 	r.turn.Lock()
 	defer r.release()
+	defer r.contain(new(error))
 	r.clock.armed = Forever
 	r.clock.fire(time.Since(r.clock.start))
 }
 
 // Enter runs f as a coroutine on the calling goroutine, which must not have the turn.
-func (r *Real) Enter(f func()) error {
+func (r *Real) Enter(f func()) (err error) {
 	r.turn.Lock()
 	defer r.release()
 	if r.stopped {
@@ -85,6 +115,7 @@ func (r *Real) Enter(f func()) error {
 	}
 	r.running.Add(1)
 	defer r.running.Done()
+	defer r.contain(&err)
 	if unwound(f) {
 		return ErrStopped
 	}
@@ -94,18 +125,30 @@ func (r *Real) Enter(f func()) error {
 // Stop unwinds every coroutine, and returns once all have ended, which takes as
 // long as the slowest Outside call. The caller must not have the turn.
 func (r *Real) Stop() {
+	r.Halt()
+	r.running.Wait()
+}
+
+// Halt is Stop, but does not wait for the coroutines to end.
+func (r *Real) Halt() {
 	r.turn.Lock()
-	first := !r.stopped
-	if first {
+	first := r.halt()
+	if r.turn.Unlock(); first {
+		r.clock.alarm.close()
+	}
+}
+
+func (r *Real) halt() (first bool) {
+	if first = !r.stopped; first {
 		r.stopped = true
 		close(r.done)
 		r.clock.fire(Forever)
 	}
-	if r.turn.Unlock(); first {
-		r.clock.alarm.close()
-	}
-	r.running.Wait()
+	return first
 }
+
+// Turns counts the times that the turn has been taken. It needs no turn.
+func (r *Real) Turns() uint64 { return r.turns.Load() }
 
 // Done is closed by Stop, so that a blocking call can end early.
 func (r *Real) Done() <-chan struct{} { return r.done }

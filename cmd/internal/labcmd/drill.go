@@ -37,7 +37,7 @@ func drillFlags(command *cobra.Command) func(path string) (*drill.Drill, error) 
 	flags.IntVar(&o.Agents, "agents-per-cell", 0, "this many agents in each cell (default: the file's)")
 	flags.Float64Var(&o.Rate, "rate", 0, "writes a second (default: the file's, or else the size's)")
 	flags.StringVar(&o.Engine, "engine", "", "simdb, postgres or mysql (default: the file's)")
-	flags.BoolVar(&o.Packed, "packed", false, "run the replicas inside their hosts' processes")
+	flags.BoolVar(&o.Packed, "packed", false, "run all of a host's replicas in one node, with small buffers")
 	flags.DurationVar(&o.Length, "length", 0, "how long the load, and each step with no end of its own, goes on (default: the file's)")
 	return func(path string) (*drill.Drill, error) {
 		if o.Agent = strings.Fields(*agent); flags.Changed("seed") {

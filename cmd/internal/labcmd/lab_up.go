@@ -21,7 +21,8 @@ func labTopologyFlags(command *cobra.Command) func() (lab.Topology, error) {
 	shards := flags.Int("shards", 12, "how many shards")
 	replicas := flags.Int("replicas", 0, "how many replicas in all; a shard's are in different cells (default 10 for each 3 shards, where the cells allow)")
 	engine := flags.String("engine", lab.Simdb, "the database: simdb, postgres or mysql")
-	packed := flags.Bool("packed", false, "run each host's replicas inside its own process")
+	packed := flags.Bool("packed", false, "run all of a host's replicas in one node, with small buffers")
+	guards := flags.Int("guards-per-node", 0, "let up to this many of a host's replicas share a process (default: as for a host)")
 	declared := flags.StringArray("set", nil, "a server `setting` that every group declares, such as cellmend.expendable=unlogged; may be repeated")
 	var each lab.Cell
 	flags.IntVar(&each.Hosts, "hosts", 0, "hosts in each cell (default one for each 50 replicas, and at least 2)")
@@ -35,7 +36,7 @@ func labTopologyFlags(command *cobra.Command) func() (lab.Topology, error) {
 			return lab.Topology{}, errors.New("--agents must be at least 1: stop them afterwards with `lab fault kill agent`")
 		}
 		t, err := lab.Uniform(*cells, *shards, *replicas)
-		t.Engine, t.Packed = *engine, *packed
+		t.Engine, t.Packed, t.GuardsPerNode = *engine, *packed, *guards
 		for i := range t.Cells {
 			each.Name = t.Cells[i].Name
 			t.Cells[i] = each
@@ -75,7 +76,7 @@ follower is attached. The lab then runs until Ctrl-C or, with --detach, until
 	flags.IntVar(&options.Machine, "machine", 0, "with --prepared, this machine's `index` in the list, from 0")
 	asJSON := flags.Bool("json", false, "print one object once the lab is up")
 	command.MarkFlagsRequiredTogether("prepared", "machine")
-	for _, name := range []string{"cells", "shards", "replicas", "engine", "set", "packed", "hosts", "spare-hosts", "agents"} {
+	for _, name := range []string{"cells", "shards", "replicas", "engine", "set", "packed", "guards-per-node", "hosts", "spare-hosts", "agents"} {
 		command.MarkFlagsMutuallyExclusive("prepared", name)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

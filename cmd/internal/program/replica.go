@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"cellmend/internal/lab/inject"
+	"cellmend/internal/node"
 	"cellmend/internal/replica"
 )
 
@@ -20,20 +21,25 @@ func ReplicaCommand(example string, prepare func() (replica.Engine, error)) *cob
 		Args:    cobra.NoArgs,
 	}
 	file := command.Flags().String("launch", "", "the file in which the host describes this replica")
+	path := command.Flags().String(node.Flag, "", "in place of --launch: run the replicas that the host names, and keep this process's files under this `path`")
+	command.MarkFlagsMutuallyExclusive("launch", node.Flag)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if *file == "" {
+		if *file == "" && *path == "" {
 			return errors.New("--launch is required: a host writes that file, and adds the flag itself")
 		}
 		engine, err := prepare()
 		if err != nil {
 			return err
 		}
+		if *path != "" {
+			return node.Serve(command.Context(), node.Options{Path: node.Path(*path), Engine: engine, Hooks: inject.Hooks})
+		}
 		launch, err := replica.ReadLaunch(*file)
 		if err != nil {
 			return err
 		}
 		launch.ByHand = os.Getenv(replica.StartedByHostEnv) == ""
-		hooks, err := inject.Hooks(launch)
+		hooks, err := inject.Hooks(command.Context(), launch)
 		if err != nil {
 			return err
 		}

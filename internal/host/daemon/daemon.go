@@ -1,5 +1,5 @@
 // Package daemon runs a host on a real machine: its listener, its lease in the
-// cell's store, and its replicas as processes or packed into its own.
+// cell's store, and its replicas each as a process or in a node.
 package daemon
 
 import (
@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/config"
@@ -36,6 +37,9 @@ const LendPortsEnv = "CELLMEND_LAB_LEND_PORTS"
 // ProcessorsEnv is the variable by which a lab tells a host its share of a machine that has several.
 const ProcessorsEnv = "CELLMEND_LAB_PROCESSORS"
 
+// GuardsEnv is the variable that gives Sharing.Guards its default, and SharedAddrEnv the one by which a lab sets Sharing.Addr.
+const GuardsEnv, SharedAddrEnv = "CELLMEND_GUARDS_PER_NODE", "CELLMEND_LAB_SHARED_ADDR"
+
 // processors follows Go's runtime, which knows of a container's limit.
 func processors() float64 {
 	if share, err := strconv.ParseFloat(os.Getenv(ProcessorsEnv), 64); err == nil {
@@ -48,20 +52,18 @@ func processors() float64 {
 type Options struct {
 	Config *config.Config
 	// Latest, if set, returns the configuration with the hosts and limits that there are now.
-	Latest func() *config.Config
-	Name   string
-	Layout host.Layout
-	Log    *slog.Logger
-	// Packed, if set, runs each replica in this process, behind the host's
-	// listener, until its context ends.
-	Packed func(ctx context.Context, launch replica.Launch, shared *replica.Shared) error
+	Latest  func() *config.Config
+	Name    string
+	Layout  host.Layout
+	Log     *slog.Logger
+	Sharing Sharing
 	// Sched, if set, wraps the scheduler.
 	Sched func(sched.Scheduler) sched.Scheduler
 	// Started, if set, is called with no turn once the host serves.
 	Started func(host.Runner, *sched.Real)
 }
 
-// Run serves until ctx ends. Replicas that are processes of their own go on running.
+// Run serves until ctx ends. The replicas go on running.
 func Run(ctx context.Context, opts Options) error {
 	self, cell, err := opts.Config.Host(opts.Name)
 	if err != nil {
@@ -104,21 +106,15 @@ func Run(ctx context.Context, opts Options) error {
 	defer turns.Stop()
 
 	m := &machine{sched: turns, layout: opts.Layout}
+	shared := &nodes{Sharing: opts.Sharing, layout: opts.Layout, log: opts.Log, failed: map[string]time.Time{}}
 	settings := host.Options{
 		Sched: turns, Fleet: opts.Config.Fleet, Self: &api.Host{Name: self.Name, Cell: cell.Name, Addr: self.Addr, Build: version.Release, Level: version.Level},
 		Ports: self.Ports, Engines: slices.Sorted(maps.Keys(opts.Config.Engines)), FS: disk.NewOS(turns), Layout: opts.Layout,
 		LendPorts: os.Getenv(LendPortsEnv) != "", Processors: processors(),
-		Runner: processes{m, opts.Config, putBehind}, Machine: m, Trace: replica.Tracer(opts.Layout.Data, opts.Log), Log: opts.Log,
+		SharedAddr: opts.Sharing.Addr, Runner: processes{m, opts.Config, putBehind, shared}, Machine: m, Trace: replica.Tracer(opts.Layout.Data, opts.Log), Log: opts.Log,
 	}
 	if opts.Sched != nil {
 		settings.Sched = opts.Sched(turns)
-	}
-	if opts.Packed != nil {
-		shared := &replica.Shared{Creds: creds, Dialer: mtls.NewDialer(creds, mtls.Options{Source: self.Addr}), Server: server}
-		defer shared.Dialer.Close()
-		pack := newPack(ctx, turns, m, opts, shared)
-		defer pack.close()
-		settings.Runner, settings.SharedAddr = pack, self.Addr
 	}
 	mux := new(transport.Mux)
 	_ = turns.Enter(func() { err = open(settings, kv, mux) }) // nothing stops it yet

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -19,6 +20,7 @@ import (
 	"cellmend/internal/host"
 	"cellmend/internal/host/daemon"
 	"cellmend/internal/loopback"
+	"cellmend/internal/node"
 	"cellmend/internal/pki"
 	"cellmend/internal/plan"
 	"cellmend/internal/replica"
@@ -33,8 +35,14 @@ import (
 // TestMain makes the test program a replica when a host starts it.
 func TestMain(m *testing.M) {
 	if len(os.Args) == 3 && os.Args[1] == "--launch" {
-		fmt.Println(runReplica(context.Background(), must(replica.ReadLaunch(os.Args[2])), nil))
+		fmt.Println(runReplica(context.Background(), must(replica.ReadLaunch(os.Args[2]))))
 		os.Exit(1)
+	}
+	if len(os.Args) == 3 && os.Args[1] == "--"+node.Flag {
+		noHooks := func(context.Context, replica.Launch) (replica.Hooks, error) { return replica.Hooks{}, nil }
+		ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+		fmt.Println(node.Serve(ctx, node.Options{Path: node.Path(os.Args[2]), Engine: openEngine, Hooks: noHooks}))
+		os.Exit(0)
 	}
 	if len(os.Args) == 5 && os.Args[1] == "--stand-in" {
 		standIn(os.Args[2], must(replica.ReadLaunch(os.Args[4])))
@@ -42,18 +50,21 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func runReplica(ctx context.Context, launch replica.Launch, shared *replica.Shared) error {
-	return replica.Run(ctx, launch, func(env *replica.Env, gate engine.Gate) (engine.Engine, error) {
-		if file, err := env.Data.Open(launch.Dir + "/load"); err == nil {
-			// It reads for as long as the file has anything, and from then on only keeps busy.
-			for n := 1; ; env.Sched.Sleep(time.Millisecond) {
-				if n > 0 {
-					n, _ = file.ReadAt(make([]byte, 1), 0)
-				}
+func runReplica(ctx context.Context, launch replica.Launch) error {
+	return replica.Run(ctx, launch, openEngine, replica.Hooks{})
+}
+
+func openEngine(env *replica.Env, gate engine.Gate) (engine.Engine, error) {
+	if file, err := env.Data.Open(env.Launch.Dir + "/load"); err == nil {
+		// It reads for as long as the file has anything, and from then on only keeps busy.
+		for n := 1; ; env.Sched.Sleep(time.Millisecond) {
+			if n > 0 {
+				n, _ = file.ReadAt(make([]byte, 1), 0)
 			}
 		}
-		return simdb.Open(env.Sched, env.Data, launch.DataDir, gate, simdb.Options{})
-	}, replica.Hooks{Shared: shared})
+	}
+	misbehave(env)
+	return simdb.Open(env.Sched, env.Data, env.Launch.DataDir, gate, simdb.Options{})
 }
 
 func must[T any](value T, err error) T {
@@ -91,7 +102,7 @@ func newMachine(t *testing.T, packed bool) *machine {
 		Config: cfg, Name: "a-host1", Layout: host.Layout{Data: dir + "/data", Witness: dir + "/run"}, Log: slog.New(slog.DiscardHandler),
 	}}
 	if packed {
-		m.opts.Packed = runReplica
+		m.opts.Sharing.Guards = 3
 	}
 	m.boot()
 	t.Cleanup(func() {
@@ -138,12 +149,16 @@ func (m *machine) call(request, answer transport.Message) error {
 	return err
 }
 
-func (m *machine) place(id, engine string) *api.Registration {
+func (m *machine) place(id, engine string) *api.Registration { return m.placeIn("s0001", id, engine) }
+
+func (m *machine) placeIn(shard, id, engine string) *api.Registration {
 	r := new(api.Registration)
-	return must(r, m.call(&api.PlaceRequest{Fleet: "f", Replica: &api.Registration{Shard: "s0001", Member: &api.Member{Id: id}, Engine: engine}}, r))
+	return must(r, m.call(&api.PlaceRequest{Fleet: "f", Replica: &api.Registration{Shard: shard, Member: &api.Member{Id: id}, Engine: engine}}, r))
 }
 
-func identity(r *api.Registration) *api.Identity { return shard.Identity("f", "s0001", r.GetMember()) }
+func identity(r *api.Registration) *api.Identity {
+	return shard.Identity("f", r.GetShard(), r.GetMember())
+}
 
 func (m *machine) process(r *api.Registration) *api.Process {
 	process := new(api.Process)
@@ -289,7 +304,7 @@ func TestAReplicaStartedByHandRefusesToRunWithoutItsPromise(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
-	if err := runReplica(ctx, must(replica.ReadLaunch(layout.LaunchFile("r1"))), nil); !errors.Is(err, promise.ErrTokenLost) {
+	if err := runReplica(ctx, must(replica.ReadLaunch(layout.LaunchFile("r1")))); !errors.Is(err, promise.ErrTokenLost) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -326,12 +341,12 @@ func TestAPortIsNotGivenIfItIsInUseOrHasServedAnotherShard(t *testing.T) {
 	}
 }
 
-func TestPackedReplicasComeAndGoOneByOne(t *testing.T) {
+func TestANodesReplicasComeAndGoOneByOne(t *testing.T) {
 	m := newMachine(t, true)
-	r1, r2 := m.place("r1", "simdb"), m.place("r2", "simdb")
+	r1, r2 := m.place("r1", "simdb"), m.placeIn("s0002", "r2", "simdb")
 	other, last := m.restart(r2), m.restart(r1)
 	files := func() (open int) {
-		for _, fd := range must(filepath.Glob("/proc/self/fd/*")) {
+		for _, fd := range must(filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", m.pid(r2)))) {
 			if path, _ := os.Readlink(fd); strings.Contains(path, "/r1") {
 				open++
 			}

@@ -13,6 +13,7 @@ import (
 
 	"cellmend/internal/cpu"
 	"cellmend/internal/host"
+	"cellmend/internal/node"
 	"cellmend/internal/replica"
 	"cellmend/internal/sched"
 )
@@ -27,8 +28,6 @@ const (
 type machine struct {
 	sched  sched.Scheduler
 	layout host.Layout
-	// pack is set if the replicas run in this process.
-	pack *pack
 	// exits holds the words for each replica whose latest run this process saw end.
 	exits    sync.Map
 	bookings bookings
@@ -40,12 +39,14 @@ func (m *machine) Progress(id string) (count uint64) {
 }
 
 func (m *machine) ProcessorUse(id string) (counts cpu.Counts) {
-	if m.pack != nil {
-		return cpu.Counts{Runnable: m.pack.crowded()}
-	}
 	m.sched.Outside(func() {
 		if owner, _ := pid(m.layout, id); owner > 0 { // one that can't be found is excused nothing
-			counts = cpu.Of(owner)
+			// The kernel counts only for a whole node, and what a crowded one has run for was its other guards' time.
+			if seat := node.ReadSeat(m.layout.WitnessPath(id)); seat.In(owner) && seat.Node.Crowded() {
+				counts = cpu.Counts{Runnable: true}
+			} else {
+				counts = cpu.Of(owner)
+			}
 		}
 	})
 	return counts
@@ -56,12 +57,19 @@ func (m *machine) totals() (totals cpu.Totals, err error) {
 	return totals, err
 }
 
-// Exit has only the log to go by for a run that an earlier host started.
+// Exit has only the log to go by for a run that an earlier host started, or that was in a node.
 func (m *machine) Exit(id string) (words string) {
 	if seen, ok := m.exits.Load(id); ok {
 		words, _ = seen.(string)
 	} else {
-		m.sched.Outside(func() { words = lastWords(m.layout.LogFile(id), 0) })
+		m.sched.Outside(func() {
+			if seat := node.ReadSeat(m.layout.WitnessPath(id)); seat.Taken {
+				seat.Settle(id)
+				words = seat.Why
+			} else {
+				words = lastWords(m.layout.LogFile(id), 0)
+			}
+		})
 	}
 	return strings.ToValidUTF8(words[:min(len(words), maxExit)], "")
 }

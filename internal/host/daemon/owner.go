@@ -8,14 +8,14 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 
 	"cellmend/internal/host"
+	"cellmend/internal/node"
 	"cellmend/internal/replica"
 )
 
 // pid returns the process that runs a replica, or 0. That is the holder of the lock in
-// its directory, unless the lock was deleted: then only its command line gives it away.
+// its directory, unless the lock was deleted: then only its seat or its command line gives it away.
 func pid(layout host.Layout, id string) (int, error) {
 	pid, err := replica.Pid(layout.Dir(id))
 	if pid != 0 || err != nil || exists(filepath.Join(layout.Dir(id), "lock")) {
@@ -23,6 +23,9 @@ func pid(layout host.Layout, id string) (int, error) {
 	}
 	if neverStarted := exists(layout.PlacementFile(id)) && !exists(layout.LaunchFile(id)); neverStarted {
 		return 0, nil
+	}
+	if seat := node.ReadSeat(layout.WitnessPath(id)); seat.Taken && seat.Node.RunsAs(seat.PID) {
+		return seat.PID, nil
 	}
 	processes, err := os.ReadDir("/proc")
 	launch := []byte("\x00--launch\x00" + layout.LaunchFile(id) + "\x00")
@@ -41,16 +44,15 @@ func pid(layout host.Layout, id string) (int, error) {
 // age is how long ago a process started, by a clock that is never set, or 0 if it can't be seen.
 func age(pid int) time.Duration {
 	const tick = time.Second / 100
-	var now unix.Timespec
 	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return 0
 	}
 	stat, err := process.Stat()
-	if err != nil || unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) != nil {
+	if err != nil {
 		return 0
 	}
-	return time.Duration(now.Nano()) - time.Duration(stat.Starttime)*tick
+	return node.SinceBoot() - time.Duration(stat.Starttime)*tick
 }
 
 func exists(path string) bool {

@@ -18,6 +18,7 @@ import (
 	"cellmend/internal/disk"
 	"cellmend/internal/engine/kind"
 	"cellmend/internal/host"
+	"cellmend/internal/node"
 	"cellmend/internal/replica"
 )
 
@@ -29,13 +30,15 @@ const (
 	replicaThreads = "2"
 )
 
-// processes runs each replica as a process. A replica runs
+// processes runs each replica as a process, or in a node. A replica runs
 // if its directory is locked, whichever run of the host started it.
 type processes struct {
 	*machine
 	config *config.Config
 	// weigh, if set, gives a new process its share of the processors.
 	weigh func(pid int, engine kind.Kind)
+	// nodes is nil for a start by hand.
+	nodes *nodes
 }
 
 // putBehind puts a new replica behind the control plane, but never behind its own server.
@@ -54,8 +57,9 @@ func (p processes) Start(r *api.Registration) (err error) {
 
 func (p processes) Kill(id string) (err error) {
 	p.sched.Outside(func() {
-		if err = kill(p.layout, id); err == nil {
+		if err = Kill(p.layout, id); err == nil {
 			replica.DropProgress(p.layout.WitnessPath(id))
+			p.nodes.forget(id)
 		}
 	})
 	return err
@@ -65,7 +69,11 @@ func (p processes) Running(id string) (uptime time.Duration, running bool) {
 	p.sched.Outside(func() {
 		pid, err := pid(p.layout, id)
 		if running = pid != 0 || err != nil; running {
-			uptime = age(pid)
+			if seat := node.ReadSeat(p.layout.WitnessPath(id)); seat.In(pid) {
+				uptime = seat.Age()
+			} else {
+				uptime = age(pid)
+			}
 		}
 	})
 	return uptime, running
@@ -77,7 +85,7 @@ func Spawn(cfg *config.Config, layout host.Layout, id string) error {
 	if r == nil {
 		return cmp.Or(err, fmt.Errorf("%s holds no replica %s", layout.Data, id))
 	}
-	return processes{&machine{layout: layout}, cfg, nil}.spawn(r)
+	return processes{&machine{layout: layout}, cfg, nil, nil}.spawn(r)
 }
 
 func (p processes) spawn(r *api.Registration, env ...string) error {
@@ -94,8 +102,17 @@ func (p processes) spawn(r *api.Registration, env ...string) error {
 	if err := replica.MakeLockFile(layout.Dir(id)); err != nil {
 		return err
 	}
-	if err := LaunchOf(cfg, layout, r).Write(layout.LaunchFile(id)); err != nil {
+	launch := LaunchOf(cfg, layout, r)
+	launch.SharesAddr = p.nodes != nil && p.nodes.Addr != ""
+	if err := launch.Write(layout.LaunchFile(id)); err != nil {
 		return err
+	}
+	p.exits.Delete(id)
+	replica.DropProgress(layout.WitnessPath(id))
+	if p.nodes != nil {
+		if err := p.nodes.start(r, command); !errors.Is(err, errAlone) {
+			return err
+		}
 	}
 	log, err := replica.OpenLog(layout.Dir(id))
 	if err != nil {
@@ -103,8 +120,6 @@ func (p processes) spawn(r *api.Registration, env ...string) error {
 	}
 	defer log.Close()
 	logged, _ := log.Seek(0, io.SeekEnd) // at worst an earlier run's words are taken for this one's
-	p.exits.Delete(id)
-	replica.DropProgress(layout.WitnessPath(id))
 	child := exec.Command(program, slices.Concat(command[1:], []string{"--launch", layout.LaunchFile(id)})...)
 	child.Stdout, child.Stderr = log, log
 	child.Env = slices.Concat([]string{"GOMAXPROCS=" + replicaThreads}, os.Environ(), env)
@@ -157,7 +172,8 @@ func StopReplicas(layout host.Layout) (stopped int, err error) {
 	return stopped, errors.Join(err, errors.Join(failures...))
 }
 
-func kill(layout host.Layout, id string) error { return end(layout, id, 0) }
+// Kill ends a replica with no token. It ends the whole of a node only if the replica can't be ended by itself.
+func Kill(layout host.Layout, id string) error { return end(layout, id, 0) }
 
 // end kills a replica's process, once that has been asked to end and has had so long to.
 func end(layout host.Layout, id string, patience time.Duration) error {
@@ -178,6 +194,11 @@ func end(layout host.Layout, id string, patience time.Duration) error {
 	}
 	if patience > 0 && process.Signal(syscall.SIGTERM) == nil && process.Signal(syscall.SIGCONT) == nil && poll(patience, gone) {
 		return nil
+	}
+	if seat := node.ReadSeat(layout.WitnessPath(id)); patience == 0 && seat.In(owner) {
+		if ended, err := killInNode(layout, id, seat, gone); ended || err != nil {
+			return err
+		}
 	}
 	if err := process.Kill(); err != nil && !errors.Is(err, os.ErrProcessDone) {
 		return err

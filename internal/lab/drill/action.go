@@ -53,16 +53,19 @@ const (
 	moves
 	// external: it can be made from outside, on real machines.
 	external
+	// spreads: it hits every replica that shares a process with a target.
+	spreads
 	// untargeted: it needs no target.
 	untargeted
 )
 
 func (a *action) is(t trait) bool { return a.traits&t != 0 }
 
+func (a *action) freezes() bool { return a.inject == lab.Freeze || a.inject == lab.FreezeNode }
+
 // The names of the actions that the code treats apart.
 const (
 	doSet        = "set"
-	doFreeze     = "freeze"
 	doDestroy    = "destroy"
 	doHold       = "hold"
 	doSwitchover = "switchover"
@@ -91,6 +94,9 @@ func actions() []action {
 		{inject: lab.Kill, kind: replica, traits: stands | silences | exits, repair: "exited", cause: "primary-killed"},
 		{inject: lab.KeepDown, kind: replica, traits: stands | silences | afflicts, repair: "exited", cause: "primary-killed"},
 		{inject: lab.Freeze, kind: replica, traits: stands | silences | heals, fields: []string{"flap", "gap"}, repair: "hung", cause: "primary-frozen"},
+		{inject: lab.KillNode, kind: replica, traits: stands | silences | exits | spreads, repair: "exited", cause: "primary-killed"},
+		{inject: lab.CrashGuard, kind: replica, traits: stands | silences | exits | spreads, repair: "exited", cause: "primary-killed"},
+		{inject: lab.FreezeNode, kind: replica, traits: stands | silences | heals | spreads, repair: "hung", cause: "primary-frozen"},
 		{inject: lab.FreezeServer, kind: replica, traits: stands, fields: []string{"process"}, repair: "server-hung", cause: "primary-server-hung"},
 		{inject: lab.PowerLoss, kind: replica, traits: stands | silences | exits | external, repair: "unproven", cause: "power-lost"},
 		{name: doDestroy, inject: lab.PowerLoss, kind: kindMachine, traits: stands | silences | losesData | external, repair: "host-gone", cause: "machine-destroyed"},

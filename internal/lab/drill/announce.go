@@ -25,7 +25,7 @@ func (k *strike) disrupts(shard string) bool {
 		limit = chosen.D()
 	}
 	switch k.fault.Action {
-	case lab.Freeze, lab.Partition:
+	case lab.Freeze, lab.FreezeNode, lab.Partition:
 		return cmp.Or(k.flap, k.lasts, limit) >= limit || k.flap > 0 && k.fault.Action == lab.Partition
 	case lab.DiskSlow, lab.Delay:
 		return k.fault.Delay >= limit/2

@@ -97,7 +97,7 @@ func (p *repairProbe) followReplacement(ctx context.Context, v view) bool {
 }
 
 func (p *repairProbe) excuseSilence(v view) history.Reason {
-	frozen := p.conditions.under(p.subject.Name, func(s *standing) bool { return s.action.name == doFreeze })
+	frozen := p.conditions.under(p.subject.Name, func(s *standing) bool { return s.action.freezes() })
 	switch gone := p.conditions.hostOff(p.subject.Host); {
 	case gone && time.Since(p.began) < p.roster.groups[p.replica.Shard].ReplaceAfter.D():
 		return history.Delayed

@@ -28,9 +28,10 @@ type file struct {
 }
 
 type fleetSection struct {
-	Engine config.Word   `yaml:"engine"`
-	Packed sized[bool]   `yaml:"packed"`
-	Cells  []cellSection `yaml:"cells"`
+	Engine        config.Word   `yaml:"engine"`
+	Packed        sized[bool]   `yaml:"packed"`
+	GuardsPerNode sized[int]    `yaml:"guards-per-node"`
+	Cells         []cellSection `yaml:"cells"`
 	// The counts apply to every cell that does not give its own.
 	CellCounts `yaml:",inline"`
 	Global     []config.Word `yaml:"global-store"`

@@ -43,8 +43,18 @@ func (r *run) sampleFootprint() {
 // running lists this machine's processes, and the drill's own.
 func (r *run) running(ctx context.Context) []lab.Process {
 	all, _ := r.lab.Processes(ctx) // with no lab, there is nothing to meter
-	all = filter(all, func(p lab.Process) bool { return p.PID != 0 && (!isReplica(p) || !r.Topology.Packed) })
+	all = filter(all, func(p lab.Process) bool { return p.PID != 0 })
 	return append(all, lab.Process{Kind: ownKind, PID: os.Getpid()})
+}
+
+// oneForEachProcess keeps one replica of each node, which then stands for the whole process.
+func oneForEachProcess(all []lab.Process) []lab.Process {
+	seen := map[int]bool{}
+	return filter(all, func(p lab.Process) bool {
+		first := !seen[p.PID]
+		seen[p.PID] = true
+		return first
+	})
 }
 
 // ownKind is the drill's own process, with its clients and probes.
@@ -54,7 +64,7 @@ func (r *run) footprint() map[string]history.Footprint {
 	kinds := map[string]history.Footprint{}
 	add := func(kind lab.Kind, f history.Footprint) { kinds[string(kind)] = kinds[string(kind)].Plus(f) }
 	add(ownKind, history.Footprint{Goroutines: runtime.NumGoroutine()})
-	for _, p := range r.running(r.life) {
+	for _, p := range oneForEachProcess(r.running(r.life)) {
 		add(p.Kind, history.Footprint{MemoryBytes: anonymousBytes(p.PID), Goroutines: r.lab.Goroutines(p)})
 	}
 	// A process that is down still has its files.

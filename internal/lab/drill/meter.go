@@ -104,7 +104,7 @@ func (r *run) read(ctx context.Context) reading {
 	asking.Go(func() { m.stores = r.readStores(ctx, slices.Collect(maps.Keys(r.stores.Clients))) })
 	m.processes = r.running(ctx)
 	m.at = time.Now()
-	for _, p := range m.processes {
+	for _, p := range oneForEachProcess(m.processes) {
 		if seconds, running := cpuSeconds(p); running {
 			m.cpu[p.PID] = seconds
 		}
@@ -144,13 +144,17 @@ func (r *run) measure(first reading, label string, during func()) {
 		}
 		meter.Stores[name] = use
 	}
+	counted := map[int]bool{}
 	for _, p := range last.processes {
 		if after, measured := last.cpu[p.PID]; measured {
 			use := meter.Processes[string(p.Kind)]
 			use.Count++
-			use.Cores += max(after-first.cpu[p.PID], 0) / last.at.Sub(first.at).Seconds()
 			use.Replicas += r.replicasOf(p)
-			use.PrivateBytes += privateBytes(p)
+			if !counted[p.PID] { // the replicas of a node have one process
+				use.Cores += max(after-first.cpu[p.PID], 0) / last.at.Sub(first.at).Seconds()
+				use.PrivateBytes += privateBytes(p)
+			}
+			counted[p.PID] = true
 			meter.Processes[string(p.Kind)] = use
 		}
 	}

@@ -138,6 +138,9 @@ func (k *strike) prepare(ctx context.Context) {
 			}
 		}
 	}
+	if k.action.is(spreads) {
+		k.parts = k.withNeighbours(ctx, k.parts)
+	}
 	if info, err := k.fault.Action.Info(); err == nil && k.action.kind != kindMachine {
 		k.parts = filter(k.parts, func(p lab.Process) bool { return slices.Contains(info.Kinds, p.Kind) })
 	}
@@ -171,6 +174,16 @@ func (k *strike) partsNow(ctx context.Context, t *target, units []unit) []lab.Pr
 	}
 	now, _ := k.lab.Processes(ctx, selectorsOf(units)...) // if the lab is gone, the injection says so
 	return append(parts, filter(now, func(p lab.Process) bool { return isReplica(p) && k.roster.byName[p.Name].Name == "" })...)
+}
+
+// withNeighbours adds this machine's replicas that share a process with any of parts.
+func (k *strike) withNeighbours(ctx context.Context, parts []lab.Process) []lab.Process {
+	all, _ := k.lab.Processes(ctx, string(lab.Replica)) // if the lab is gone, the injection says so
+	named, shared := namesOf(parts), map[int]bool{}
+	for _, p := range all {
+		shared[p.PID] = shared[p.PID] || p.PID != 0 && named[p.Name]
+	}
+	return append(parts, filter(all, func(p lab.Process) bool { return shared[p.PID] && !named[p.Name] })...)
 }
 
 // wrongSource is a replica of the first target's shard that is not its primary:
@@ -244,7 +257,7 @@ func (k *strike) inject(ctx context.Context, release func()) error {
 		return err
 	case !lasts:
 		return nil
-	case k.lasts == 0 && onlyReplicas && k.action.name == doFreeze:
+	case k.lasts == 0 && onlyReplicas && k.action.freezes():
 		// It ends when an agent kills the replica, or else with the timeline.
 		var repaired context.CancelFunc
 		ctx, repaired = context.WithCancel(ctx)

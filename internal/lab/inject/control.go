@@ -1,6 +1,7 @@
 package inject
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,31 +10,32 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"sync"
+	"strings"
 	"time"
+
+	"cellmend/internal/sched"
 )
 
 // Verb is what an Order asks for.
 type Verb string
 
-// The verbs. Kill, Freeze and Thaw are for packed replicas, which have no
-// process of their own to signal.
+// The verbs. Freeze, Thaw, Hang and Crash are for a guard, which may have no process of its own to signal.
 const (
 	Reload Verb = "reload"
 	Report Verb = "report"
 	// CutPower blocks the disk for good, and undoes what was not synced.
 	CutPower Verb = "cut-power"
-	Start    Verb = "start"
-	Kill     Verb = "kill"
 	Freeze   Verb = "freeze"
 	Thaw     Verb = "thaw"
-	List     Verb = "list"
+	Hang     Verb = "hang"
+	Crash    Verb = "crash"
 	Count    Verb = "count"
 )
 
-// Order is the lab's request to a process, about one name that it serves.
+// Order is the lab's request to a process, or to one replica of a node.
 type Order struct {
-	Verb   Verb   `json:"verb"`
+	Verb Verb `json:"verb"`
+	// Target is the name of the socket again, which an earlier release needs.
 	Target string `json:"target"`
 	// Rule is the rule whose Outcome is wanted.
 	Rule uint64 `json:"rule,omitempty"`
@@ -43,17 +45,8 @@ type Order struct {
 type Reply struct {
 	Error   string  `json:"error,omitempty"`
 	Outcome Outcome `json:"outcome"`
-	// Running answers List.
-	Running []string `json:"running,omitempty"`
 	// Goroutines answers Count.
 	Goroutines int `json:"goroutines,omitempty"`
-}
-
-// Pack is the replicas that share a process.
-type Pack interface {
-	// Obey carries out Start, Kill, Freeze or Thaw.
-	Obey(verb Verb, replica string) error
-	Running() []string
 }
 
 const (
@@ -133,60 +126,67 @@ func (c Control) post(process string, order Order, timeout time.Duration) (net.C
 	return conn, nil
 }
 
-// Server takes the lab's orders for one process, for as long as that lives.
-type Server struct {
-	control Control
-	pack    Pack
-
-	mu        sync.Mutex
-	injectors map[string]*Injector
+// server takes the lab's orders for one process, or for one run of a replica.
+type server struct {
+	listener net.Listener
+	injector *Injector
+	// guard is nil unless it is a replica's.
+	guard *guard
 }
 
-// Listen starts a process's Server, or returns nil outside a lab. Pack may be nil.
-func Listen(process string, pack Pack) (*Server, error) {
+// Listen has a process that obeys no rule answer the lab's questions. It does nothing outside a lab.
+func Listen(process string) error {
+	_, err := listen(process, nil)
+	return err
+}
+
+// listen returns nil outside a lab.
+func listen(name string, guard *guard) (*server, error) {
 	control := Control(os.Getenv(Env))
 	if control == "" {
 		return nil, nil
 	}
-	_ = os.Remove(control.socket(process)) // left by the last run, if any
-	listener, err := net.Listen("unix", control.socket(process))
+	_ = os.Remove(control.socket(name)) // left by the last run, if any
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: control.socket(name)})
 	if err != nil {
 		return nil, fmt.Errorf("listen for the lab, as %s asks: %w", Env, err)
 	}
-	s := &Server{control: control, pack: pack, injectors: map[string]*Injector{}}
+	listener.SetUnlinkOnClose(false) // the name may be the next run's by then
+	s := &server{listener: listener, injector: &Injector{file: control.rules(name)}, guard: guard}
 	go func() {
 		for {
-			conn, err := listener.Accept()
-			if err != nil {
+			switch conn, err := listener.Accept(); {
+			case errors.Is(err, net.ErrClosed):
+				return
+			case err != nil:
 				time.Sleep(10 * time.Millisecond) // out of files for the moment
-				continue
+			default:
+				go s.serve(conn)
 			}
-			go s.serve(conn)
 		}
 	}()
 	return s, nil
 }
 
-// Injector returns a new injector for a run of the named target, once it may start.
-func (s *Server) Injector(target string) (*Injector, error) {
-	injector := &Injector{file: s.control.rules(target)}
-	s.mu.Lock()
-	s.injectors[target] = injector
-	s.mu.Unlock()
-	for ; ; time.Sleep(poll) {
-		if _, err := injector.reload(); err != nil {
-			return nil, err
-		}
-		if injector.under(FailStart) {
-			return nil, fmt.Errorf("the lab keeps %s down", target)
-		}
-		if !injector.under(DeferStart) {
-			return injector, nil
+func (s *server) close() { s.listener.Close() }
+
+// awaitStart reads the rules, and returns once they let the run start.
+func (i *Injector) awaitStart(ctx context.Context) error {
+	for {
+		switch _, err := i.reload(); {
+		case err != nil:
+			return err
+		case i.under(FailStart):
+			return fmt.Errorf("the lab keeps %s down", strings.TrimSuffix(filepath.Base(i.file), ".rules"))
+		case !i.under(DeferStart):
+			return nil
+		case !sched.Rest(ctx, poll):
+			return ctx.Err()
 		}
 	}
 }
 
-func (s *Server) serve(conn net.Conn) {
+func (s *server) serve(conn net.Conn) {
 	defer conn.Close()
 	var order Order
 	_ = conn.SetDeadline(time.Now().Add(orderTimeout)) // a failure shows in the read
@@ -200,25 +200,16 @@ func (s *Server) serve(conn net.Conn) {
 	_ = json.NewEncoder(conn).Encode(reply) // a posted order has no reader
 }
 
-func (s *Server) obey(order Order) (reply Reply, err error) {
+func (s *server) obey(order Order) (reply Reply, err error) {
 	switch order.Verb {
 	case Reload, Report, CutPower:
-		s.mu.Lock()
-		injector := s.injectors[order.Target]
-		s.mu.Unlock()
-		if injector != nil { // else it has never run, and will read its rules when it does
-			reply.Outcome, err = injector.obey(order)
-		}
+		reply.Outcome, err = s.injector.obey(order)
 		return reply, err
 	case Count:
 		return Reply{Goroutines: runtime.NumGoroutine()}, nil
-	case List:
-		if s.pack != nil {
-			return Reply{Running: s.pack.Running()}, nil
-		}
-	case Start, Kill, Freeze, Thaw:
-		if s.pack != nil {
-			return reply, s.pack.Obey(order.Verb, order.Target)
+	case Freeze, Thaw, Hang, Crash:
+		if s.guard != nil {
+			return reply, s.guard.give(order.Verb)
 		}
 	}
 	return reply, fmt.Errorf("this process does not take the order %q", order.Verb)

@@ -10,6 +10,7 @@
 package inject
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -98,11 +99,11 @@ type Injector struct {
 
 // Open returns the injector of a process with one name, or nil outside a lab.
 func Open(name string) (*Injector, error) {
-	server, err := Listen(name, nil)
+	server, err := listen(name, nil)
 	if server == nil {
 		return nil, err
 	}
-	return server.Injector(name)
+	return server.injector, server.injector.awaitStart(context.Background())
 }
 
 func (i *Injector) current() []*standing {

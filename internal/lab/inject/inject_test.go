@@ -12,6 +12,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/disk"
+	"cellmend/internal/replica"
 	"cellmend/internal/sched"
 	"cellmend/internal/transport"
 )
@@ -78,7 +79,9 @@ func TestOutsideALabNothingIsWrapped(t *testing.T) {
 	must(t, err)
 	turns := sched.NewReal()
 	files := disk.NewOS(turns)
-	if injector.Scheduler(turns) != sched.Scheduler(turns) || injector.Disk(turns, files) != files || injector.Hooks().Net != nil {
+	hooks, err := Hooks(t.Context(), replica.Launch{})
+	must(t, err)
+	if injector.Scheduler(turns) != sched.Scheduler(turns) || injector.Disk(turns, files) != files || hooks.Net != nil {
 		t.Fatal("a process outside a lab has wrappers")
 	}
 }
@@ -225,7 +228,7 @@ func TestAHoldCatchesOnlyItsCount(t *testing.T) {
 
 func TestAnUnknownOrderIsRefused(t *testing.T) {
 	b := newBench(t)
-	for _, verb := range []Verb{"run", Kill, List} {
+	for _, verb := range []Verb{"run", Freeze, Crash} {
 		if _, err := b.control.Send(target, Order{Verb: verb, Target: target}); err == nil {
 			t.Errorf("a plain process obeyed %q", verb)
 		}

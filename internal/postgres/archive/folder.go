@@ -14,6 +14,7 @@ import (
 	"cellmend/internal/archivecmd"
 	"cellmend/internal/backupplan"
 	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
 )
 
 // A folder at the same path on two machines need not be the same folder, and then a failover would split the archive.
@@ -163,10 +164,10 @@ func (a *Archive) inFolder(ctx context.Context, use func() error) error {
 		return errFolderSilent
 	}
 	result := make(chan error, 1)
-	go func() {
+	go sched.Apart(func() {
 		defer func() { <-a.folderTurn }()
 		result <- a.home.AsServer(use)
-	}()
+	})
 	select {
 	case err := <-result:
 		return err

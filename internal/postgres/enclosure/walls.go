@@ -76,6 +76,8 @@ type Planner struct {
 	Shared func() Walls
 	// Optional lets a server run with no walls, on a machine that can't build any.
 	Optional bool
+	// NoLandlock is for a guard that shares its process. Its sockets could not tell its own server from a neighbour's, which Landlock lets connect.
+	NoLandlock bool
 }
 
 // Home is the directory that a command has as its descriptor 3. It is always shown.

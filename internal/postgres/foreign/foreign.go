@@ -55,7 +55,18 @@ type Finder struct {
 }
 
 // Walls hides what belongs to other shards, given the specs of the host's.
-func (f Finder) Walls(specs []*api.Spec) (walls enclosure.Walls) {
+func (f Finder) Walls(specs []*api.Spec) enclosure.Walls { return f.Read(specs).Walls() }
+
+// Declared is what Walls takes from the specs. It grows with the host's shards, and changes only with them.
+type Declared struct {
+	finder               Finder
+	parents, own, others []string
+	// ownCommand says that the shard may write straight into the Archive.
+	ownCommand bool
+}
+
+// Read is the part of Walls that looks at no file.
+func (f Finder) Read(specs []*api.Spec) Declared {
 	// A parent has a folder or a file for each shard. It is covered even while it has none, so that no later one is ever in view.
 	// The other paths are not named for their shards.
 	var parents, own, others []string
@@ -77,11 +88,19 @@ func (f Finder) Walls(specs []*api.Spec) (walls enclosure.Walls) {
 			}
 		}
 	}
-	if f.leavesArchiveToShards(settings) {
-		parents = append(parents, f.Archive)
+	values := archivecmd.ByName(settings)
+	ownCommand := archivecmd.Trusted(values) || archivecmd.Of(values).Text != "" && values[backupplan.Setting] == ""
+	return Declared{f, parents, own, others, ownCommand}
+}
+
+// Walls is the rest of Finder.Walls.
+func (d Declared) Walls() (walls enclosure.Walls) {
+	f, parents := d.finder, d.parents
+	if !d.ownCommand && f.leavesArchiveToShards() {
+		parents = append(slices.Clip(parents), f.Archive)
 	}
-	parents, own = resolved(parents), resolved(own)
-	for _, path := range resolved(others) {
+	parents, own := resolved(parents), resolved(d.own)
+	for _, path := range resolved(d.others) {
 		if !slices.ContainsFunc(slices.Concat(own, parents), func(needed string) bool { return enclosure.Within(needed, path) }) {
 			walls.Hidden = append(walls.Hidden, path)
 		}
@@ -101,12 +120,8 @@ func resolved(paths []string) []string {
 	return paths
 }
 
-// leavesArchiveToShards reports whether the shard is sure to write no file straight into the Archive, as one with a command of its own might.
-func (f Finder) leavesArchiveToShards(settings []string) bool {
-	values := archivecmd.ByName(settings)
-	if archivecmd.Trusted(values) || archivecmd.Of(values).Text != "" && values[backupplan.Setting] == "" {
-		return false
-	}
+// leavesArchiveToShards reports whether no file has been written straight into the Archive.
+func (f Finder) leavesArchiveToShards() bool {
 	entries, err := firstEntries(f.Archive)
 	return err == nil && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Type().IsRegular() })
 }

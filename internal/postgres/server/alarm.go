@@ -144,6 +144,15 @@ func (a *alarm) logged() uint64 {
 	return a.read + uint64(unread)
 }
 
+// hangUp ends the log once what has been written so far is read.
+func (a *alarm) hangUp() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.ended {
+		_ = unix.Shutdown(int(a.watched[0].Fd), unix.SHUT_RD) // it is an open socket
+	}
+}
+
 // raise counts something that the log may not show.
 func (a *alarm) raise() {
 	a.mu.Lock()

@@ -14,6 +14,7 @@ import (
 
 	"cellmend/internal/backupplan"
 	"cellmend/internal/postgres/enclosure"
+	"cellmend/internal/sched"
 )
 
 const (
@@ -49,6 +50,9 @@ func (l *Launcher) Confine(ctx context.Context, planner enclosure.Planner, log *
 	if noNamespaces == nil {
 		return nil
 	}
+	if planner.NoLandlock {
+		return fmt.Errorf("in namespaces: %w; by Landlock: only in a process of its own, which it gets at its next start", noNamespaces)
+	}
 	if err := try(true); err != nil {
 		return fmt.Errorf("in namespaces: %w; by Landlock: %w", noNamespaces, err)
 	}
@@ -75,14 +79,14 @@ func (w *walls) withShared(local func() enclosure.Survey, first func()) (_ enclo
 		return local(), false
 	}
 	answer, late := make(chan enclosure.Survey), make(chan struct{})
-	go func() {
+	go sched.Apart(func() { // it only looks, and may hang for good
 		first()
 		select {
 		case answer <- w.Shared().Survey():
 		case <-late:
 			w.silent.Add(-1)
 		}
-	}()
+	})
 	select {
 	case shared := <-answer:
 		return local().Join(shared), true
@@ -147,11 +151,12 @@ func (k *keptSurvey) current() enclosure.Survey {
 
 // tendWalls keeps a server's walls up to date, as other shards declare archives, and as files and mounts are replaced.
 func (l *Launcher) tendWalls(p *Process, built enclosure.Survey) {
-	tick := time.NewTicker(tendEvery)
+	tick := time.NewTimer(tendEvery)
 	defer tick.Stop()
 	local := keptSurvey{take: l.walls.local}
 	for failing := false; ; {
 		var asker chan<- enclosure.Survey
+		tick.Reset(time.Until(sched.BeatAfter(time.Now(), tendEvery))) // on a beat, the look shares a wake-up with the other rounds
 		select {
 		case <-p.exited:
 			return

@@ -37,3 +37,11 @@ func OpenHome(path, binDir string) (*Home, error) {
 	launcher := &Launcher{Dir: dir, connector: connector, programs: programs{named: binDir != "", dir: binDir}}
 	return &Home{dir, launcher, connector}, nil
 }
+
+// Close releases the home. An archive_command that has outlived its server loses its log, as it would at the end of this process.
+func (h *Home) Close() error {
+	for reading := range h.alarms.Range {
+		reading.(*alarm).hangUp()
+	}
+	return h.Dir.Close()
+}

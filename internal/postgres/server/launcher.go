@@ -11,9 +11,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
+	"cellmend/internal/cpu"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 
@@ -32,6 +34,8 @@ type Launcher struct {
 	connector *Connector
 	// walls is nil unless Confine has succeeded.
 	walls *walls
+	// alarms has each that still reads a server's log.
+	alarms sync.Map
 }
 
 // Hooks are how a server depends on its guard. All are set before the first Start.
@@ -118,6 +122,7 @@ func runThen(cmd *exec.Cmd, started func()) error {
 		if err := cmd.Start(); err != nil {
 			return err
 		}
+		cpu.FallBack(cmd.Process.Pid)
 		started()
 		return cmd.Wait()
 	})

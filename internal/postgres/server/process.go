@@ -108,6 +108,8 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 		return nil, err
 	}
 	defer log.Close()
+	l.alarms.Store(p.alarm, nil)
+	go func() { <-p.alarm.drained; l.alarms.Delete(p.alarm) }()
 	p.armed = sync.OnceValue(func() error { return p.alarm.watchPostmaster(p.cmd.Process.Pid) })
 	p.cmd.Stdout, p.cmd.Stderr = log, log
 	p.cmd.SysProcAttr.Pdeathsig = syscall.SIGQUIT // the postmaster then ends its children

@@ -26,7 +26,7 @@ const (
 	maxLine = 64 << 10
 )
 
-// Log is safe for concurrent use. It lasts as long as the process.
+// Log is safe for concurrent use.
 type Log struct {
 	to *slog.Logger
 	// logins is nil unless they are recorded too.
@@ -36,6 +36,7 @@ type Log struct {
 	clients map[uint32]*string
 	// dropped counts the logins that could not wait to be written.
 	dropped int
+	writing sync.WaitGroup
 }
 
 // New returns a Log of the lines that it reads from a server. With logins, it also records each login and each refusal.
@@ -43,10 +44,22 @@ func New(lines io.Reader, to *slog.Logger, logins bool) *Log {
 	l := &Log{to: to, clients: map[uint32]*string{}}
 	if logins {
 		l.logins = make(chan port.Login, maxWaiting)
-		go l.writeLogins()
+		waiting := l.logins
+		l.writing.Go(func() { l.writeLogins(waiting) })
 	}
-	go l.writeLines(lines)
+	l.writing.Go(func() { l.writeLines(lines) })
 	return l
+}
+
+// Close returns once the server's lines have ended, and all is written.
+func (l *Log) Close() {
+	l.mu.Lock()
+	if l.logins != nil {
+		close(l.logins)
+		l.logins = nil
+	}
+	l.mu.Unlock()
+	l.writing.Wait()
 }
 
 // Watch implements port.LoginWatcher.
@@ -74,8 +87,8 @@ func (l *Log) Watch(login port.Login) (ended func()) {
 	}
 }
 
-func (l *Log) writeLogins() {
-	for login := range l.logins {
+func (l *Log) writeLogins(logins <-chan port.Login) {
+	for login := range logins {
 		c := login.Client
 		who := []any{"client", c.Addr.String(), "tls", c.TLS != nil, "user", c.Parameters["user"], "database", c.Parameters["database"]}
 		if c.Shown != nil && len(c.Shown.Chain) > 0 {

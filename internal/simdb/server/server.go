@@ -44,11 +44,12 @@ func Engine(options Options) replica.Engine {
 			if err != nil {
 				return err
 			}
-			counters, err := sched.Counters(filepath.Join(env.MachineDir, demandFile))
+			counters, free, err := sched.Counters(filepath.Join(env.MachineDir, demandFile))
 			if err != nil {
 				env.Log.Warn("this replica gathers no requests when its machine is busy", "error", err)
-				counters = new([2]atomic.Uint64)
+				counters, free = new([2]atomic.Uint64), func() {}
 			}
+			env.Defer(free)
 			admitted := newAdmission(env.Real)
 			ticking := &ticks{s: env.Real, gather: db.Gather, demand: demand{machine: counters, processors: runtime.NumCPU()}}
 			return front.Serve(ctx, listener, front.Options{

@@ -1,0 +1,13 @@
+package sched
+
+import (
+	"context"
+	"runtime/pprof"
+)
+
+// Apart is the whole work of a goroutine that may outlast its replica, such as one that looks at a mount which hangs. A node would
+// otherwise wait for it, and for those that it starts, before it lets the replica run again. It must not change the replica's data.
+func Apart(run func()) {
+	pprof.SetGoroutineLabels(context.Background())
+	run()
+}
