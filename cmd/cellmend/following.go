@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,6 +17,7 @@ import (
 	"cellmend/internal/joining"
 	"cellmend/internal/pki"
 	"cellmend/internal/roster"
+	"cellmend/internal/store/etcd"
 	"cellmend/internal/store/member"
 )
 
@@ -41,24 +42,26 @@ func openKeeper(path, name string, log *slog.Logger, place func(*config.Config) 
 			return errors.New("the published configuration drops or moves it, so stop it, or give it a new bundle")
 		}
 		if err := check(published); err != nil {
-			return fmt.Errorf("the published configuration needs a file that it lacks, so give it a new bundle (%w)", err)
+			return fmt.Errorf("it could not start with the published configuration, so correct that, or give it a new bundle (%w)", err)
 		}
 		return nil
 	}})
 }
 
-// haveFiles fails if a store needs a file that can't be read.
-func haveFiles(stores ...config.Store) (err error) {
-	for _, store := range stores {
-		if e := store.External; e != nil {
-			for _, file := range []string{e.CAFile, e.CertFile, e.KeyFile} {
-				if _, unread := os.ReadFile(file); file != "" {
-					err = cmp.Or(err, unread)
-				}
-			}
-		}
+// canOpen fails if a part could not start with the stores of some cells, where "" is the global store. None of them has to answer.
+func canOpen(cfg *config.Config, name string, cells ...string) error {
+	creds, err := pki.Load(cfg.Certs, cfg.Fleet, strings.ToLower(name))
+	if err != nil {
+		return nil //nolint:nilerr // that is not the configuration's fault
 	}
-	return err
+	for _, cell := range cells {
+		client, err := etcd.Open(nil, cfg, cell, creds, "")
+		if err != nil {
+			return err
+		}
+		client.Close()
+	}
+	return nil
 }
 
 func openAgentsKeeper(path, name string, log *slog.Logger) (*roster.Keeper, error) {
@@ -69,9 +72,9 @@ func openAgentsKeeper(path, name string, log *slog.Logger) (*roster.Keeper, erro
 	return openKeeper(path, name, log, place, func(cfg *config.Config) error {
 		_, err := webhook.New(cfg, nil, log)
 		for _, cell := range cfg.Cells {
-			err = cmp.Or(err, haveFiles(cell.Store))
+			err = cmp.Or(err, canOpen(cfg, name, cell.Name))
 		}
-		return cmp.Or(err, haveFiles(cfg.Global))
+		return cmp.Or(err, canOpen(cfg, name, ""))
 	})
 }
 
@@ -103,7 +106,7 @@ func runHost(ctx context.Context, path string, opts daemon.Options) error {
 	}
 	keeper, err := openKeeper(path, opts.Name, opts.Log, place, func(cfg *config.Config) error {
 		_, cell, _ := cfg.Host(opts.Name) // place has found it
-		return haveFiles(cell.Store)
+		return canOpen(cfg, opts.Name, cell.Name)
 	})
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/console/upkeep"
+	"cellmend/internal/roster"
 )
 
 type removalReport struct {
@@ -56,7 +57,11 @@ One that was cut short is finished by running it again. docs/upkeep.md says how 
 			if report.Done = err == nil; err != nil {
 				err = fmt.Errorf("%w. Run it again to finish, or keep the host with `cellmend undrain %s`", err, name)
 			}
-			return op.conclude(report, fmt.Sprintf("Removed %s. Take it out of cellmend.yaml, and revoke its certificate with `cellmend init --revoke %[1]s`.", name), err)
+			summary := "Removed %s. Take it out of cellmend.yaml, and revoke its certificate with `cellmend init --revoke %[1]s`."
+			if roster.Find(op.roster, name) != nil {
+				summary = "Removed %s. End its key with `cellmend retire %[1]s`."
+			}
+			return op.conclude(report, fmt.Sprintf(summary, name), err)
 		}
 		if _, err := op.config.Cell(name); err == nil && !onlyShard {
 			return errors.New("a cell is removed by moving its shards' members with `cellmend apply`: see \"Remove a cell\" in docs/upkeep.md")

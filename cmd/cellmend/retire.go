@@ -3,10 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
-	"cellmend/api"
 	"cellmend/internal/console/upkeep"
 	"cellmend/internal/roster"
 )
@@ -71,19 +71,8 @@ func retire(ctx context.Context, op *operation, job *upkeep.Job, name string, at
 	if unlisted != nil {
 		return nil, fmt.Errorf("the fleet has no host %q: see `cellmend status --json`", name)
 	}
-	if !atOnce {
-		if err := upkeep.CheckCurrent(&api.Placement{StaleCells: only(fleet.GetStaleCells(), cell.Name)}); err != nil {
-			return nil, err
-		}
+	if !atOnce && slices.Contains(fleet.GetStaleCells(), cell.Name) {
+		return nil, upkeep.CheckCurrent(fleet)
 	}
 	return nil, op.RetireHost(ctx, cell.Name, name, atOnce)
-}
-
-func only(names []string, wanted string) []string {
-	for _, name := range names {
-		if name == wanted {
-			return []string{name}
-		}
-	}
-	return nil
 }

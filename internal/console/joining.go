@@ -128,6 +128,9 @@ func (c *Console) CheckJoin(name, addr string) error {
 	if err != nil {
 		return err
 	}
+	if health := c.Cell.Health(); name != "" && !health.GetUp() {
+		return api.Refuse(api.Code_CODE_UNAVAILABLE, "the store of cell %s is down, so the history would lack this join (%s)", c.Self.GetCell(), health.GetProblem())
+	}
 	heard := v.partReports()
 	old := ""
 	for _, agent := range v.agents {

@@ -186,6 +186,8 @@ func checkPlace(now *roster.State, a *api.Application) error {
 		return errMoved(known)
 	case known == nil && slices.Contains(now.Config.Parts(), a.GetName()):
 		return fmt.Errorf("the name %s is taken", a.GetName())
+	case known == nil && slices.ContainsFunc(now.Roster.GetHosts(), func(h *api.RosterHost) bool { return pki.SameKey(h.GetName(), a.GetName()) }):
+		return errors.New("this key has joined under another name: give the same --label as before, or join afresh, in an empty directory")
 	case a.GetFirstPort() > math.MaxUint16 || a.GetLastPort() > math.MaxUint16 || strings.HasSuffix(machine, ".invalid"):
 		return errors.New("the address or the ports are not a machine's: check --address and --ports")
 	case slices.ContainsFunc(now.Config.Gateways, func(g config.Gateway) bool {
@@ -240,13 +242,16 @@ func (d *Desk) admit(a *api.Application, grant *api.Grant, answer *api.JoinAnswe
 	} else if err != nil {
 		return err
 	}
+	// The history comes first, since a join that is in the roster is not recorded again.
+	if roster.Find(before, a.GetName()).GetToken() != entry.GetToken() {
+		if err := d.inTurn(func() error { d.Record("token "+entry.GetToken(), a.GetName()+" at "+a.GetAddr()); return nil }); err != nil {
+			return err
+		}
+	}
 	d.learn(&api.Roster{Hosts: []*api.RosterHost{entry}})
 	now := d.State()
 	if known := roster.Find(now.Roster, a.GetName()); known.GetRetired() || !samePlace(known, entry) {
 		return errMoved(known)
-	}
-	if roster.Find(before, a.GetName()).GetToken() != entry.GetToken() {
-		_ = d.Enter(func() { d.Record("token "+entry.GetToken(), a.GetName()+" at "+a.GetAddr()) }) // it fails only as the agent stops
 	}
 	answer.Configuration, answer.Roster = now.Text, now.Roster
 	answer.Parcel, answer.SharedParcel = grant.GetParcels()[entry.GetUse()], grant.GetSharedParcel()

@@ -265,6 +265,7 @@ func (m Machine) install(token Token, a *api.Application, answer *api.JoinAnswer
 			err = cmp.Or(os.MkdirAll(dir, 0o755), renameio.WriteFile(path, data, mode, renameio.WithTempDir(dir)), syncDir(dir))
 		}
 	}
+	write(m.path("units"), fmt.Appendf(nil, "cellmend-host@%s.service\n", a.GetName()), 0o644)
 	write(own.Key, key, 0o600)
 	write(own.CA, pki.EncodeChain(token.body.GetAuthorities()...), 0o644)
 	write(renewed, answer.GetChain(), 0o644)

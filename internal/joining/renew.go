@@ -2,7 +2,6 @@ package joining
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -42,8 +41,8 @@ func askForCertificate(ctx context.Context, k *roster.Keeper) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var security *tls.Config
-	if security, err = pki.AgentTLS(cfg.Fleet, authorities, cfg.Certs, k.Name); err != nil {
+	security, err := pki.AgentTLS(cfg.Fleet, authorities, cfg.Certs, k.Name)
+	if err != nil {
 		return nil, err
 	}
 	request, err := requestFor(&api.Application{Fleet: cfg.Fleet, Name: k.Name}, key)
@@ -53,7 +52,10 @@ func askForCertificate(ctx context.Context, k *roster.Keeper) ([]byte, error) {
 	agents := httpAddrs(cell)
 	rand.Shuffle(len(agents), func(i, j int) { agents[i], agents[j] = agents[j], agents[i] })
 	answer, err := newCaller(security, host.Addr).askAny(ctx, agents, request)
-	return answer.GetChain(), err
+	if err != nil {
+		return nil, err
+	}
+	return answer.GetChain(), pki.CheckRenewal(cfg.Certs, cfg.Fleet, k.Name, answer.GetChain())
 }
 
 // Renewer keeps a joined host's certificate good.
@@ -75,19 +77,19 @@ func (r *Renewer) Failed(err error) {
 	}
 }
 
-// left is how long the certificate has left, which is nothing if it can't be used.
-func (r *Renewer) left() time.Duration {
+// look says whether the certificate can be used, and whether it is due to be renewed.
+func (r *Renewer) look() (usable, due bool) {
 	cfg := r.keeper.Config()
 	creds, err := pki.Load(cfg.Certs, cfg.Fleet, r.keeper.Name)
 	if err != nil {
-		return 0
+		return false, true
 	}
-	return time.Until(creds.Expires())
+	return true, time.Until(creds.Expires()) < renewWithin || !creds.UnderFirstAuthority()
 }
 
 // Prepare renews a certificate with which the host could not start.
 func (r *Renewer) Prepare(ctx context.Context) {
-	if r.left() == 0 && r.keeper.Retired() == nil {
+	if usable, _ := r.look(); !usable && r.keeper.Retired() == nil {
 		r.renew(ctx)
 	}
 }
@@ -112,10 +114,11 @@ func (r *Renewer) Run(ctx context.Context) {
 	pause := firstRenewalPause
 	for refused := false; ctx.Err() == nil; {
 		changed, wait := r.keeper.State().Changed, lookEvery
-		if left := r.left(); refused || left < renewWithin {
+		if _, due := r.look(); refused || due {
 			r.renew(ctx)
 			sched.Rest(ctx, pause)
-			if pause = min(2*pause, lastRenewalPause); r.left() == 0 {
+			pause = min(2*pause, lastRenewalPause)
+			if usable, _ := r.look(); !usable {
 				wait = 0
 			}
 		}

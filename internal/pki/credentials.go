@@ -36,6 +36,8 @@ type Credentials struct {
 type material struct {
 	cert  tls.Certificate
 	roots *x509.CertPool
+	// root is the authority in which cert's chain ends.
+	root *x509.Certificate
 	// authorityEnds is when the first of the authorities above cert runs out.
 	authorityEnds time.Time
 }
@@ -82,6 +84,15 @@ func (c *Credentials) stat() [3]stamp {
 }
 
 func (c *Credentials) read() (*material, transport.Peer, error) {
+	chain, err := os.ReadFile(c.files.Cert)
+	if err != nil {
+		return nil, transport.Peer{}, err
+	}
+	return c.readWith(chain)
+}
+
+// readWith takes the certificate from its caller, in PEM, and the rest from the files.
+func (c *Credentials) readWith(certificate []byte) (*material, transport.Peer, error) {
 	authorities, err := os.ReadFile(c.files.CA)
 	if err != nil {
 		return nil, transport.Peer{}, err
@@ -90,7 +101,11 @@ func (c *Credentials) read() (*material, transport.Peer, error) {
 	if !m.roots.AppendCertsFromPEM(authorities) {
 		return nil, transport.Peer{}, fmt.Errorf("%s holds no PEM certificate", c.files.CA)
 	}
-	if m.cert, err = tls.LoadX509KeyPair(c.files.Cert, c.files.Key); err != nil {
+	key, err := os.ReadFile(c.files.Key)
+	if err == nil {
+		m.cert, err = tls.X509KeyPair(certificate, key)
+	}
+	if err != nil {
 		return nil, transport.Peer{}, err
 	}
 	var chain []*x509.Certificate
@@ -103,7 +118,7 @@ func (c *Credentials) read() (*material, transport.Peer, error) {
 	}
 	peer, whole, err := c.verifyChain(m.roots, chain, x509.ExtKeyUsageClientAuth)
 	if err == nil {
-		m.authorityEnds = earliest(whole[min(1, len(whole)-1):])
+		m.root, m.authorityEnds = whole[len(whole)-1], earliest(whole[min(1, len(whole)-1):])
 	}
 	return m, peer, err
 }

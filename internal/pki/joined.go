@@ -44,6 +44,28 @@ func JoinedName(label string, key *ecdsa.PrivateKey) (string, error) {
 	return label + keyMark(public), err
 }
 
+// SameKey reports whether one name was made from the same key as a joined host's.
+func SameKey(name, joined string) bool {
+	return strings.HasSuffix(name, joined[max(0, strings.LastIndexByte(joined, '-')):])
+}
+
+// CheckRenewal refuses a chain, in PEM, that a host could not start with.
+func CheckRenewal(dir, fleet, name string, chain []byte) error {
+	c := &Credentials{fleet: fleet, files: Paths(dir, name)}
+	c.revocations.files = c.files
+	_, peer, err := c.readWith(chain)
+	if err == nil && peer.Name != name {
+		err = fmt.Errorf("the certificate is that of %s", peer.Name)
+	}
+	return err
+}
+
+// UnderFirstAuthority reports whether the holder's chain ends in the first authority of ca.crt, which is the new one during a replacement.
+func (c *Credentials) UnderFirstAuthority() bool {
+	authorities, _ := readCertificates(c.files.CA) // it was read as the credentials were loaded
+	return len(authorities) > 0 && authorities[0].Equal(c.fresh().root)
+}
+
 // CheckApplicant parses a certificate request, and refuses one that is not from the holder of a name's key.
 func CheckApplicant(name string, der []byte) (*x509.CertificateRequest, error) {
 	request, err := x509.ParseCertificateRequest(der)

@@ -43,8 +43,8 @@ type State struct {
 	Told Recollection
 	// Held says that some hold is in force, so that a new shard may be meant for an adoption.
 	Held bool
-	// GiveUp is as in Options.
-	GiveUp []string
+	// GiveUp and Retire are as in Options.
+	GiveUp, Retire []string
 	// NewID is a random id, for a fleet that has none yet.
 	NewID uint64
 }
@@ -126,6 +126,8 @@ type planner struct {
 	held       bool
 	giveUp     []string
 	locales    map[string]string
+	// added has each group's addedCells.
+	added map[config.Word][]string
 }
 
 // Make plans the changes from a state to a checked file. It leaves where they
@@ -162,7 +164,9 @@ func Make(cfg *config.Config, file File, state State) (*Plan, error) {
 	forced := func(g Group) bool { return len(g.Placement) > 0 || g.Size()%len(g.cells(cfg)) == 0 }
 	slices.SortStableFunc(groups, func(a, b Group) int { return shard.Prefer(forced(a), forced(b)) })
 	shards := map[config.Word][]Shard{}
+	p.added = map[config.Word][]string{}
 	for _, g := range groups {
+		p.added[g.Name] = p.addedCells(g, state.Retire)
 		for _, n := range numbers[g.Name] {
 			if shard.Removed(p.records[ShardName(n)]) {
 				continue

@@ -120,7 +120,9 @@ func (d *draft) spread(number int) map[string]int {
 	if len(d.group.Placement) > 0 {
 		return d.group.Placement
 	}
-	return d.spreadOver(d.group.cells(d.cfg), d.group.Size(), number, false)
+	counts := d.spreadOver(d.group.cells(d.cfg), d.group.Size(), number, false)
+	d.fillAddedCells(counts)
+	return counts
 }
 
 // spreadOver divides members, or observers, among some cells. What does not
