@@ -22,7 +22,7 @@ test-mysql:
 	CELLMEND_TESTS=mysql,lab $(SERVER_TESTS) ./internal/mysql/... ./cmd/cellmend-mysql
 
 test-lab:
-	CELLMEND_TESTS=lab $(SERVER_TESTS) ./cmd/cellmend ./internal/lab ./internal/lab/bench ./internal/lab/drill
+	CELLMEND_TESTS=lab $(SERVER_TESTS) ./cmd/cellmend ./internal/joining ./internal/lab ./internal/lab/bench ./internal/lab/drill
 
 generate:
 	cd tools && go tool buf generate
