@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
 )
 
 // promoted is a server that has been promoted, as a sequences.Server.
@@ -34,6 +35,10 @@ func (p promoted) Ask(ctx context.Context, query string) ([]string, error) {
 	}
 	defer conn.Close(ctx)
 	return server.Row(ctx, conn, server.Briefly+query)
+}
+
+func (p promoted) FirstPagesThat(ctx context.Context, files map[wal.File]bool, passes func(page []byte) bool) []wal.File {
+	return p.e.files.FirstPagesThat(ctx, files, passes)
 }
 
 func (p promoted) Connect(ctx context.Context, database string) (*pgconn.PgConn, error) {

@@ -2,8 +2,10 @@ package sequences
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
 )
 
 const (
@@ -26,13 +29,14 @@ const (
 		and mode ~ '^(Share|ShareRowExclusive|Exclusive|AccessExclusive)Lock$')`
 
 	// sequencesQuery gives the database's ID, whether a prepared transaction may have copied a sequence from an unlogged one, and
-	// each logged sequence's ID, whether it is locked, and its quoted name. An unlogged relation that such a transaction has made shows only as a file.
+	// each logged sequence's ID, whether it is locked, its quoted name, and its file's number if that is in the usual tablespace. An unlogged relation that such a transaction has made shows only as a file.
 	sequencesQuery = `select ` + thisDatabase + `,
 		exists ` + prepared + ` and (exists (select from pg_class where relkind = 'S' and relpersistence = 'u' and oid in ` + prepared + `)
 			or exists (select from pg_ls_dir(` + directory + `) file where file like '%\_init'
 				and file not in (select relfilenode || '_init' from pg_class where relpersistence = 'u'))),
-		coalesce(string_agg(concat_ws(':', oid, oid in ` + prepared + `, encode(textsend(oid::regclass::text), 'hex')), ' ' order by oid), '')
-		from pg_class where relkind = 'S' and relpersistence = 'p'`
+		coalesce(string_agg(concat_ws(':', c.oid, c.oid in ` + prepared + `, encode(textsend(quote_ident(nspname) || '.' || quote_ident(relname)), 'hex'),
+			case reltablespace when 0 then relfilenode else 0 end), ' ' order by c.oid), '')
+		from pg_class c join pg_namespace n on n.oid = relnamespace where relkind = 'S' and relpersistence = 'p'`
 	// noneQuery says whether the session is in a database that has no sequence, on a server with no prepared transaction.
 	noneQuery = `select case when ` + thisDatabase + ` = %d then
 		not exists (select from pg_prepared_xact()) and not exists (select from pg_class where relkind = 'S') end`
@@ -41,17 +45,14 @@ const (
 	// unspentQuery reads a locked sequence's log_cnt from its file, which a checkpoint has written. Its only row is at the end of its only page.
 	unspentQuery = `select pg_read_binary_file(pg_relation_filepath(%d), current_setting('block_size')::int - 24, 8, true)
 		is distinct from decode('0000000000000000', 'hex')`
-	// spentQuery lists the sequences whose files have a log_cnt of zero. The page must end with a sequence's magic number,
-	// since the files of a database that has been copied since the last checkpoint may still be blank.
-	spentQuery = `with tails as materialized (select oid,
-			pg_read_binary_file(pg_relation_filepath(oid), current_setting('block_size')::int - 24, 24, true) tail
-			from pg_class where relkind = 'S' and relpersistence = 'p')
-		select coalesce(string_agg(oid::text, ' '), '') from tails
-		where substr(tail, 1, 8) = decode('0000000000000000', 'hex') and substr(tail, 17, 4) = decode('17170000', 'hex')`
 )
 
-// worthScreening is how many sequences must be left for spentQuery to be quicker than a draw from each.
-const worthScreening = 20
+const (
+	// worthScreening is how many sequences must be left for a look at their files to be quicker than a draw from each.
+	worthScreening = 20
+	// together is how many are drawn from in one transaction. Each takes two of the server's locks, of which a session can count on 64.
+	together = 32
+)
 
 var (
 	errClosed   = errors.New("the database is closed to connections, or gone")
@@ -63,7 +64,7 @@ type database struct {
 	server Server
 	id     uint32
 	name   string
-	// checkpointed reports whether the files have every page as it was at the promotion.
+	// checkpointed reports whether the server has written every page that it had changed at the promotion.
 	checkpointed func() bool
 	// entering is when the guard began to wait for a login, or for a free connection. It is nil otherwise.
 	entering atomic.Pointer[time.Time]
@@ -74,9 +75,9 @@ type database struct {
 }
 
 type sequence struct {
-	id     uint32
-	name   string
-	locked bool
+	id, file uint32
+	name     string
+	locked   bool
 }
 
 // hasNone reports whether the guard's lasting session happens to be in this database, and finds no sequence there.
@@ -124,7 +125,7 @@ func (d *database) list(ctx context.Context, conn *pgconn.PgConn) (sequences []s
 	}
 	for entry := range strings.FieldsSeq(row[2]) {
 		field := strings.Split(entry, ":")
-		if s := (sequence{id: server.ParseOID(field[0]), locked: field[1] == "t", name: server.DecodeHex(field[2])}); !d.spent[s.id] {
+		if s := (sequence{id: server.ParseOID(field[0]), locked: field[1] == "t", name: server.DecodeHex(field[2]), file: server.ParseOID(field[3])}); !d.spent[s.id] {
 			sequences = append(sequences, s)
 		}
 	}
@@ -144,13 +145,11 @@ func (d *database) passOver(ctx context.Context, conn *pgconn.PgConn, undo strin
 	}
 	d.waited = d.waited || waits
 	var locked []sequence
-	// In a transaction, a failure to read some file would fail the draws too.
-	screened := undo != ""
-	for i, s := range sequences {
-		if !screened && len(sequences)-i >= worthScreening && d.checkpointed() {
-			screened = true
-			d.screen(ctx, conn, sequences[i:])
-		}
+	// With undo there are guests, who may change a sequence, and a failed statement would end the guard's transaction.
+	if undo == "" && len(sequences) >= worthScreening {
+		d.spendTogether(ctx, conn, sequences)
+	}
+	for _, s := range sequences {
 		if s.locked {
 			locked = append(locked, s)
 		}
@@ -180,17 +179,48 @@ func (d *database) passOver(ctx context.Context, conn *pgconn.PgConn, undo strin
 
 // screen marks those of the sequences as spent whose files show that, which is nearly all. A file is read dozens of times more
 // quickly than a statement is planned. A locked sequence is left out, since its transaction may be about to give it another file.
-func (d *database) screen(ctx context.Context, conn *pgconn.PgConn, sequences []sequence) {
-	row, err := server.Row(ctx, conn, spentQuery)
-	if err != nil {
-		return // each is drawn from instead
-	}
-	spent := map[uint32]bool{}
-	for id := range strings.FieldsSeq(row[0]) {
-		spent[server.ParseOID(id)] = true
-	}
+func (d *database) screen(ctx context.Context, sequences []sequence) {
+	const usualSpace = 1663
+	ids, files := map[wal.File]uint32{}, map[wal.File]bool{}
 	for _, s := range sequences {
-		d.spent[s.id] = spent[s.id] && !s.locked
+		if file := (wal.File{Space: usualSpace, Database: d.id, Number: s.file}); !s.locked && s.file != 0 {
+			ids[file], files[file] = s.id, true
+		}
+	}
+	for _, file := range d.server.FirstPagesThat(ctx, files, isSpent) {
+		d.spent[ids[file]] = true
+	}
+}
+
+// isSpent reports whether a page is a sequence's, with a log_cnt of zero. Its only row is at its end, before a magic number.
+func isSpent(page []byte) bool {
+	const magic = 0x1717
+	tail := page[len(page)-24:]
+	return binary.LittleEndian.Uint64(tail) == 0 && binary.LittleEndian.Uint32(tail[16:]) == magic
+}
+
+// spendTogether draws from the sequences that their files don't show to be spent, a few in each transaction. Where one of those fails, it leaves them all.
+func (d *database) spendTogether(ctx context.Context, conn *pgconn.PgConn, sequences []sequence) {
+	left := slices.Clone(sequences)
+	for first, checkpointed := true, false; len(left) > 0; first = false {
+		if now := d.checkpointed(); first || now != checkpointed {
+			checkpointed = now
+			d.screen(ctx, left)
+			left = slices.DeleteFunc(left, func(s sequence) bool { return s.locked || d.spent[s.id] })
+		}
+		some := left[:min(together, len(left))]
+		left = left[len(some):]
+		var statements strings.Builder
+		for _, s := range some {
+			fmt.Fprintf(&statements, spendQuery+";", s.id, s.name)
+		}
+		_, err := server.Row(ctx, conn, statements.String())
+		if err != nil && !givesNoValue(err) {
+			return
+		}
+		for _, s := range some {
+			d.spent[s.id] = err == nil
+		}
 	}
 }
 

@@ -8,7 +8,7 @@
 // A [Pass] does that for one promotion, a database at a time. The server holds each process that is about to enter a
 // database, be it a client's backend or a background worker, until [Pass.Admit] has returned for it. The pass also
 // goes through the open databases by itself, so that few logins have to wait. A promotion waits for none of this.
-// Once the checkpoint that follows the promotion has ended, the sequences' files show the few that need a draw.
+// The sequences' files show the few that need a draw, among those whose pages the server has written.
 //
 // A database that is closed to connections can't be entered by the guard either, so it waits for its first login after
 // it has been opened. Until then new databases are passed over too, since they may be copies of it.

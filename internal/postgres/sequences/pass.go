@@ -17,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 	"cellmend/internal/timing"
 )
@@ -47,6 +48,8 @@ type Server interface {
 	Prepare(ctx context.Context, database uint32) error
 	// Connect opens a session of the guard's in a database.
 	Connect(ctx context.Context, database string) (*pgconn.PgConn, error)
+	// FirstPagesThat returns files whose first page, as the server has it, is sure to pass a test.
+	FirstPagesThat(ctx context.Context, files map[wal.File]bool, passes func(page []byte) bool) []wal.File
 }
 
 // Pass passes over the sequences of a server that has been promoted.

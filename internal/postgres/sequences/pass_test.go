@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
 )
 
 // unenterable is a server with one open database, to which the guard's login goes as the function says.
@@ -25,6 +26,10 @@ func (unenterable) Ask(_ context.Context, query string) ([]string, error) {
 }
 
 func (unenterable) Prepare(context.Context, uint32) error { return nil }
+
+func (unenterable) FirstPagesThat(context.Context, map[wal.File]bool, func([]byte) bool) []wal.File {
+	return nil
+}
 
 func (u unenterable) Connect(ctx context.Context, _ string) (*pgconn.PgConn, error) {
 	return nil, u(ctx)

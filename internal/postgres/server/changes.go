@@ -25,7 +25,11 @@ const (
 	watchOptions = unix.IN_DONT_FOLLOW | unix.IN_EXCL_UNLINK
 	// These bound how many writes are heard between two calls of Take. To hear more writes than there are files would cost more than
 	// measuring every file, and too many could crowd a removal out of the kernel's queue.
-	leastWrites, mostWrites = 256, 4096
+	leastWrites, mostWrites = 256, 32768
+	// maxChanged bounds the files whose last event is remembered.
+	maxChanged = 1 << 17
+	// usualFiles are about those of a new cluster.
+	usualFiles = 1000
 	// gatherFor lets events gather once they come closer together than that.
 	gatherFor = 10 * time.Millisecond
 )
@@ -190,8 +194,7 @@ func (c *Changes) noteRewritten(dir, name string, mask uint32) {
 		if c.rewritten.Any = c.rewritten.Any || mask&nameChanges != 0; !c.rewritten.Any {
 			c.rewritten.Files[file] = true
 		}
-		// Only a listing tells which files a new name makes logged or unlogged.
-		if c.changed[file] = time.Now(); mask&nameChanges != 0 {
+		if c.changed[file] = time.Now(); len(c.changed) > maxChanged {
 			c.deaf = time.Now()
 			clear(c.changed)
 		}
@@ -290,7 +293,7 @@ func (c *Changes) TakeRewritten() (since Rewritten) {
 	return since
 }
 
-// Since returns the files that have been written from a time on, unlogged ones too, and whether those are sure to be all that have changed.
+// Since returns the files that have been written, made or removed from a time on, unlogged ones too, and whether those are sure to be all that have changed.
 func (c *Changes) Since(then time.Time) (files []wal.File, complete bool) {
 	if c == nil {
 		return nil, false
@@ -311,7 +314,7 @@ func (c *Changes) Expect(files int) {
 	if c != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.maxWrites = min(max(files/2, leastWrites), mostWrites)
+		c.maxWrites = min(max(files-usualFiles, leastWrites), mostWrites)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -78,9 +77,19 @@ func (d *Dir) initForks(data string) []string { return d.initForksIn(data, fileD
 
 func (d *Dir) initForksIn(data string, dirs []string) (files []string) {
 	for _, dir := range dirs {
-		found, _ := fs.Glob(os.DirFS(d.Path(data)), dir+"/*"+initFork) // the pattern is sound
-		files = append(files, found...)
+		opened, err := os.OpenFile(filepath.Join(d.Path(data), dir), os.O_RDONLY|unix.O_DIRECTORY, 0)
+		if err != nil {
+			continue // it may have gone
+		}
+		names, _ := opened.Readdirnames(0) // as above
+		_ = opened.Close()                 // it was only read
+		for _, name := range names {
+			if strings.HasSuffix(name, initFork) {
+				files = append(files, dir+"/"+name)
+			}
+		}
 	}
+	slices.Sort(files)
 	return files
 }
 
