@@ -215,7 +215,11 @@ func (c *Changes) mayBeStray(name string) bool {
 func (c *Changes) watchAll(events int, removed map[wal.File]string) {
 	old, hearing := c.dirs, true
 	c.dirs, c.rewritten.Any = map[int]string{}, true
-	defer func() { c.deaf = time.Now() }()
+	defer func(paged []string, heard bool) {
+		if c.since.AnyWritten || c.since.Dropped || !heard || !hearing || !slices.Equal(paged, c.paged) {
+			c.deaf = time.Now()
+		}
+	}(c.paged, c.hearing)
 	watch := func(dir string, mask uint32) {
 		// The same directory gets the same watch, and one that has gone needs none.
 		switch watch, err := unix.InotifyAddWatch(events, filepath.Join(c.root, dir), mask|watchOptions); {
