@@ -45,6 +45,16 @@ type reading struct {
 	settled wal.LSN
 	// reported says that it had a flaw. The catalog excuses a table whose creation is uncommitted, so it is reported again after askAgainAfter.
 	reported bool
+	// repeated says that the reading before found the file as this one did. So the log had been followed past all that is in it.
+	repeated bool
+}
+
+// stands reports whether a part is as it was read. A change since the checkpoint is only in a buffer, for as long as the file's date stays.
+func (r reading) stands(now partState) bool {
+	if r.repeated {
+		now.recent, now.reach = r.state.recent, r.state.reach
+	}
+	return !now.touched.IsZero() && now == r.state
 }
 
 // survey divides files into parts, but for the segments that are spared.
@@ -102,7 +112,7 @@ func (s *scrubber) divide(parts []part, flawsLast time.Duration) (due, unchanged
 		if last.reported {
 			lasts = flawsLast
 		}
-		if p.state != (partState{}) && last.state == p.state && time.Since(last.when) < lasts {
+		if last.stands(p.state) && time.Since(last.when) < lasts {
 			last.settled = max(last.settled, p.settled)
 			s.read[p.Page], unchanged = last, append(unchanged, p)
 		} else {
@@ -136,7 +146,9 @@ func (s *scrubber) noteRead(p part, judged, flawed bool) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.read[p.Page] = reading{time.Now(), p.state, p.settled, judged && flawed}
+	last := s.read[p.Page]
+	repeated := last.state.touched.Equal(p.state.touched) && time.Since(last.when) > LookEvery
+	s.read[p.Page] = reading{time.Now(), p.state, p.settled, judged && flawed, repeated}
 }
 
 // forgetOthers drops what is known of the files that have gone.

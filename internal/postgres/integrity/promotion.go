@@ -24,8 +24,9 @@ import (
 const (
 	// busyPages are 32 MiB. A file counts as leastPages at least, for the cost of opening it.
 	busyPages, leastPages = 4096, 16
-	// clientsFirst is how long after a promotion's check the routine readings begin again.
-	clientsFirst = 500 * time.Millisecond
+	// The routine readings begin again clientsFirst after a promotion that has spared some file, and else othersFirst after.
+	// Many shards on a machine are often promoted together.
+	clientsFirst, othersFirst = 500 * time.Millisecond, 3 * time.Second
 )
 
 // backlog is what the routine readings have yet to see to: some files, and all that has changed since a time.
@@ -36,15 +37,17 @@ type backlog struct {
 
 // readForPromotion returns nil only if all that it should have found is in the losses.
 func (s *scrubber) readForPromotion(ctx context.Context) error {
-	defer func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.promoted = time.Now()
-	}()
 	if err := s.follow(ctx, math.MaxInt64, s.c.opts.Replica.Advance); err != nil {
 		return unchecked(err)
 	}
 	files, spared := s.spareBusy(s.changedFiles())
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.promoted, s.resumes = time.Now(), time.Now().Add(othersFirst); len(spared) > 0 {
+			s.resumes = s.promoted.Add(clientsFirst)
+		}
+	}()
 	// The Check measures them too, but a lock on a catalog can hold that up.
 	if s.c.opts.Replica.Snapshot().measurable() {
 		if err := s.extents.checkAwaited(ctx, slices.Values(files)); err != nil {

@@ -1,21 +1,26 @@
 package integrity
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"cellmend/internal/cpu"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
 
 const (
 	// Every page is read after a start and then every scrubEvery, with a rest of scrubRest times as long as each turn took.
-	// Files that have changed are read again with a rest of changedRest times as long, and at most once in each LookEvery,
+	// Files that have changed are read again with a rest of changedRest times as long, and at most once in each rereadEvery,
 	// since a busy server always has some.
 	scrubEvery, scrubRest, changedRest = 24 * time.Hour, 3, 50
+	rereadEvery                        = 2 * time.Second
+	// swampedPatience is how long a turn that is due waits for a swamped machine, as when many replicas start together.
+	swampedPatience = 5 * time.Second
 	// A turn reads for shortestTurn, or for turnPerSurvey times as long as it took to find what is due.
 	shortestTurn, turnPerSurvey = 50 * time.Millisecond, 4
 	// usualSurvey is about how long that takes for each part.
@@ -41,6 +46,8 @@ type scrubber struct {
 	// backlog is as of the last routine turn, and promoted is when a promotion last read files.
 	backlog  backlog
 	promoted time.Time
+	// resumes is when the routine turns go on after that.
+	resumes time.Time
 }
 
 // newScrubber returns one that takes the place of its Checker's last.
@@ -63,18 +70,24 @@ func (s *scrubber) run(ctx context.Context, process *server.Process) {
 	}
 	rounds := c.opts.Home.Lull.Rounds(server.ScrubLoop, server.PageAccused|server.FilesWritten|server.Unannounced)
 	list := &shortlist{changes: s.changes}
-	var promoted time.Time
+	var resumed, dueSince time.Time
+	swamped := cpu.Swamped()
 	for next := (turn{due: true}); ctx.Err() == nil; next.due = next.due || rounds.Heard(server.FilesWritten) {
 		list.outdated = list.outdated || rounds.Heard(server.Unannounced)
-		if latest := s.promotedAt(); latest != promoted {
-			promoted, list.outdated = latest, true
-			next = turn{due: true, overdue: true, glances: true, after: latest.Add(clientsFirst)}
+		if resumes := s.resumesAt(); resumes != resumed {
+			resumed, list.outdated = resumes, true
+			next = turn{due: true, overdue: true, glances: true, after: resumes}
 		}
 		err := s.follow(ctx, LookEvery, func() {})
 		if accused := process.TakeAccused(); len(accused) > 0 {
 			err = s.readAccused(ctx, accused)
 		} else if next.due && !time.Now().Before(next.after) && !c.opts.Replica.Snapshot().promoting() {
-			next, err = s.takeTurn(ctx, list, next.glances)
+			if dueSince = cmp.Or(dueSince, time.Now()); time.Since(dueSince) < swampedPatience && swamped() {
+				next.after = time.Now().Add(LookEvery)
+			} else {
+				next, err = s.takeTurn(ctx, list, next.glances)
+				dueSince = time.Time{}
+			}
 		}
 		if err != nil && ctx.Err() == nil {
 			c.opts.Log.Warn("the server's pages can't be judged yet", "error", err)
@@ -87,10 +100,10 @@ func (s *scrubber) run(ctx context.Context, process *server.Process) {
 	}
 }
 
-func (s *scrubber) promotedAt() time.Time {
+func (s *scrubber) resumesAt() time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.promoted
+	return s.resumes
 }
 
 func (s *scrubber) readAccused(ctx context.Context, accused map[wal.File]bool) error {
@@ -135,6 +148,9 @@ func (s *scrubber) takeTurn(ctx context.Context, list *shortlist, glances bool) 
 		// Time that was spent waiting for a processor must not put the next turn off by fifty times as much.
 		survey := time.Duration(len(parts)) * usualSurvey
 		rest = max(rest, changedRest*min(took, survey+readingAfter(survey)))
+		if len(due) > 0 {
+			rest = max(rest, rereadEvery)
+		}
 		s.extents.keepLearned()
 	}
 	next.due, next.after = left > 0, time.Now().Add(rest)
