@@ -13,6 +13,7 @@ type Features struct {
 	LocalKeeper      LocalKeeper
 	ApplyWaiter      ApplyWaiter
 	LeisurelyApplier LeisurelyApplier
+	ReaderEvicter    ReaderEvicter
 	RoomKeeper       RoomKeeper
 	Pacer            Pacer
 	CapacityKeeper   CapacityKeeper
@@ -74,6 +75,12 @@ type LeisurelyApplier interface {
 	Hurry()
 	// Unhurried reports whether nobody is. The follower may then be sent its entries late too. It does not yield.
 	Unhurried() bool
+}
+
+// ReaderEvicter is implemented by an engine whose followers' readers can keep them from applying the log. It sets State.ApplyWaits meanwhile.
+type ReaderEvicter interface {
+	// EvictReaders cancels the long reads that are in the way, unless the operator has said how long they may be. It yields.
+	EvictReaders()
 }
 
 // RoomKeeper is implemented by an engine that, as a primary, holds writes back before they fill its followers. The measure is the

@@ -73,7 +73,7 @@ func (e cohortEngine) State() engine.State {
 }
 
 func (e cohortEngine) Features() engine.Features {
-	return engine.Features{ApplyWaiter: e, RoomKeeper: e, Greeter: e, LeisurelyApplier: e, Streamer: e.r.db, MemberKeeper: &e.r.members}
+	return engine.Features{ApplyWaiter: e, RoomKeeper: e, Greeter: e, LeisurelyApplier: e, ReaderEvicter: e, Streamer: e.r.db, MemberKeeper: &e.r.members}
 }
 
 func (e cohortEngine) AppliedByQuorum(index uint64) { e.r.applied = index }

@@ -82,8 +82,9 @@ type Guard struct {
 	catchup   *catchup.Catchup
 	follower  *follower.Follower
 	// leader is nil unless the replica leads.
-	leader   *leader.Leader
-	reporter reporter
+	leader    *leader.Leader
+	reporter  reporter
+	successor successor
 
 	// promotedTerm keeps a run from leading twice in one term.
 	promotedTerm uint64

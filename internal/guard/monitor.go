@@ -28,6 +28,7 @@ func (g *Guard) monitor() {
 		g.catchup.CloseIdleCopies(look.Now)
 		g.catchup.TendLeftovers(look.Now, g.leader != nil || g.follower.Streaming())
 		g.sender.DropIdleReads(look.Now)
+		g.successor.watch()
 		g.flow.Judge()
 		g.reporter.publish()
 		if g.busySince(slept) || g.troubled() {

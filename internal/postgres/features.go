@@ -11,6 +11,7 @@ func (e *Engine) Features() engine.Features {
 		Positioner:       e,
 		ApplyWaiter:      e,
 		LeisurelyApplier: feedPacer{e},
+		ReaderEvicter:    evicter{e},
 		Streamer:         streamer{e},
 		LogKeeper:        logKeeper{e},
 		RoomKeeper:       &e.room,
