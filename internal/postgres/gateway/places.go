@@ -14,6 +14,8 @@ const (
 	waitingShare = 4
 	// vacatedFor is how long a shard can claim such a place.
 	vacatedFor = time.Minute
+	// A shard is amid a storm of logins for stormLasts after stormSize of them have waited at once.
+	stormSize, stormLasts = 8, time.Second
 )
 
 // places counts a gateway's sessions against its limits. It is safe for concurrent use.
@@ -31,6 +33,8 @@ type places struct {
 	// waiting counts, by shard, the sessions that have no replica yet.
 	waiting map[string]int
 	vacated map[string]vacancies
+	// stormed has when a replica last took a login in a storm.
+	stormed map[string]time.Time
 }
 
 // vacancies are the places that a shard's sessions have left since some time, less those that it has filled again.
@@ -40,7 +44,7 @@ type vacancies struct {
 }
 
 func newPlaces(most, files int) *places {
-	return &places{most: most, files: files, waiting: map[string]int{}, vacated: map[string]vacancies{}}
+	return &places{most: most, files: files, waiting: map[string]int{}, vacated: map[string]vacancies{}, stormed: map[string]time.Time{}}
 }
 
 // limit is how many sessions there may be now. One that is not pooled has two descriptors. The caller holds mu.
@@ -75,12 +79,21 @@ func (p *places) vacanciesOf(shard string) vacancies {
 func (p *places) placed(shard string, taken bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if taken && p.waiting[shard] >= stormSize {
+		p.stormed[shard] = time.Now()
+	}
 	if p.waiting[shard]--; p.waiting[shard] == 0 {
 		delete(p.waiting, shard)
 	}
 	if v := p.vacanciesOf(shard); taken {
 		p.vacated[shard] = vacancies{max(v.count-1, 0), v.since}
 	}
+}
+
+func (p *places) inStorm(shard string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.stormed[shard]) < stormLasts
 }
 
 // pool notes that a session has given up its connection to a replica.

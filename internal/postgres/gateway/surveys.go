@@ -37,7 +37,7 @@ func (b surveyBudget) allow(now time.Time, idleFor time.Duration) bool {
 	return b.left.AllowN(now, 1)
 }
 
-// MaySurvey implements mover.
+// MaySurvey implements mover. In a storm of logins, surveys took half of the server's time, so they wait for its end.
 func (s *session) MaySurvey(idleFor time.Duration) bool {
-	return !s.Stepper.Skips(SurveyLoop) && s.surveys.allow(time.Now(), idleFor)
+	return !s.Stepper.Skips(SurveyLoop) && !s.places.inStorm(s.to.shard) && s.surveys.allow(time.Now(), idleFor)
 }
