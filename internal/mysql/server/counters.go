@@ -171,6 +171,17 @@ func (s *Session) RaiseCounters(counters *Counters, how Raising) error {
 	if err := how.Each(s.EndClients); err != nil {
 		return err
 	}
+	triggered := map[binlog.Table]bool{}
+	err = how.Each(func(ctx context.Context) error {
+		_, tables, err := Table(ctx, db, "select distinct event_object_schema, event_object_table from information_schema.triggers")
+		for _, row := range tables {
+			triggered[binlog.Table{Schema: row[0], Name: row[1]}] = true
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	raising, failed := errgroup.WithContext(context.Background())
 	raising.SetLimit(how.Connections)
 	for _, c := range counters.logged {
@@ -178,7 +189,7 @@ func (s *Session) RaiseCounters(counters *Counters, how Raising) error {
 			break
 		}
 		raising.Go(func() error {
-			err := how.Each(func(ctx context.Context) error { return c.raise(ctx, db, how.Prepared) })
+			err := how.Each(func(ctx context.Context) error { return c.raise(ctx, db, how.Prepared || !triggered[c.Table]) })
 			if Refusal(err) == 0 {
 				return err
 			}
@@ -192,9 +203,10 @@ func (s *Session) RaiseCounters(counters *Counters, how Raising) error {
 	return err
 }
 
-func (c counter) raise(ctx context.Context, db *sql.DB, prepared bool) error {
+// raise tries draw first if it may, which is far quicker than an ALTER TABLE. But a trigger would run, and could do anything.
+func (c counter) raise(ctx context.Context, db *sql.DB, mayDraw bool) error {
 	behind, err := c.isBehind(ctx, db)
-	if behind && prepared && c.draw(ctx, db) == nil {
+	if behind && mayDraw && c.draw(ctx, db) == nil {
 		behind, err = c.isBehind(ctx, db)
 	}
 	if behind {
