@@ -106,6 +106,19 @@ func (s *Span) AtStart(ctx context.Context) error {
 	return s.first.verdicts[s.bound]
 }
 
+// Hasten has the round that AtStart needs begin now, so that it runs beside the server's work. It does not wait.
+func (s *Span) Hasten() { s.judge.want(s.first) }
+
+// PassedAtStart reports whether AtStart would return nil without waiting.
+func (s *Span) PassedAtStart() bool {
+	select {
+	case <-s.first.done:
+		return s.first.verdicts[s.bound] == nil
+	default:
+		return false
+	}
+}
+
 // SoFar waits for the verdict on every transaction that may have begun between the span's start and this call.
 func (s *Span) SoFar(ctx context.Context) error {
 	j := s.judge
@@ -123,11 +136,18 @@ func (s *Span) SoFar(ctx context.Context) error {
 	return nil
 }
 
-func (j *Judge) await(ctx context.Context, r *round) error {
+func (j *Judge) want(r *round) {
 	j.mu.Lock()
+	was := r.wanted
 	r.wanted = true
 	j.mu.Unlock()
-	j.wake()
+	if !was {
+		j.wake()
+	}
+}
+
+func (j *Judge) await(ctx context.Context, r *round) error {
+	j.want(r)
 	select {
 	case <-r.done:
 		return nil

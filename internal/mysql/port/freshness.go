@@ -85,7 +85,9 @@ func (s *session) foresee(text string) {
 
 func (s *session) beginSpan() {
 	if bound := s.service.Bound; bound.Judge != nil && s.span == nil {
-		s.span = bound.Judge.Begin(bound.MaxStaleness)
+		if s.span = bound.Judge.Begin(bound.MaxStaleness); s.begins == atStart {
+			s.span.Hasten()
+		}
 	}
 }
 
@@ -101,6 +103,8 @@ func (s *session) releaseIfFresh() error {
 	verdict := s.span.SoFar
 	switch {
 	case s.begins == never, s.begins == atStart && s.amidAnswer, s.begins == ifChained && !s.tracker.MayBeInTransaction():
+		return s.release()
+	case s.begins != anyTime && s.span.PassedAtStart():
 		return s.release()
 	case s.begins != anyTime:
 		verdict = s.span.AtStart
