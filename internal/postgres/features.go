@@ -14,6 +14,7 @@ func (e *Engine) Features() engine.Features {
 		ReaderEvicter:    evicter{e},
 		Streamer:         streamer{e},
 		LogKeeper:        logKeeper{e},
+		MemberKeeper:     &e.readers.members,
 		RoomKeeper:       &e.room,
 		Quiescer:         moves{e},
 		BackupKeeper:     e.backups,

@@ -31,6 +31,8 @@ type lostTail struct {
 	replayed bool
 	// torn says that the page of the table cold is, and marked that the first commit is in pg_xact, as once a checkpoint has begun.
 	torn, marked bool
+	// settings are the servers'.
+	settings []string
 	// rewinds says that the tail has left a mark, or may have.
 	rewinds bool
 }
@@ -39,16 +41,17 @@ func TestOldPrimaryIsRewoundOnlyIfItsFilesMayShowItsTail(t *testing.T) {
 	t.Parallel()
 	lost := atOnce + "insert into public.t values ('lost'); commit"
 	for name, tail := range map[string]lostTail{
-		"a commit":                       {statements: []string{lost}},
-		"a commit that it has replayed":  {statements: []string{lost}, replayed: true},
-		"a new table":                    {statements: []string{"create table public.made as select 1", lost}, replayed: true},
-		"a written hint of a commit":     {statements: []string{atOnce + "commit", flush, listRows, evict}},
-		"a written page":                 {statements: []string{lost, "delete from public.cold", evict}, rewinds: true},
-		"a written page, replayed":       {statements: []string{lost, "delete from public.cold", evict}, replayed: true, rewinds: true},
-		"a torn page":                    {statements: []string{lost, "delete from public.cold"}, torn: true, rewinds: true},
-		"a written status":               {statements: []string{atOnce + "commit"}, marked: true, rewinds: true},
-		"a checkpoint":                   {statements: []string{lost, "checkpoint"}, rewinds: true},
-		"a table that has been replaced": {statements: []string{lost, "truncate public.cold"}, rewinds: true},
+		"a commit":                          {statements: []string{lost}},
+		"a commit that it has replayed":     {statements: []string{lost}, replayed: true},
+		"a commit that waited in the guard": {statements: []string{lost}, settings: []string{"cellmend.commit_wait=guard"}},
+		"a new table":                       {statements: []string{"create table public.made as select 1", lost}, replayed: true},
+		"a written hint of a commit":        {statements: []string{atOnce + "commit", flush, listRows, evict}},
+		"a written page":                    {statements: []string{lost, "delete from public.cold", evict}, rewinds: true},
+		"a written page, replayed":          {statements: []string{lost, "delete from public.cold", evict}, replayed: true, rewinds: true},
+		"a torn page":                       {statements: []string{lost, "delete from public.cold"}, torn: true, rewinds: true},
+		"a written status":                  {statements: []string{atOnce + "commit"}, marked: true, rewinds: true},
+		"a checkpoint":                      {statements: []string{lost, "checkpoint"}, rewinds: true},
+		"a table that has been replaced":    {statements: []string{lost, "truncate public.cold"}, rewinds: true},
 	} {
 		t.Run(name, tail.test)
 	}
@@ -56,7 +59,7 @@ func TestOldPrimaryIsRewoundOnlyIfItsFilesMayShowItsTail(t *testing.T) {
 
 func (tail lostTail) test(t *testing.T) {
 	t.Parallel()
-	settings := []string{"autovacuum=off", "bgwriter_lru_maxpages=0"}
+	settings := append([]string{"autovacuum=off", "bgwriter_lru_maxpages=0"}, tail.settings...)
 	if slices.Contains(tail.statements, evict) {
 		settings = append(settings, "shared_buffers=1MB")
 	}
