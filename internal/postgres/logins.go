@@ -87,7 +87,7 @@ func (p timedPort) Admit(ctx context.Context, client port.Client) (gate port.Gat
 		return p.portReplica.Admit(ctx, client) // a rebuild waits for a check of the files, which no client does
 	}
 	if client.Attached { // it starts no process, and is no search
-		err = p.e.logins.rules.Pass(func() error { gate, err = p.portReplica.Admit(ctx, client); return err })
+		err = p.e.logins.rules.Pass(func() error { gate, err = p.portReplica.Admit(p.e.judging(ctx, client), client); return err })
 		if err == nil && !client.Warms {
 			p.e.logins.gotIn.Add(1)
 			feedPacer{p.e}.Hurry()
@@ -140,7 +140,7 @@ func (g *searchGate) use(session *port.Session, leading bool) logins.Use {
 }
 
 func (p timedPort) Defaults(ctx context.Context, client port.Client) (defaults port.Defaults, err error) {
-	err = p.e.logins.defaults.Pass(func() error { defaults, err = p.portReplica.Defaults(ctx, client); return err })
+	err = p.e.logins.defaults.Pass(func() error { defaults, err = p.portReplica.Defaults(p.e.judging(ctx, client), client); return err })
 	return defaults, err
 }
 

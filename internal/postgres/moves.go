@@ -75,7 +75,7 @@ const roleQuery = server.Briefly + `select coalesce(r.rolpassword, ''),
 
 func (m moves) readRole(ctx context.Context, client port.Client) (verifier, defaults string, _ error) {
 	user, database := access.LoginNames(client)
-	row, err := m.e.access.AskForLogin(ctx, fmt.Sprintf(roleQuery, user, database))
+	row, err := m.e.access.AskForLogin(m.e.judging(ctx, client), fmt.Sprintf(roleQuery, user, database))
 	if err != nil {
 		return "", "", err
 	}

@@ -1,6 +1,8 @@
 package postgres
 
 import (
+	"time"
+
 	"cellmend/internal/child"
 	"cellmend/internal/postgres/port"
 	"cellmend/internal/postgres/server"
@@ -21,6 +23,8 @@ type news struct {
 	rewrites int
 	// catalog is the end of the last commit that changes a shared catalog, until the server shows that.
 	catalog wal.LSN
+	// shown is when the last such commit was found to be shown.
+	shown time.Time
 }
 
 // newsroom wakes the routine checks for what happens in the engine and in its log. Package server does so for the server's files and
@@ -71,7 +75,7 @@ func (n newsroom) followCatalog() {
 		shown = e.commit
 	}
 	if shown >= e.news.catalog {
-		e.news.catalog = 0
+		e.news.catalog, e.news.shown = 0, time.Now()
 	}
 }
 

@@ -46,7 +46,7 @@ func (m moves) Account(ctx context.Context, client port.Client) (*port.Account, 
 		config.Size = max(config.Size, leftOver)
 	}
 	query := fmt.Sprintf(accountQuery, user, database)
-	row, err := e.access.AskForLogin(ctx, query)
+	row, err := e.access.AskForLogin(e.judging(ctx, client), query)
 	if err != nil && client.Attached {
 		return nil, err
 	}
@@ -80,4 +80,18 @@ func (m moves) awaitSequences(ctx context.Context, database uint32) {
 	if m.e.sequences.Load().Admit(limited, server.Entrant{Database: database}) != nil && ctx.Err() == nil {
 		m.e.front.Pools.Flush()
 	}
+}
+
+// judging returns the context under which a client is judged. One that is only coming back may get recent answers from the catalog.
+func (e *Engine) judging(ctx context.Context, client port.Client) context.Context {
+	if !client.Attached {
+		return ctx
+	}
+	var changing bool
+	var shown time.Time
+	// A commit that has its quorum is shown a moment later, once its backend has woken.
+	if e.get(func() { changing, shown = e.news.catalog != 0, e.news.shown }); changing || time.Since(shown) < access.RecentFor {
+		return ctx
+	}
+	return access.UnchangedSince(ctx, shown)
 }

@@ -78,6 +78,7 @@ type Keeper struct {
 	files   ruleFiles
 
 	questions *logins.Questions
+	recent    recentAnswers
 	// changedAt is the end of the last commit that a follower has taken which may change who can log in.
 	changedAt atomic.Uint64
 	// shutOut is why the rules in force admit nobody, or nil.

@@ -33,7 +33,7 @@ func LoginNames(client port.Client) (user, database string) {
 
 // AskForLogin runs a login's query on the guard's session, as logins.Questions does.
 func (k *Keeper) AskForLogin(ctx context.Context, query string) ([]string, error) {
-	return k.questions.Ask(ctx, query)
+	return k.recent.ask(ctx, query, k.questions.Ask)
 }
 
 // Permit returns why a client may not go on to show its password. It notes if its certificate is enough.
