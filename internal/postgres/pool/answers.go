@@ -207,7 +207,7 @@ func (s *Session) finish(more bool) error {
 	case l.spoiled || l.signalled || more:
 		g.discard(s.endLoan())
 	default:
-		g.giveBack(s.endLoan(), s.greeting(l))
+		s.client.Pump.Then(g.giveBack(s.endLoan(), s.greeting(l)))
 	}
 	return nil
 }

@@ -40,6 +40,8 @@ type backend struct {
 	statements map[string][sha256.Size]byte
 	// varied says that those may have been parsed under other settings.
 	varied bool
+	// doubted says that only a survey, or a reading of the database's code, shows it to be clean. drew says that it may have a currval.
+	doubted, drew bool
 
 	// These buffers serve each session in turn.
 	toServer, toClient, gathered []byte

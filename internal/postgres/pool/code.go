@@ -119,7 +119,8 @@ func (c *code) effectOf(text string) (e effect) {
 	own := scan(text, false, func(name string) {
 		if t, known := builtinTraits(name); known {
 			e.traits |= t
-		} else if c != nil {
+		}
+		if c != nil {
 			e.add(c.names[name])
 		}
 	})
@@ -149,6 +150,9 @@ func (r *codeReader) row(kind, name, text string) {
 		if users := r.users[other]; len(users) == 0 || users[len(users)-1] != name {
 			r.users[other] = append(users, name)
 		}
+	}
+	if kind == "source" || kind == "library" {
+		r.worst.add(r.raise(name, effect{traits: runsCode}))
 	}
 	switch kind {
 	case "pending":

@@ -20,6 +20,9 @@ const (
 	// namesStatements says that it runs, makes or drops prepared statements by name, and listsStatements that it shows them all.
 	namesStatements
 	listsStatements
+	// runsCode says that it may run a function of the database's own, and draws that it may draw from a sequence.
+	runsCode
+	draws
 	// resets says that it may put application_name back to its default.
 	resets
 	// begins says that it has a BEGIN.
@@ -58,12 +61,14 @@ func (e *effect) add(other effect) (grown bool) {
 	return e.traits != before || len(e.custom) != known
 }
 
-// builtinTraits covers the server's own functions and views that are not simply safe or unsafe by their volatility. See codeQuery.
+// builtinTraits covers the commands that write, and the server's own functions and views that are not simply safe or unsafe by their volatility. See codeQuery.
 func builtinTraits(name string) (t traits, known bool) {
 	switch name {
 	case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared",
 		"pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all":
 		return changes, true
+	case "nextval", "setval", "insert", "update", "delete", "merge", "copy", "truncate":
+		return draws, true
 	case "pg_prepared_statements", "pg_prepared_statement":
 		return listsStatements, true
 	case "pg_backend_pid", "set_config", "table_to_xml", "table_to_xml_and_xmlschema", "schema_to_xml", "schema_to_xml_and_xmlschema",

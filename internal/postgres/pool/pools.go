@@ -57,6 +57,8 @@ type Pools struct {
 	mu      sync.Mutex
 	pools   map[[2]string]*pool
 	tending bool
+	// woken has the waiters that have left a queue since mu was taken.
+	woken []*waiter
 	// sessions has the open ones by their keys for cancelling.
 	sessions map[CancelKey]*Session
 }
@@ -200,18 +202,30 @@ func (p *Pools) greet(ctx context.Context, k *kind) ([]setting, error) {
 	if p.mu.Unlock(); greeting != nil {
 		return greeting, nil
 	}
-	w := &waiter{kind: k}
+	done := make(chan struct{})
+	w := &waiter{kind: k, wake: func() { close(done) }}
 	b, err := k.pool.borrow(w)
 	if b == nil && err == nil {
-		b, err = k.pool.await(ctx, w)
+		select {
+		case <-done:
+		case <-ctx.Done():
+			if k.pool.withdraw(w) {
+				return nil, ctx.Err()
+			}
+			<-done
+		}
+		b, err = w.backend, w.err
 	}
 	if err != nil {
 		return nil, err
 	}
-	k.pool.giveBack(b, nil)
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	return k.greeting, nil
+	greeting = k.greeting
+	if p.mu.Unlock(); greeting == nil {
+		greeting = with(b.reported, applicationName, b.firstName)
+	}
+	k.pool.giveBack(b, nil)()
+	return greeting, nil
 }
 
 // tend runs while there is a pool.
@@ -225,7 +239,7 @@ func (p *Pools) tend() {
 		}
 		more = len(p.pools) > 0
 		p.tending = more
-		p.mu.Unlock()
+		p.unlock()()
 	}
 }
 
@@ -235,6 +249,7 @@ func (g *pool) tend(now time.Time) {
 		spare := now.Sub(b.idleSince) > idleFor && k.backends > g.warmCount(k)
 		return spare || g.backends > g.config.Size || k.users == 0 && now.Sub(k.left) > deserted || b.socket.Stirred()
 	})
+	g.expire(now)
 	g.supply()
 	for id, k := range g.kinds {
 		if k.users == 0 && k.backends == 0 {

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -30,13 +29,13 @@ type waiter struct {
 	since, passedOver time.Time
 	// served says that a backend is being opened for it.
 	served bool
-	// done is closed once it has left the queue with a backend or an error.
-	done    chan struct{}
+	// wake is called with no lock held, once it has left the queue with a backend or an error.
+	wake    func()
 	backend *backend
 	err     error
 }
 
-// borrow returns an idle backend, or an error if the queue is full. With neither, the waiter has joined the queue, and await must follow.
+// borrow returns an idle backend, or an error if the queue is full. With neither, the waiter has joined the queue.
 func (g *pool) borrow(w *waiter) (*backend, error) {
 	g.all.mu.Lock()
 	defer g.all.mu.Unlock()
@@ -61,43 +60,64 @@ func (g *pool) borrow(w *waiter) (*backend, error) {
 		g.stats.Refusals++
 		return nil, fmt.Errorf("%w wait for the %d backends of this role and database, so this transaction was not begun", pgwire.ErrFull, g.config.Size)
 	}
-	w.since, w.done = time.Now(), make(chan struct{})
+	w.since = time.Now()
 	g.queue = append(g.queue, w)
 	g.supply()
 	return nil, nil
 }
 
-// await returns a waiter's backend. If ctx ends first, the error is its cause.
-func (g *pool) await(ctx context.Context, w *waiter) (*backend, error) {
-	g.all.mu.Lock()
-	config := g.config
-	g.all.mu.Unlock()
-	timeout := time.NewTimer(config.Wait)
-	defer timeout.Stop()
-	select {
-	case <-w.done:
-		return w.backend, w.err
-	case <-ctx.Done():
-	case <-timeout.C:
-	}
+// withdraw takes a waiter out of the queue, and reports whether it was there. It is then not woken.
+func (g *pool) withdraw(w *waiter) (waited bool) {
 	g.all.mu.Lock()
 	defer g.all.mu.Unlock()
 	i := slices.Index(g.queue, w)
-	if i < 0 {
-		return w.backend, w.err
+	if i >= 0 {
+		g.queue = slices.Delete(g.queue, i, i+1)
 	}
-	if g.queue = slices.Delete(g.queue, i, i+1); ctx.Err() != nil {
-		return nil, context.Cause(ctx)
-	}
-	g.stats.Refusals++
-	return nil, fmt.Errorf("%w: none of the %d backends of this role and database came free within %v, so this transaction was not begun",
-		pgwire.ErrFull, config.Size, config.Wait)
+	return i >= 0
 }
 
-// giveBack takes a backend that is between transactions. A greeting that is not nil replaces its kind's.
-func (g *pool) giveBack(b *backend, greeting []setting) {
+// turnAway refuses the waiters for which there is a reason.
+func (g *pool) turnAway(reason func(*waiter) error) {
+	g.queue = slices.DeleteFunc(g.queue, func(w *waiter) bool {
+		if w.err = reason(w); w.err != nil {
+			g.stats.Refusals++
+			g.all.woken = append(g.all.woken, w)
+		}
+		return w.err != nil
+	})
+}
+
+// expire refuses those who have waited for too long.
+func (g *pool) expire(now time.Time) {
+	if len(g.queue) == 0 || now.Sub(g.queue[0].since) < g.config.Wait {
+		return
+	}
+	late := fmt.Errorf("%w: none of the %d backends of this role and database came free within %v, so this transaction was not begun",
+		pgwire.ErrFull, g.config.Size, g.config.Wait)
+	g.turnAway(func(w *waiter) error {
+		if now.Sub(w.since) < g.config.Wait {
+			return nil
+		}
+		return late
+	})
+}
+
+// unlock frees mu, and returns what wakes those who have left a queue meanwhile. That must be called, and not within a pump's step.
+func (p *Pools) unlock() (wake func()) {
+	woken := p.woken
+	p.woken = nil
+	p.mu.Unlock()
+	return func() {
+		for _, w := range woken {
+			w.wake()
+		}
+	}
+}
+
+// giveBack takes a backend that is between transactions. A greeting that is not nil replaces its kind's. It returns what unlock does.
+func (g *pool) giveBack(b *backend, greeting []setting) (wake func()) {
 	g.all.mu.Lock()
-	defer g.all.mu.Unlock()
 	if greeting != nil {
 		b.kind.greeting = greeting
 	}
@@ -106,6 +126,7 @@ func (g *pool) giveBack(b *backend, greeting []setting) {
 		g.backends, b.kind.backends, b.counted = g.backends+1, b.kind.backends+1, true
 	}
 	g.offer(b)
+	return g.all.unlock()
 }
 
 func (g *pool) offer(b *backend) {
@@ -120,7 +141,7 @@ func (g *pool) offer(b *backend) {
 			copy(g.queue[1:], g.queue[:i])
 			g.queue[0], g.queue, w.backend = nil, g.queue[1:], b
 			g.stats.Borrows, g.stats.Waits, g.stats.Waited = g.stats.Borrows+1, g.stats.Waits+1, g.stats.Waited+now.Sub(w.since)
-			close(w.done)
+			g.all.woken = append(g.all.woken, w)
 			return
 		}
 		if w.passedOver.IsZero() {
@@ -190,7 +211,6 @@ func (g *pool) open(k *kind, w *waiter) {
 			g.learn(reader.finish())
 		}
 		g.all.mu.Lock()
-		defer g.all.mu.Unlock()
 		if g.opening--; w != nil {
 			w.served = false
 		}
@@ -201,6 +221,7 @@ func (g *pool) open(k *kind, w *waiter) {
 			g.offer(b)
 		}
 		g.supply()
+		g.all.unlock()()
 	})
 }
 
@@ -213,12 +234,10 @@ func (g *pool) fail(k *kind, err error) {
 		return
 	}
 	k.greeting = nil // so that the server judges the next login
-	g.queue = slices.DeleteFunc(g.queue, func(w *waiter) bool {
-		if w.kind == k {
-			w.err = err
-			g.stats.Refusals++
-			close(w.done)
+	g.turnAway(func(w *waiter) error {
+		if w.kind != k {
+			return nil
 		}
-		return w.kind == k
+		return err
 	})
 }

@@ -76,7 +76,7 @@ func (s *Session) next() (moved bool, _ error) {
 		return true, nil
 	}
 	wanted := s.wanted()
-	if len(s.input) < wanted || s.stopWaiting != nil {
+	if len(s.input) < wanted || s.waiter != nil {
 		return false, nil
 	}
 	kind, size, l := s.input[0], messageSize(s.input), s.loan

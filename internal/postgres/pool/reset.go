@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -13,46 +14,51 @@ import (
 // maxFailedResets is how often one request tries another backend.
 const maxFailedResets = 2
 
-// reset clears the backend of its last session, and gives it the present one's settings.
+// reset clears the backend of its last sessions, and gives it the present one's settings.
+//
+// Clearing everything costs as much as a short read. So that is left out where those sessions had the same settings, and ran only plain
+// commands and the server's own safe functions. journal/transaction-pool.md has the figures.
 func (s *Session) reset() {
 	l := s.loan
-	_, named := valueOf(s.state.settings, applicationName)
-	named = named || s.client.Application == ""
-	if l.turn == 0 && named && len(s.state.settings) == 0 {
-		return
+	var commands []string
+	name, _ := valueOf(l.reported, applicationName)
+	thorough := l.doubted || !slices.Equal(l.settings, s.state.settings)
+	if thorough && l.turn != 0 {
+		// A backend that comes back should have none of the last four. They are cleared in case its session was misjudged.
+		commands, name = append(commands, "reset session authorization", "reset role", "reset all", "discard sequences",
+			"close all", "unlisten *", "discard temp", "select pg_catalog.pg_advisory_unlock_all()"), l.firstName
+	} else if l.drew {
+		commands = append(commands, "discard sequences")
 	}
-	// The last session's default might make this wait for other transactions.
-	l.execute("begin isolation level read committed")
-	if l.turn != 0 {
-		// A backend that comes back should have none of the last three. They are cleared in case its session was misjudged.
-		l.execute("reset session authorization")
-		l.execute("reset role")
-		l.execute("reset all")
-		l.execute("discard sequences")
-		l.execute("close all")
-		l.execute("unlisten *")
-		l.execute("discard temp")
-	}
-	alike := !l.varied && slices.Equal(parsing(l.settings), parsing(s.state.settings))
-	if delete(l.statements, ""); !alike && len(l.statements) > 0 {
-		l.execute("deallocate all")
+	_, hasUnnamed := l.statements[""]
+	if delete(l.statements, ""); len(l.statements) > 0 && (l.varied || thorough && !slices.Equal(parsing(l.settings), parsing(s.state.settings))) {
+		commands = append(commands, "deallocate all")
 		clear(l.statements)
 	}
-	if !named {
-		l.execute("set application_name = " + quoteName(s.client.Application))
+	_, renamed := valueOf(s.state.settings, applicationName)
+	if wanted := cmp.Or(s.client.Application, l.firstName); name != wanted && !renamed {
+		commands = append(commands, "set application_name = "+quoteName(wanted))
 	}
-	for _, set := range s.state.settings {
-		l.set(set)
+	if len(commands) > 0 || thorough {
+		l.execute("begin isolation level read committed") // the last session's default might make it wait for other transactions
+		for _, command := range commands {
+			l.execute(command)
+		}
+		for i := 0; thorough && i < len(s.state.settings); i++ {
+			l.set(s.state.settings[i])
+		}
+		l.execute("commit")
 	}
-	l.execute("commit")
 	for name, identity := range l.statements {
 		if st := s.state.statements[name]; st == nil || st.identity() != identity {
 			l.send(ownReset, nil, 'C', "S", name, "\x00")
 			delete(l.statements, name)
 		}
 	}
-	l.send(ownLastReset, nil, 'C', "S\x00")
-	l.resetting, l.varied, l.settings, l.custom = true, false, s.state.settings, s.state.custom
+	if l.resetting = len(l.toServer) > 0 || hasUnnamed; l.resetting {
+		l.send(ownLastReset, nil, 'C', "S\x00")
+	}
+	l.varied, l.doubted, l.drew, l.settings, l.custom = false, false, false, s.state.settings, s.state.custom
 }
 
 // parsing leaves out the settings that have no bearing on how a statement is parsed.

@@ -68,8 +68,8 @@ type Session struct {
 	// input has the client's bytes that have yet to be dealt with. passing counts those that remain of a message which has been begun.
 	input   []byte
 	passing int
-	// stopWaiting is set while the session is in the queue.
-	stopWaiting context.CancelCauseFunc
+	// waiter is set while the session waits for a backend.
+	waiter *waiter
 	// loan is nil while it has no backend.
 	loan *loan
 	// refusing says that the present request has got an error from the port, and is dropped.
@@ -133,6 +133,8 @@ func (s *Session) Close() {
 	g := s.kind.pool
 	if s.closed = true; s.loan != nil {
 		g.discard(s.endLoan())
+	} else if s.waiter != nil {
+		g.withdraw(s.waiter)
 	}
 	g.all.mu.Lock()
 	defer g.all.mu.Unlock()
@@ -174,9 +176,10 @@ func (p *Pools) Cancel(ctx context.Context, key []byte) (found bool) {
 // arrived, so that backend then serves nobody else.
 func (s *Session) Interrupt() (mayBeSignalled bool) {
 	switch {
-	case s.stopWaiting != nil:
-		s.canceled = true
-		s.stopWaiting(errCanceled)
+	case s.waiter != nil:
+		if s.canceled = true; s.kind.pool.withdraw(s.waiter) {
+			s.client.Pump.Then(s.waiter.wake)
+		}
 	case s.loan != nil:
 		s.canceled, s.loan.signalled = true, true
 		return true
@@ -186,33 +189,35 @@ func (s *Session) Interrupt() (mayBeSignalled bool) {
 
 // borrow gets the session a backend, or puts it in the queue, or refuses its request.
 func (s *Session) borrow() error {
-	g, pump := s.kind.pool, s.client.Pump
 	w := &waiter{kind: s.kind, custom: s.state.custom, turn: s.turn}
-	if b, err := g.borrow(w); b != nil || err != nil {
+	w.wake = func() { s.wake(w) }
+	if b, err := s.kind.pool.borrow(w); b != nil || err != nil {
 		return s.borrowed(b, err)
 	}
-	ctx, stop := context.WithCancelCause(pump.Context())
-	s.stopWaiting = stop
-	pump.Go(func() {
-		b, err := g.await(ctx, w)
-		stop(nil)
-		pump.Step(func() error {
-			lent := b
-			if s.stopWaiting = nil; s.canceled {
-				lent, err = nil, errCanceled
-			} else {
-				b = nil
-			}
-			if err := s.borrowed(lent, err); err != nil {
-				return err
-			}
-			return s.advance()
-		})
-		if b != nil {
-			g.giveBack(b, nil)
-		}
-	})
+	s.waiter = w
 	return nil
+}
+
+// wake ends a wait. It mostly runs on the thread that has just taken the backend from another session, so no other need be woken.
+func (s *Session) wake(w *waiter) {
+	unused := w.backend
+	s.client.Pump.Step(func() (err error) {
+		switch s.waiter = nil; {
+		case s.closed:
+			return nil
+		case s.canceled:
+			err = s.refuse(errCanceled)
+		default:
+			unused, err = nil, s.borrowed(w.backend, w.err)
+		}
+		if err != nil {
+			return err
+		}
+		return s.advance()
+	})
+	if unused != nil {
+		s.kind.pool.giveBack(unused, nil)()
+	}
 }
 
 func (s *Session) borrowed(b *backend, err error) error {

@@ -85,6 +85,7 @@ func (s *Session) ask() bool {
 	}
 	l.pinned = l.pinned || l.effect.has(pins) || hidesQuotes(l.reported)
 	l.spoiled, l.varied = l.spoiled || l.effect.has(spoils), l.varied || l.effect.has(varies)
+	l.doubted, l.drew = l.doubted || l.effect.has(changes|runsCode), l.drew || l.effect.has(draws)
 	known := effect{custom: s.state.custom}
 	switch unknown := known.add(effect{custom: l.effect.custom}); {
 	case l.reader != nil:
@@ -92,7 +93,7 @@ func (s *Session) ask() bool {
 		l.effect, l.ran, l.ranBytes, l.judged = effect{}, nil, 0, false
 		return false
 	default:
-		l.pinned, l.judged = known.has(pins), true
+		l.pinned, l.judged, l.doubted = known.has(pins), true, true
 		l.survey, query = &survey{statements: map[string]bool{}}, fmt.Sprintf(surveyQuery, strings.Join(known.custom, ","))
 	}
 	delete(l.statements, "")

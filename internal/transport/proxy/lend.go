@@ -20,7 +20,7 @@ func (s *Socket) Stirred() bool {
 }
 
 // Lend gives a pump that has no server a detached socket. The pump closes that if its session ends before TakeBack.
-// It is for use within a step, as are the next three.
+// It is for use within a step, as are the next four.
 func (p *Pump) Lend(server *Socket) {
 	server.readable = false
 	p.server = End{Socket: server, Conn: server}
@@ -31,6 +31,9 @@ func (p *Pump) TakeBack() {
 	_ = p.loop.watch(p, p.server.Socket, 0) // it fails only for a socket that is closed
 	p.server = NoServer()
 }
+
+// Then runs some work as soon as the present step has ended, on the same thread. The work may step any pump, and must not wait.
+func (p *Pump) Then(work func()) { p.afterwards = append(p.afterwards, work) }
 
 // Congest stops reading the client, or goes on with that. It is apart from PauseRequests, so that two layers can each have a say.
 func (p *Pump) Congest(congested bool) { p.congested = congested }

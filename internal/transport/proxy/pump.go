@@ -72,6 +72,8 @@ type Pump struct {
 	paused, congested bool
 	// spared says that Dismiss leaves it open.
 	spared bool
+	// afterwards is what the present step has left for when the lock is free.
+	afterwards []func()
 	// parting is what the client hears if the session ends now.
 	parting []byte
 }
@@ -136,10 +138,16 @@ func (p *Pump) hangUp() {
 // Step does some work under the pump's lock, unless the session has ended, and has the loop watch for what can follow.
 // An error or a panic ends the session.
 func (p *Pump) Step(work func() error) {
+	for _, next := range p.step(work) {
+		next()
+	}
+}
+
+func (p *Pump) step(work func() error) (afterwards []func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.ctx.Err() != nil {
-		return
+		return nil
 	}
 	err := Contain(work)
 	if err == nil && p.policy != nil {
@@ -153,6 +161,8 @@ func (p *Pump) Step(work func() error) {
 		p.client.CloseTLS()
 		p.hangUp()
 	}
+	afterwards, p.afterwards = p.afterwards, nil
+	return afterwards
 }
 
 // Go runs work that may wait, and that returns soon after Context has ended. It is for use within a step, as are the next five.
