@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -101,8 +102,11 @@ func (m moves) RedeemTicket(ctx context.Context, client port.Client, sealed stri
 	if err != nil || secret == "" || json.Unmarshal(plain, &t) != nil || t.Holder != holderOf(client) {
 		return key, fmt.Errorf("%w: this shard gave no such ticket for this gateway, role and database", pgwire.ErrForbidden)
 	}
-	if err := m.e.opts.Creds.CheckUnrevoked(t.Certificate); err != nil {
-		return key, fmt.Errorf("%w: since it logged in, %w", pgwire.ErrForbidden, err)
+	// A link ends by itself if its own certificate is revoked.
+	if watched := client.Attached && bytes.Equal(t.Certificate, client.Certified.PeerCertificates[0].Raw); !watched {
+		if err := m.e.opts.Creds.CheckUnrevoked(t.Certificate); err != nil {
+			return key, fmt.Errorf("%w: since it logged in, %w", pgwire.ErrForbidden, err)
+		}
 	}
 	if err := m.checkUnbrokenSince(t.Term); err != nil {
 		return key, err

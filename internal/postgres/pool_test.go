@@ -163,6 +163,10 @@ func TestAPoolsQueueIsFairAndBoundedAndACancelHitsOnlyItsOwner(t *testing.T) {
 	query(t, admin, "select pg_advisory_lock(1)")
 	held := begin(t, holder, "select 'held' from pg_advisory_xact_lock(1)")
 	eventually(t, "the backend is taken", func() bool { return query(t, admin, "select count(*) from pg_locks where not granted") == "1" })
+	eventually(t, "SQL shows who has it", func() bool {
+		return outcome(t, admin, `select client from json_to_recordset(pg_read_file('../../pool-clients')::json -> 'clients') as c (pid int, client text)
+			join pg_locks using (pid) where not granted`) == holder.Conn().LocalAddr().String()
+	})
 	var waiters []*pgconn.PgConn
 	var answers []<-chan string
 	for n := range 3 {

@@ -1,8 +1,11 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
+	"net"
 	"strconv"
 	"strings"
 	"time"
@@ -94,4 +97,28 @@ func (e *Engine) judging(ctx context.Context, client port.Client) context.Contex
 		return ctx
 	}
 	return access.UnchangedSince(ctx, shown)
+}
+
+// holdersFile is for SQL to read, and the guard never does. It is outside the data, so that no backup or copy has it.
+const holdersFile = "pool-clients"
+
+// showHolders is that of the port's pools. The file is true only while this guard runs, so it is not synced.
+func (e *Engine) showHolders(holders []pool.Holder) {
+	const draft = holdersFile + ".new"
+	text, _ := json.Marshal(map[string]any{"version": 1, "clients": holders}) // it has only plain values
+	if err := cmp.Or(e.home.WriteFile(draft, text, 0o600), e.home.Give(draft)); err == nil {
+		_ = e.home.Rename(draft, holdersFile) // a disk that fails is reported elsewhere
+	}
+}
+
+// admission returns what stands for all that decides whether a serving primary takes a pooled session back, or "" for any other case.
+func (e *Engine) admission(client port.Client) string {
+	gateway := client.Gateway
+	if !client.Attached || gateway.Standby || len(client.Shown.Chain) > 0 || client.Parameters["replication"] != "" || !e.commits.Serving() {
+		return ""
+	}
+	user, database := access.LoginNames(client)
+	host, _, _ := net.SplitHostPort(client.Addr.String()) // a gateway's client has an IP address
+	target, _ := gateway.Target.MarshalVT()               // it has only plain values
+	return fmt.Sprintf("%p %q %q %q %q %q %t", e.sequences.Load(), gateway.Name, target, user, database, host, client.TLS != nil)
 }

@@ -82,6 +82,10 @@ func (p portReplica) Admit(ctx context.Context, client port.Client) (port.Gate, 
 	if physical && (application != "pg_basebackup" || replication != "true") {
 		return nil, errors.New("physical replication goes through cellmend: this port allows only pg_basebackup")
 	}
+	admission := p.e.admission(client)
+	if p.e.access.AdmittedLately(ctx, admission) {
+		return p.newGate(p.e.commits.Term, p.awaitWithRoom), nil
+	}
 	patience := admitPatience
 	if client.Gateway != nil && !client.Gateway.Standby {
 		patience = relayedPatience
@@ -116,7 +120,11 @@ func (p portReplica) Admit(ctx context.Context, client port.Client) (port.Gate, 
 		}
 		release = p.awaitBackup
 	}
-	return p.newGate(p.e.commits.Term, release), p.e.access.Permit(ctx, client, physical)
+	if err := p.e.access.Permit(ctx, client, physical); err != nil {
+		return nil, err
+	}
+	p.e.access.NoteAdmitted(ctx, admission)
+	return p.newGate(p.e.commits.Term, release), nil
 }
 
 // checkDebt admits only superusers while something that only they can end keeps the last primary's settings from being taken over.

@@ -77,8 +77,8 @@ type Keeper struct {
 	session Session
 	files   ruleFiles
 
-	questions *logins.Questions
-	recent    recentAnswers
+	questions        *logins.Questions
+	recent, admitted recentAnswers
 	// changedAt is the end of the last commit that a follower has taken which may change who can log in.
 	changedAt atomic.Uint64
 	// shutOut is why the rules in force admit nobody, or nil.

@@ -35,19 +35,29 @@ type recentAnswer struct {
 }
 
 func (r *recentAnswers) ask(ctx context.Context, query string, anew func(context.Context, string) ([]string, error)) ([]string, error) {
-	since, allowed := ctx.Value(unchangedKey{}).(time.Time)
-	if !allowed {
-		return anew(ctx, query)
+	if row, found := r.get(ctx, query); found {
+		return row, nil
 	}
 	asked := time.Now()
-	r.mu.Lock()
-	last := r.answers[query]
-	if r.mu.Unlock(); last.since.Equal(since) && asked.Sub(last.asked) < RecentFor {
-		return last.row, nil
-	}
 	row, err := anew(ctx, query)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		r.put(ctx, query, row, asked)
+	}
+	return row, err
+}
+
+func (r *recentAnswers) get(ctx context.Context, query string) (row []string, found bool) {
+	since, allowed := ctx.Value(unchangedKey{}).(time.Time)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	last := r.answers[query]
+	return last.row, allowed && last.since.Equal(since) && time.Since(last.asked) < RecentFor
+}
+
+func (r *recentAnswers) put(ctx context.Context, query string, row []string, asked time.Time) {
+	since, allowed := ctx.Value(unchangedKey{}).(time.Time)
+	if !allowed {
+		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -55,5 +65,17 @@ func (r *recentAnswers) ask(ctx context.Context, query string, anew func(context
 		r.answers = map[string]recentAnswer{}
 	}
 	r.answers[query] = recentAnswer{row, since, asked}
-	return row, nil
+}
+
+// AdmittedLately reports whether NoteAdmitted has recently had the same text, under a context from UnchangedSince with the same time.
+func (k *Keeper) AdmittedLately(ctx context.Context, admission string) bool {
+	_, found := k.admitted.get(ctx, admission)
+	return found
+}
+
+// NoteAdmitted takes a text that stands for all that a client was judged by. It ignores an empty one.
+func (k *Keeper) NoteAdmitted(ctx context.Context, admission string) {
+	if admission != "" {
+		k.admitted.put(ctx, admission, nil, time.Now())
+	}
 }

@@ -96,6 +96,7 @@ func (s *Session) take(step step, message []byte, more bool) error {
 	case 'S':
 		name, value, _ := strings.Cut(string(body), "\x00")
 		l.reported = with(l.reported, name, strings.TrimSuffix(value, "\x00"))
+		l.pinned = l.pinned || hidesQuotes(l.reported)
 		l.heardSetting = l.heardSetting || name != applicationName
 		return nil
 	case 'Z':

@@ -95,7 +95,8 @@ union all select distinct 'uses', name, relname::text from pg_depend d join pg_c
 union all select distinct 'uses', name, proname::text from owner, regexp_matches(tree, ':funcid ([0-9]{1,4}) ', 'g') called, pg_proc p
 	where p.oid = called[1]::oid and provolatile <> 'i'
 union all select 'uses', '', proname from unsafe
-	where oid in (select oprcode from pg_operator where oid >= 16384 union all select castfunc from pg_cast where oid >= 16384)
+	where oid in (select oprcode from pg_operator where oid >= 16384 union all select castfunc from pg_cast where oid >= 16384
+		union all select unnest(array[aggtransfn, aggfinalfn, aggmtransfn, aggmfinalfn]) from pg_aggregate where aggfnoid::oid >= 16384)
 union all select 'uses', a.relname, b.relname from (
 		select inhparent, inhrelid from pg_inherits
 		union select confrelid, conrelid from pg_constraint where contype = 'f' and (confdeltype not in ('a', 'r') or confupdtype not in ('a', 'r'))
@@ -160,7 +161,9 @@ func (r *codeReader) row(kind, name, text string) {
 	case "source":
 		r.worst.add(r.raise(name, scan(text, true, uses)))
 	case "uses":
-		uses(strings.ToLower(text))
+		if uses(strings.ToLower(text)); text == "pg_settings" { // to update a view of it sets something
+			r.worst.add(r.raise(name, effect{traits: changes | varies | resets}))
+		}
 	case "setting":
 		var s scanner
 		s.setting(text, true)

@@ -47,6 +47,11 @@ type Login struct {
 type Pools struct {
 	// Changes must be told of each commit that changes a catalog.
 	Changes Changes
+	// ShowHolders may be set before any session begins. It is told of each change in who has kept a backend for a quarter of a second.
+	ShowHolders func([]Holder)
+	// showing guards shown, and is held while that is being told.
+	showing sync.Mutex
+	shown   []Holder
 
 	life    context.Context
 	stop    context.CancelFunc
@@ -85,6 +90,7 @@ type pool struct {
 	// idle has the longest idle first. None of them fits any of the first waiters.
 	idle  []*backend
 	queue []*waiter
+	lent  map[*backend]Holder
 	// backends counts those that take up a place, which include the opening ones.
 	backends, opening int
 	stats             Stats
@@ -173,7 +179,7 @@ func (p *Pools) join(login Login) *kind {
 	names, id := [2]string{login.User, login.Database}, login.Identity+"\x00"+string(login.Packet)
 	g := p.pools[names]
 	if g == nil {
-		g = &pool{all: p, kinds: map[string]*kind{}, stats: Stats{User: login.User, Database: login.Database}}
+		g = &pool{all: p, kinds: map[string]*kind{}, lent: map[*backend]Holder{}, stats: Stats{User: login.User, Database: login.Database}}
 		p.pools[names] = g
 	}
 	k := g.kinds[id]
@@ -239,7 +245,9 @@ func (p *Pools) tend() {
 		}
 		more = len(p.pools) > 0
 		p.tending = more
+		holders := p.holders(time.Now())
 		p.unlock()()
+		p.show(holders)
 	}
 }
 
@@ -277,7 +285,7 @@ func (g *pool) closeIdle(due func(*backend) bool) {
 func (g *pool) close(b *backend) {
 	_, _ = b.socket.Write(appendMessage(nil, 'X')) // without it, the server would log a lost connection
 	_ = b.socket.Close()
-	if !b.counted {
+	if delete(g.lent, b); !b.counted {
 		g.stats.Pinned--
 	} else if g.uncount(b.kind); g.backends == 0 {
 		g.code.Store(nil) // the next backend may be of a server with other data

@@ -21,8 +21,9 @@ const (
 
 // waiter is one session's wish for a backend. The pools' lock guards it.
 type waiter struct {
-	kind   *kind
-	custom []string
+	kind    *kind
+	custom  []string
+	address string
 	// turn is that of the session's last transaction.
 	turn uint64
 
@@ -51,7 +52,7 @@ func (g *pool) borrow(w *waiter) (*backend, error) {
 		b := g.idle[i]
 		// A server says nothing to an idle backend's client, except that it is ending it.
 		if g.idle = slices.Delete(g.idle, i, i+1); !b.socket.Stirred() {
-			g.stats.Borrows++
+			g.lend(b, w)
 			return b, nil
 		}
 		g.close(b)
@@ -118,7 +119,7 @@ func (p *Pools) unlock() (wake func()) {
 // giveBack takes a backend that is between transactions. A greeting that is not nil replaces its kind's. It returns what unlock does.
 func (g *pool) giveBack(b *backend, greeting []setting) (wake func()) {
 	g.all.mu.Lock()
-	if greeting != nil {
+	if delete(g.lent, b); greeting != nil {
 		b.kind.greeting = greeting
 	}
 	if !b.counted {
@@ -140,7 +141,8 @@ func (g *pool) offer(b *backend) {
 			// The few before it move back, so that a long queue need not move up.
 			copy(g.queue[1:], g.queue[:i])
 			g.queue[0], g.queue, w.backend = nil, g.queue[1:], b
-			g.stats.Borrows, g.stats.Waits, g.stats.Waited = g.stats.Borrows+1, g.stats.Waits+1, g.stats.Waited+now.Sub(w.since)
+			g.lend(b, w)
+			g.stats.Waits, g.stats.Waited = g.stats.Waits+1, g.stats.Waited+now.Sub(w.since)
 			g.all.woken = append(g.all.woken, w)
 			return
 		}

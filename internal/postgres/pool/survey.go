@@ -20,7 +20,7 @@ const surveyQuery = ownTransaction + `select kind, name, value from (
 		where pg_catalog.current_setting(name, true) is not null
 	union all select 'role', pg_catalog.current_setting('role'), session_user::pg_catalog.text, 3
 	union all select 'superuser', '', '', 4 from pg_catalog.pg_roles where rolname = session_user and rolsuper and current_user <> session_user
-	union all select case when from_sql then 'holds' else 'statement' end, name, '', 4 from pg_catalog.pg_prepared_statements
+	union all select case when from_sql then 'pins' else 'statement' end, name, '', 4 from pg_catalog.pg_prepared_statements
 	union all select 'holds', '', '', 4 where exists (select from pg_catalog.pg_lock_status() where locktype = 'advisory' and pid = pg_catalog.pg_backend_pid())
 		or exists (select from pg_catalog.pg_listening_channels()) or exists (select from pg_catalog.pg_cursors where is_holdable)
 	union all select case when exists (select from pg_catalog.pg_depend where refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass
@@ -53,6 +53,8 @@ func (v *survey) row(kind, name, value string) {
 		v.role, v.user = name, value
 	case "statement":
 		v.statements[name] = true
+	case "pins": // the port does not know what a later EXECUTE would do
+		v.pins = true
 	case "spoiled":
 		v.spoiled = true
 	default: // a superuser under another role may have settings that it can't see
