@@ -34,8 +34,10 @@ type loginSteps struct {
 	asking chan struct{}
 	// clients counts the sessions that have asked to log in and have yet to end, and gotIn the logins that have succeeded.
 	clients, gotIn atomic.Int64
-	searches       logins.Searches
-	storm          *logins.Storm[*port.Session]
+	// attached counts the pooled sessions that gateways have brought back.
+	attached atomic.Int64
+	searches logins.Searches
+	storm    *logins.Storm[*port.Session]
 }
 
 func newLoginSteps(e *Engine) *loginSteps {
@@ -90,6 +92,8 @@ func (p timedPort) Admit(ctx context.Context, client port.Client) (gate port.Gat
 		err = p.e.logins.rules.Pass(func() error { gate, err = p.portReplica.Admit(p.e.judging(ctx, client), client); return err })
 		if err == nil && !client.Warms {
 			p.e.logins.gotIn.Add(1)
+			p.e.logins.attached.Add(1)
+			context.AfterFunc(ctx, func() { p.e.logins.attached.Add(-1) })
 			feedPacer{p.e}.Hurry()
 		}
 		return gate, err

@@ -15,7 +15,7 @@ const mostPoolsReported = 16
 type sessionCount struct{ e *Engine }
 
 func (c sessionCount) CountSessions() *api.Sessions {
-	counted, ownBackends := new(api.Sessions), int(c.e.logins.clients.Load())
+	counted, ownBackends := new(api.Sessions), int(c.e.logins.clients.Load()+c.e.logins.attached.Load())
 	for _, pool := range c.e.front.Pools.Stats() {
 		backends := uint32(pool.Backends + pool.Pinned)
 		ownBackends, counted.Used = ownBackends-pool.Sessions, counted.GetUsed()+backends
