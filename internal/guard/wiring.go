@@ -85,7 +85,7 @@ func (w wiring) Reboot()                           { w.g.reboot() }
 func (w wiring) Reverted(evidence string)          { w.g.reverted(evidence) }
 func (w wiring) FoundDamage(why string)            { w.g.foundDamage(why) }
 func (w wiring) Mend(gr promise.Grant) error       { return w.g.mend(gr, w.g.Sched.Now(), nil) }
-func (w wiring) Durable() shard.Position           { return w.g.db.Engine.State().Durable }
+func (w wiring) Durable() shard.Position           { return w.g.db.Positions().Durable }
 func (w wiring) Witnessed(position shard.Position) { w.g.memory.Reach(position) }
 func (w wiring) Synced(began time.Time)            { w.g.disk.TimeSync(began) }
 func (w wiring) Reseeding() bool                   { return w.g.catchup.Reseeding() }

@@ -9,17 +9,31 @@ import (
 	"cellmend/internal/readgate"
 )
 
-// gateSession reports whether a primary's new session is to have its commits wait at the gate, and not in the server.
-// From the first such session until the server stops, the gate reads what answers wait for from the server's memory.
-func (e *Engine) gateSession(client port.Client) (gated bool) {
-	if !settings.GatesCommits(e.settings.ServerSettings()) || client.Parameters["replication"] != "" || e.room.Holds() || !e.commits.MayPull() {
+// gateSession reports whether a primary's new session is to have its commits wait at the gate, and not in the server. ctx ends with the session.
+// While there may be such sessions, the gate reads what answers wait for from the server's memory. Only their speed depends on that.
+func (e *Engine) gateSession(ctx context.Context, client port.Client) bool {
+	chosen := func() bool { return settings.GatesCommits(e.settings.ServerSettings()) }
+	gated := chosen() && client.Parameters["replication"] == "" && !e.room.Holds() && e.commits.MayPull()
+	var in *intake
+	if e.get(func() { in = e.relaying.intake }); in == nil {
 		return false
 	}
-	if client.Warms {
-		return true // it runs nothing, and its backends are to suit the sessions that will come
+	count := func(change int) {
+		wanted := chosen()
+		e.set(func() {
+			if r := &e.relaying; r.intake == in {
+				r.gatedSessions += change
+				r.gated = r.gatedSessions > 0 || r.gated && wanted
+			}
+		})
 	}
-	e.set(func() { gated, e.relaying.gated = e.leading, e.leading })
-	return gated
+	if !gated {
+		count(0)
+		return false
+	}
+	count(1)
+	context.AfterFunc(ctx, func() { count(-1) })
+	return true
 }
 
 // Take implements commitgate.Replica.

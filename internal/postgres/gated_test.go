@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"cellmend/api"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/settings"
@@ -252,4 +254,48 @@ func TestGatedCommitsWaitForRoom(t *testing.T) {
 	if a.run("select pg_drop_replication_slot('forgotten')"); <-written == "error" {
 		t.Error("it failed")
 	}
+}
+
+func TestGatedCommitsAreChosenAndGivenUpOnARunningPrimary(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	gated := func() (gated bool) { a.engine.get(func() { gated = a.engine.relaying.gated }); return gated }
+	const mode = "show synchronous_commit"
+	before := a.connect()
+	a.declare(1, commitsGated)
+	during := a.connect()
+	a.declare(2)
+	after := a.connect()
+	for conn, want := range map[*pgconn.PgConn]string{before: "on", during: "off", after: "on"} {
+		if query(t, conn, insert(want)); query(t, conn, mode) != want || !gated() {
+			t.Errorf("a session has %s, not %s, and the gate reads commits: %t", query(t, conn, mode), want, gated())
+		}
+	}
+	must(t, during.Close(t.Context()))
+	eventually(t, "the gate leaves commits to the server again", func() bool { return !gated() })
+	if query(t, after, insert("last")); query(t, before, listRows) != "last off on on" {
+		t.Errorf("the rows are %q", query(t, before, listRows))
+	}
+}
+
+func TestGatedCommitBetweenTwoTermsStaysOutOfTheLogUntilTheNextHasBegun(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newGatedPair(t)
+	rows, writer := commitUnwritten(a, insert("a")), a.connect()
+	stop()
+	must(t, a.do(a.engine.Suspend))
+	must(t, b.do(b.engine.Yield))
+	fenced := a.state()
+	written := begin(t, writer, insert("between"))
+	eventually(t, "the server shows the row", func() bool { return strings.Contains(a.inside(listRows), "between") })
+	if time.Sleep(quiet); len(written) > 0 || a.state().End != fenced.End || fenced.Durable != fenced.End {
+		t.Fatalf("it was fenced at %v with %v on disk, is at %v, and has given %d answers", fenced.End, fenced.Durable, a.state().End, len(written))
+	}
+	b.catchUp(a)
+	a.lead(2)
+	if replicate(a, b); <-written == "error" {
+		t.Fatal("the commit failed")
+	}
+	rows += 1 + commitUnwritten(a, insert("b"))
+	eventually(t, "the standby has every row", func() bool { return b.run(countRows) == fmt.Sprint(rows) })
 }

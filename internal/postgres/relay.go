@@ -29,6 +29,8 @@ type relaying struct {
 	// gated says that some sessions' commits wait only at the gate. synced is the last record that the log has synced for them.
 	gated  bool
 	synced wal.LSN
+	// gatedSessions counts those sessions.
+	gatedSessions int
 	// told is what the stream has been told of the write quorum.
 	told acknowledgement
 	// applied is how far a write quorum's followers have replayed.

@@ -108,7 +108,7 @@ func (p portReplica) Defaults(ctx context.Context, client port.Client) (defaults
 		user, database := access.LoginNames(client)
 		var wait settings.Wait
 		wait, err = p.e.commitDefaults.Wait(ctx, user, database)
-		defaults.WaitsForApply, defaults.WaitsAtGate = wait == settings.ForApply, err == nil && wait == settings.Anywhere && p.e.gateSession(client)
+		defaults.WaitsForApply, defaults.WaitsAtGate = wait == settings.ForApply, err == nil && wait == settings.Anywhere && p.e.gateSession(ctx, client)
 	}
 	return defaults, err
 }
