@@ -28,5 +28,5 @@ expect:
   - {figure: labels.primary.outages.count, at-least: 2}
 goals:
   - {name: "wrong setting: slowest ms", figure: labels.set.repairs.max_ms, at-most: 100}
-  - {name: "standby killed: ms", figure: labels.standby.repairs.max_ms, at-most: 5000}
+  - {name: "standby killed: ms", figure: labels.standby.wall.max_ms, at-most: 5000}
   - {name: "primary killed: slowest ms", figure: labels.primary.outages.max_ms, at-most: 300}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cellmend/internal/cpu"
 	"cellmend/internal/postgres/commitgate"
 	"cellmend/internal/postgres/sequences"
 	"cellmend/internal/postgres/server"
@@ -332,6 +333,9 @@ func (p *promotion) startLeading(ctx context.Context) error {
 // backups take those files along, and a server that replays the archive has no guard to empty them, as package rebuild does.
 const passOverOIDs = server.Briefly + `select count(pg_nextoid('pg_catalog.pg_am', 'oid', 'pg_catalog.pg_am_oid_index')) from generate_series(1, 2 * 8192)`
 
+// othersGoFirst is the longest that a swamped machine puts off the work that follows a promotion.
+const othersGoFirst = 2 * time.Second
+
 // checkpoint hurries the one that follows a promotion. Until it is done,
 // pg_rewind 15 takes this server to be on its old timeline, and can't rewind it.
 func (p *promotion) checkpoint(ctx context.Context) {
@@ -339,6 +343,13 @@ func (p *promotion) checkpoint(ctx context.Context) {
 	// The clients that have waited go first.
 	if e.await(ctx, e.commits.Serving) != nil || !sched.Rest(ctx, commitgate.RenewEvery) {
 		return
+	}
+	// So do the promotions of other shards, when a machine has many at once.
+	swamped := cpu.Swamped()
+	for began := time.Now(); time.Since(began) < othersGoFirst && swamped(); {
+		if !sched.Rest(ctx, commitgate.RenewEvery) {
+			return
+		}
 	}
 	session := e.home.NewSession()
 	defer session.Close()

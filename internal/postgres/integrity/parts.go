@@ -132,12 +132,21 @@ func (s *scrubber) unfinished(parts []part) (files []wal.File) {
 	return files
 }
 
-// overdue reports whether a part that is due has not been read since the server started or was promoted, or for scrubEvery.
+// overdue reports whether a part that is due should be hurried. That is one which a promotion would have to read or has
+// spared, or whose last reading is scrubEvery old. What the server has only been busy with can wait.
 func (s *scrubber) overdue(p part) bool {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	when := s.read[p.Page].when
-	return time.Since(when) >= scrubEvery || when.Before(s.promoted)
+	last, promoted := s.read[p.Page], s.promoted
+	s.mu.Unlock()
+	switch {
+	case last.when.Before(promoted), last.when.IsZero() && p.Block < s.inherited[p.File]:
+		return true
+	case !last.when.IsZero() && time.Since(last.when) >= scrubEvery:
+		return true
+	}
+	// A reading that could not be kept says nothing of its file's date.
+	redated := last.when.IsZero() || !last.state.touched.IsZero() && !p.state.touched.IsZero() && !last.state.touched.Equal(p.state.touched)
+	return redated && p.IsRelation() && !s.mayHaveWritten(p.Segment(), last.settled)
 }
 
 func (s *scrubber) noteRead(p part, judged, flawed bool) {

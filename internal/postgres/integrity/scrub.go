@@ -113,7 +113,7 @@ func (s *scrubber) readAccused(ctx context.Context, accused map[wal.File]bool) e
 
 // turn describes the next spell of reading.
 type turn struct {
-	// due says that there is something to read, and overdue that some of it has not been read since the start, or for scrubEvery.
+	// due says that there is something to read, and overdue that some of it should be hurried.
 	due, overdue bool
 	// glances says that it goes on to parts that seem unchanged, since a disk can change a page and leave no trace.
 	glances bool
@@ -131,6 +131,16 @@ func (s *scrubber) takeTurn(ctx context.Context, list *shortlist, glances bool) 
 		s.changes.Expect(len(files))
 	}
 	due, unchanged := s.divide(parts, askAgainAfter)
+	// Those that are overdue go first.
+	var overdue, others []part
+	for _, p := range due {
+		if s.overdue(p) {
+			overdue = append(overdue, p)
+		} else {
+			others = append(others, p)
+		}
+	}
+	due = slices.Concat(overdue, others)
 	until := time.Now().Add(readingAfter(time.Since(began)))
 	left, err := s.inspect(ctx, due, inspection{readers: 1, until: until})
 	if glances && err == nil && left == 0 {
@@ -144,7 +154,7 @@ func (s *scrubber) takeTurn(ctx context.Context, list *shortlist, glances bool) 
 		s.backlog.since = began
 	}
 	s.mu.Unlock()
-	if next.overdue = slices.ContainsFunc(due, s.overdue); !next.overdue {
+	if next.overdue = slices.ContainsFunc(overdue, s.overdue); !next.overdue {
 		// Time that was spent waiting for a processor must not put the next turn off by fifty times as much.
 		survey := time.Duration(len(parts)) * usualSurvey
 		rest = max(rest, changedRest*min(took, survey+readingAfter(survey)))
