@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -51,28 +52,40 @@ finished by running it again, and one that has finished can be repeated.`,
 	return c.Command
 }
 
-func retire(ctx context.Context, op *operation, job *upkeep.Job, name string, atOnce bool) ([]upkeep.Move, error) {
-	fleet, err := op.Placement(ctx)
-	if err != nil {
-		return nil, err
+func retire(ctx context.Context, op *operation, job *upkeep.Job, name string, atOnce bool) (moved []upkeep.Move, err error) {
+	// A stolen key must end even while the stores are down, and agents can't say where the replicas are.
+	fleet, unseen := op.Placement(ctx)
+	host, cell := upkeep.FindHost(fleet, name), cellOf(op, name)
+	if host == nil && cell == "" && !roster.Find(op.roster, name).GetRetired() {
+		return nil, cmp.Or(unseen, fmt.Errorf("the fleet has no host %q: see `cellmend status --json`", name))
 	}
-	if host := upkeep.FindHost(fleet, name); host != nil {
-		moved, err := job.RetireHost(ctx, fleet, host, atOnce)
-		if err != nil {
-			err = fmt.Errorf("%w. Run it again to finish. If `cellmend history` shows no retirement yet, `cellmend undrain %s` keeps the host", err, name)
+	if atOnce {
+		if err := op.RetireHost(ctx, cell, name, true); err != nil {
+			return nil, err
 		}
-		return moved, err
 	}
-	// It has never run, or its cell has forgotten it, or that cell's agents do not answer.
-	_, cell, unlisted := op.config.Host(name)
-	if entry := roster.Find(op.roster, name); entry != nil {
-		cell.Name, unlisted = entry.GetCell(), nil
+	switch {
+	case unseen != nil:
+		err = unseen
+	case host != nil:
+		moved, err = job.RetireHost(ctx, fleet, host, atOnce)
+	case slices.Contains(fleet.GetStaleCells(), cell):
+		err = upkeep.CheckCurrent(fleet)
+	case !atOnce && !roster.Find(op.roster, name).GetRetired():
+		// It has never run, or its cell has forgotten it.
+		err = op.RetireHost(ctx, cell, name, false)
 	}
-	if unlisted != nil {
-		return nil, fmt.Errorf("the fleet has no host %q: see `cellmend status --json`", name)
+	switch {
+	case err == nil:
+		return moved, nil
+	case atOnce:
+		return moved, fmt.Errorf("its key has ended, but its replicas have not all been replaced: %w. Run it again to finish", err)
 	}
-	if !atOnce && slices.Contains(fleet.GetStaleCells(), cell.Name) {
-		return nil, upkeep.CheckCurrent(fleet)
-	}
-	return nil, op.RetireHost(ctx, cell.Name, name, atOnce)
+	return moved, fmt.Errorf("%w. Run it again to finish, or with --at-once to end the key first. Until the key has ended, `cellmend undrain %s` keeps the host", err, name)
+}
+
+// cellOf returns the cell of a host that is listed or has joined, or "".
+func cellOf(op *operation, host string) string {
+	_, cell, _ := op.config.Host(host) // a retired one is only in the roster
+	return cmp.Or(cell.Name, roster.Find(op.roster, host).GetCell())
 }

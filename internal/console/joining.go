@@ -9,7 +9,6 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/config"
-	"cellmend/internal/roster"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
 	"cellmend/internal/version"
@@ -23,7 +22,7 @@ type Desk interface {
 	Tokens() (*api.Tokens, error)
 	RevokeToken(id string) error
 	Publish(*api.Signed) error
-	Retire(host, cell string)
+	Retire(host string)
 }
 
 // latest returns the configuration with the hosts and gateways that there are now. Its cells and agents are those of c.Config.
@@ -87,21 +86,20 @@ func (c joiningAPI) publish(from transport.Peer, request *api.PublishRequest) (*
 	})
 }
 
-// retire ends the key of a host of this cell. Unless it is to be at once, no shard may still need the host.
+// retire ends a host's key. Unless it is to be at once, the host is of this cell, and no shard may still need it.
 func (c joiningAPI) retire(from transport.Peer, request *api.RetireHostRequest) (*api.Empty, error) {
 	name := request.GetHost()
 	return carryOut(c.Console, from, order{request.GetAsker(), &api.Repair{Fault: "retire", Detail: name}}, func(string) (*api.Empty, *api.Repair, error) {
-		_, registered := c.Directory.Host(name)
-		_, known := c.Desk.Known()
-		if _, cell, _ := c.latest().Host(name); !registered && cell.Name != c.Self.GetCell() && roster.Find(known, name) == nil {
-			return nil, nil, c.unknown("host of cell "+c.Self.GetCell(), name)
+		cfg, _ := c.Desk.Known()
+		if _, _, unlisted := cfg.Host(name); config.CheckName(name) != nil || unlisted != nil && slices.Contains(cfg.Parts(), name) {
+			return nil, nil, c.unknown("host", name)
 		}
 		if !request.GetAtOnce() {
 			if err := cmp.Or(c.checkReady(), removalAPI(c).checkNoShardNeeds(name), c.checkNoMember(name)); err != nil {
 				return nil, nil, err
 			}
 		}
-		c.Sched.Outside(func() { c.Desk.Retire(name, c.Self.GetCell()) })
+		c.Sched.Outside(func() { c.Desk.Retire(name) })
 		return new(api.Empty), nil, nil
 	})
 }

@@ -173,11 +173,11 @@ func (d *Desk) Publish(signed *api.Signed) error {
 }
 
 // Retire ends a host's name and key for good.
-func (d *Desk) Retire(name, cell string) {
+func (d *Desk) Retire(name string) {
 	entry := roster.Find(d.State().Roster, name).CloneVT()
 	if entry == nil {
-		listed, _, _ := d.Config().Host(name) // it may be known only to its cell's store
-		entry = &api.RosterHost{Name: name, Cell: cell, Addr: listed.Addr, FirstPort: uint32(listed.Ports.First), LastPort: uint32(listed.Ports.Last)}
+		listed, cell, _ := d.Config().Host(name) // it may be known only to its cell's store
+		entry = &api.RosterHost{Name: name, Cell: cell.Name, Addr: listed.Addr, FirstPort: uint32(listed.Ports.First), LastPort: uint32(listed.Ports.Last)}
 	}
 	entry.Retired = true
 	d.learn(&api.Roster{Hosts: []*api.RosterHost{entry}})
@@ -193,9 +193,14 @@ func (d *Desk) Known() (*config.Config, *api.Roster) {
 func (d *Desk) KeepCopy(ctx context.Context) {
 	for ctx.Err() == nil {
 		now := d.State()
+		authorities, err := pki.Authorities(now.Config.Certs)
+		if err != nil || len(authorities) == 0 { // the file is being replaced
+			sched.Rest(ctx, exchangeAgain)
+			continue
+		}
 		var pieces []*api.Roster
-		err := d.inTurn(func() (err error) {
-			pieces, err = d.Stores.ExchangeRoster(now.Roster, roster.Published(now.Roster).GetRevision())
+		err = d.inTurn(func() (err error) {
+			pieces, err = d.Stores.ExchangeRoster(authorities[0], now.Roster, roster.Published(now.Roster).GetRevision())
 			return err
 		})
 		stored := new(api.Roster)

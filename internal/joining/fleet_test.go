@@ -264,6 +264,8 @@ func retirement(f *fleet) {
 		f.Errorf("the retired key opens %v", opened)
 	}
 
+	stolen := must(f.join(f.run("token", "create"), f.TempDir(), 2))
+
 	// Every part restarts with its old file and no store. The retired key stays out, and the joined host's replicas return.
 	restoreStores := f.inject(lab.Kill, "global-store", "cell-store")
 	f.inject(lab.Upgrade, "agent", "host")
@@ -271,6 +273,8 @@ func retirement(f *fleet) {
 	if opened := f.opens(old); len(opened) > 0 {
 		f.Errorf("after restarts, the retired key opens %v", opened)
 	}
+	_, err = f.try("", "retire", stolen.Name, "--at-once")
+	f.refused(err, "its key has ended")
 	restoreStores()
 	f.inject(lab.Kill, f.fresh.Name+"/replica", "b-host1/replica")
 	f.awaitHealthy()

@@ -162,6 +162,7 @@ func (m Machine) again(ctx context.Context) (*Joined, error) {
 	if !samePlace(known, entryOf(m.application(cfg.Fleet, name, addr))) {
 		return nil, errMoved(known)
 	}
+	_ = os.Remove(m.path(PendingKey)) // it is left only by a join that was killed at its last step
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	if _, err := askForCertificate(ctx, keeper); errors.Is(err, pki.ErrRetired) {

@@ -21,7 +21,7 @@
 //	edit                        global  changes with each write of apply, so that only one of two goes on
 //	grant/TOKEN                 global  an operator's signed Grant
 //	use/TOKEN/NUMBER            global  the host that has taken one of a token's uses
-//	roster/...                  global  a copy of the agents' Roster, in pieces
+//	roster/AUTHORITY/...        global  a copy of the agents' Roster, in pieces
 //	reopening/ID                global  present while an agent waits to reopen the store
 //	lock/SHARD                  global  the term and the holder, under the holder's lease
 //	lock/REPLICA                cell    the seq and the holder, under the holder's lease

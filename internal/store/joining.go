@@ -128,9 +128,11 @@ func (a *Admin) TakeUse(id, host string, most uint32, known map[uint32]string) (
 }
 
 // ExchangeRoster writes the part of a roster that the global store lacks, and returns what the store had. That copy serves agents that have
-// all lost their disks. Revision is that of the roster's publication.
-func (a *Admin) ExchangeRoster(own *api.Roster, revision uint64) ([]*api.Roster, error) {
-	pairs, err := a.listForJoining(rosterPrefix)
+// all lost their disks. Revision is that of the roster's publication. The copy is kept under the fleet's authority,
+// so that the store of another fleet of the same name retires none of this one's hosts.
+func (a *Admin) ExchangeRoster(authority string, own *api.Roster, revision uint64) ([]*api.Roster, error) {
+	prefix := rosterPrefix + authority + "/"
+	pairs, err := a.listForJoining(prefix)
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +141,7 @@ func (a *Admin) ExchangeRoster(own *api.Roster, revision uint64) ([]*api.Roster,
 		ranks[p.Key], _ = decodeRank(p.Key, p.Value) // decodeAll reports the same error
 	}
 	put := func(name string, rank uint64, piece *api.Roster) {
-		if key := rosterPrefix + name; err == nil && rank > ranks[key] {
+		if key := prefix + name; err == nil && rank > ranks[key] {
 			_, err = a.doForJoining(unlessAtLeast(key, rank, Put(key, encodeMessage(rank, piece))))
 		}
 	}

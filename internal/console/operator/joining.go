@@ -33,7 +33,11 @@ func (c *Client) Publish(ctx context.Context, publication *api.Signed) error {
 }
 
 // RetireHost ends a host's name and key for good. Unless atOnce is set, it is refused while a shard needs the host.
+// With atOnce any agent will do, since the host's whole cell may be lost.
 func (c *Client) RetireHost(ctx context.Context, cell, host string, atOnce bool) error {
+	if atOnce {
+		cell = anyCell
+	}
 	_, err := change[api.Empty](ctx, c, cell, &api.RetireHostRequest{Asker: c.asker(), Host: host, AtOnce: atOnce})
 	return orUpgrade(err)
 }

@@ -27,14 +27,11 @@ func (j *Job) RemoveHost(ctx context.Context, fleet *api.Placement, host *api.Pl
 	return j.removeHost(ctx, fleet, host, nil)
 }
 
-// RetireHost is RemoveHost, but ends the host's key, which stops it. With atOnce it does that first, and then treats the host as lost.
+// RetireHost is RemoveHost, but ends the host's key, which stops it. With atOnce the caller has done that already,
+// and the host is treated as lost.
 func (j *Job) RetireHost(ctx context.Context, fleet *api.Placement, host *api.PlacedHost, atOnce bool) (moved []Move, err error) {
-	retire := func() error { return j.Client.RetireHost(ctx, host.GetCell(), host.GetName(), atOnce) }
 	if !atOnce {
-		return j.removeHost(ctx, fleet, host, retire)
-	}
-	if err := retire(); err != nil {
-		return nil, err
+		return j.removeHost(ctx, fleet, host, func() error { return j.Client.RetireHost(ctx, host.GetCell(), host.GetName(), false) })
 	}
 	if fleet, err = j.awaitStop(ctx, host.GetName()); err != nil {
 		return nil, err
