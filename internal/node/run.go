@@ -16,7 +16,7 @@ import (
 
 const (
 	// A replica is hot if its guard has taken hotTurns a second for a whole heatLook. That is about 2,000 writes a second.
-	hotTurns = 8000
+	hotTurns = 4000
 	heatLook = 10 * time.Second
 )
 
@@ -148,7 +148,7 @@ func (r *run) watchingHeat(open replica.Engine) replica.Engine {
 			if turns-last >= uint64(hotTurns*heatLook/time.Second) {
 				r.note(func(seat *Seat) { seat.Banish("it is hot") })
 				if !told {
-					env.Log.Info("this replica is hot, and will have a process to itself from its next start")
+					env.Log.Info("this replica is hot, and will have a process to itself from its next start", "turns", (turns-last)/uint64(heatLook/time.Second))
 				}
 				told = true
 			}
