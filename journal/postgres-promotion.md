@@ -1,0 +1,69 @@
+# A promotion that does not read the data again, and a successor that is ready
+
+A PostgreSQL outage grew with the data, because a promotion read every file whose date had changed. It grew with reports on the standbys, because their replay stood still.
+And an empty shard's promotion spent 130 to 200 ms on steps whose floor is about 20.
+
+The figures are from `cases/slow/postgres-promotion`, on four cores of a crowded machine with a shared, busy disk. Equal runs differed by up to 70%.
+Each promotion now logs how long its steps took. "Before" is `de423988` with that log added.
+
+| Step of an empty shard on a tmpfs, ms | Before, two promotions | After, medians of five runs | What changed |
+| --- | --- | --- | --- |
+| files | 64; 83 | 8 to 11 | It reads only what has changed. Half of the rest is a look at 900 files' dates. |
+| the server ends recovery | 64; 48 | 28 to 47 | Nothing, but that the guard leaves it the processors. |
+| 2,048 transaction IDs | 48; 41 | 10 to 14 | They are drawn by subtransactions. |
+| the rest | 30; 16 | 10 | Nothing. |
+
+FIGURES
+
+## Which pages a promotion reads
+
+A file's date changes when the server writes it and when a stranger does. Only the second is a reason to read it.
+
+| Option | Verdict |
+| --- | --- |
+| Read the pages that the log names. | They are the ones that the server has just written, and come back from the page cache. A stranger's write can be anywhere. |
+| Ask the kernel who wrote. | `fanotify` tells only root, and a reader's backend that evicts a page has often gone by the time that its event is read. Not built. |
+| Take a close after a write for a stranger's. | The checkpointer closes every file after each restartpoint. |
+| Ask whether the log gave the server cause to write that segment. | Chosen. |
+
+So a promotion reads what has not been read since the start, what changed with no cause, and 32 MiB of the busy files. No clock decides that.
+**The price is that a stranger's write to a large, busy file, shortly before a promotion, is found only after it.** The reading of unchanged pages has moved to after the promotion too.
+A standby that has just started still reads all that it has yet to, since a start is when lost writes show. Agents don't yet prefer a standby that has finished.
+
+Routine readings are cheaper as well. The checksum uses AVX2, a page is no longer read again for a change that is only in a buffer, busy files are read at most every 2 s,
+and a turn waits up to 5 s for a swamped machine. These were not timed one by one.
+
+My first version subtracted from the longest duration, which overflowed, so a promotion just after a start looked at no file. Nine existing tests caught that before it landed.
+
+## Transaction IDs
+
+On a plain server, 2,048 aborted transactions took 8 to 12 ms. As many subtransactions, each with an empty message, took 2 to 3.5, and 1.5 if they were nested.
+They go by the 63, so that no standby sees a transaction that has overflowed its list.
+
+## The segment
+
+Segments of 2 MB cut the end of recovery from 38 and 44 ms to 26 and 26 on a tmpfs, which did not show in the outage: 209 and 211, against 242 and 198. On the busy disk that step took 105 to 200 ms, so they should gain more there.
+They were left out, since a shard keeps its size for good, and a heavy one would archive eight times as many files. To try them, add `--wal-segsize 2` to the call of `initdb`.
+
+A switch record would fork the old timeline in a new term. And to hand the server a prepared file saves only the zeros, since the part in use must still be copied. Neither was built.
+
+## Sequences
+
+A database's first login waits until its sequences have been passed over. Their files were screened only after the promotion's checkpoint, and by the server.
+The guard now reads them at once, leaving out those that the server has yet to write, and draws from the rest by the 32.
+**That still grows with their number.** A former primary's idle sequences all seem to have values left, so each needs a draw. To end that, a replica would have to store which sequences the log has copied.
+
+## Reports
+
+| Option | Verdict |
+| --- | --- |
+| Carry the standbys' feedback to the primary. | A report that begins just after its login races the feedback. To close that, the primary would have to put off pruning all the time, or a login would have to wait. It does nothing for locks. Not built. |
+| A short `max_standby_streaming_delay`. | It would cancel reports on every standby. |
+| The last current follower gives up its readers. | Chosen. A follower that has been held up for 1.5 s asks the others for their status, which every release answers. |
+
+With a report on each standby under 2,000 transactions a second, one was 283 MB behind and the other none. The outage was 0.35 s, where it had been 3.9.
+Short reads through a gateway had no gap over 0.1 s. One of the two reports was cancelled.
+
+## Preloading
+
+A drill's preload wrote one row in each transaction. In batches, two shards took 256 MiB in 5 s.
