@@ -113,6 +113,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Bounding a request's wait at PostgreSQL's port](postgres-door.md)
 - [Where a standby's repair spends its time](postgres-repair-time.md)
 - [Where a PostgreSQL repair's time goes, and storms of logins](postgres-failover-time.md)
+- [A promotion that does not read the data again, and a successor that is ready](postgres-promotion.md)
 - [The pause of a planned move, and a promotion with many databases](move-pause.md)
 - [Beside Patroni 5.0.0](beside-patroni.md)
 

@@ -13,7 +13,13 @@ Each promotion now logs how long its steps took. "Before" is `de423988` with tha
 | 2,048 transaction IDs | 48; 41 | 10 to 14 | They are drawn by subtransactions. |
 | the rest | 30; 16 | 10 | Nothing. |
 
-FIGURES
+| Outage on the disk, ms, three kills each | Before | After | Its step for files |
+| --- | --- | --- | --- |
+| 64 MB | 724; 331; 285 | 834; 1,062; 698, while the disk was at its busiest | 8 |
+| 3 GB | 1,052; 1,742; 1,344 | 556; 757; 679 | 32 |
+| 3 GB, out of the page cache | 2,377; 2,251; 2,152 | 312; 444; 391 | 12 |
+
+What is left there is mostly syncs, on a disk that others were filling.
 
 ## Which pages a promotion reads
 
@@ -33,7 +39,7 @@ A standby that has just started still reads all that it has yet to, since a star
 Routine readings are cheaper as well. The checksum uses AVX2, a page is no longer read again for a change that is only in a buffer, busy files are read at most every 2 s,
 and a turn waits up to 5 s for a swamped machine. These were not timed one by one.
 
-My first version subtracted from the longest duration, which overflowed, so a promotion just after a start looked at no file. Nine existing tests caught that before it landed.
+My first version subtracted from the longest duration, which overflowed, so a promotion just after a start looked at no file. Five existing tests caught that before it landed.
 
 ## Transaction IDs
 
