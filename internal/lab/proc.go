@@ -118,7 +118,8 @@ func awaitExit(pid int, timeout time.Duration) error {
 	return process.await(timeout)
 }
 
-func killAll(pids ...int) error { return killIf(pids, func(int) bool { return true }) }
+// killAll kills processes that have just been listed. The first to die take others along, whose numbers strangers may have by their turn.
+func killAll(pids ...int) error { return killListed(ticksSinceBoot(), pids) }
 
 // killIf holds each process from before it is judged until it has ended, so it neither kills nor waits for a stranger.
 func killIf(pids []int, meant func(pid int) bool) error {
@@ -160,8 +161,7 @@ func startedBy(pid int, tick uint64) bool {
 	return err == nil && stat.Starttime <= tick
 }
 
-// killListed is killAll for a listing that began at a tick. On a busy machine a
-// number can pass to a stranger while the listing goes on, so it spares any newer process.
+// killListed spares any process that started after a tick, since on a busy machine a number can pass to a stranger at any moment.
 func killListed(began uint64, pids []int) error {
 	return killIf(pids, func(pid int) bool { return startedBy(pid, began) })
 }

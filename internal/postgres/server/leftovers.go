@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -66,6 +65,10 @@ func (d *Dir) sweep() error {
 }
 
 func (d *Dir) killOccupants() error {
+	home, err := d.dir.Stat()
+	if err != nil {
+		return err
+	}
 	for deadline := time.Now().Add(sweepTimeout); time.Now().Before(deadline); time.Sleep(2 * time.Millisecond) {
 		pids, err := d.occupants()
 		if err != nil {
@@ -75,7 +78,13 @@ func (d *Dir) killOccupants() error {
 			return nil
 		}
 		for _, pid := range pids {
-			_ = syscall.Kill(pid, syscall.SIGKILL) // the next pass checks
+			// The search takes long, and the number may have passed to another shard's backend. A handle means one process for good.
+			if process, err := os.FindProcess(pid); err == nil {
+				if occupies(pid, home) {
+					_ = process.Kill() // the next pass checks
+				}
+				_ = process.Release()
+			}
 		}
 	}
 	return fmt.Errorf("a server process of %s did not end when it was killed", d.Name())
@@ -105,14 +114,16 @@ func (d *Dir) occupants() ([]int, error) {
 	var pids []int
 	for _, entry := range entries {
 		pid, err := strconv.Atoi(entry.Name())
-		if err != nil || pid == os.Getpid() {
-			continue
-		}
-		if held, err := os.Stat(fmt.Sprintf("/proc/%d/fd/3", pid)); err == nil && os.SameFile(held, home) {
+		if err == nil && pid != os.Getpid() && occupies(pid, home) {
 			pids = append(pids, pid)
 		}
 	}
 	return pids, err
+}
+
+func occupies(pid int, home fs.FileInfo) bool {
+	held, err := os.Stat(fmt.Sprintf("/proc/%d/fd/3", pid))
+	return err == nil && os.SameFile(held, home)
 }
 
 func isCommand(pid int) bool {
