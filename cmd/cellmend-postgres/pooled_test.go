@@ -165,6 +165,11 @@ func newPooledSequence(seed uint64) *sequence {
 		switch n := s.IntN(100); {
 		case n < 2:
 			s.addRequest(s.pinning())
+		case n < 5:
+			name, local := pick(s, "app.tenant", "app.hidden", "lock_timeout"), pick(s, "true", "false")
+			s.add(&pgproto3.Parse{Query: "select set_config($1, $2, $3)"})
+			s.add(&pgproto3.Bind{Parameters: [][]byte{[]byte(name), fmt.Append(nil, 100_000+s.IntN(3)), []byte(local)}}, &pgproto3.Execute{})
+			s.addEnd()
 		case n < 17:
 			s.addRequest(s.setting())
 		case n < 20:

@@ -126,6 +126,7 @@ func (c *code) effectOf(text string) (e effect) {
 		}
 	})
 	e.add(own)
+	e.bound = own.bound
 	return e
 }
 
@@ -167,7 +168,7 @@ func (r *codeReader) row(kind, name, text string) {
 	case "setting":
 		var s scanner
 		s.setting(text, true)
-		r.worst.add(r.raise(name, effect{s.traits &^ varies, s.custom}))
+		r.worst.add(r.raise(name, effect{traits: s.traits &^ varies, custom: s.custom}))
 	case "library":
 		if !sessionstate.Forgetful(text) {
 			r.worst.add(r.raise(name, effect{traits: pins}))

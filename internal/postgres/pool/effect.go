@@ -41,6 +41,8 @@ type effect struct {
 	traits
 	// custom has the names, such as app.tenant, that it may define. Even SET LOCAL defines one for good, and no query lists them.
 	custom []string
+	// bound is only for a client's own statement, and is left out by add. Each Bind of it must be judged too.
+	bound []boundCall
 }
 
 func (t traits) has(any traits) bool { return t&any != 0 }
@@ -106,7 +108,7 @@ func (s *scanner) read(l lexer, inCode bool, depth int) {
 		}
 		switch t.text {
 		case "set_config":
-			s.setConfig(l)
+			s.setConfig(l, inCode)
 			continue
 		case "update":
 			updates = true
@@ -207,13 +209,18 @@ func (s *scanner) set(l lexer) {
 	}
 }
 
-// setConfig reads the arguments of set_config. The name must be a plain literal.
-func (s *scanner) setConfig(l lexer) {
-	opens, name, after := l.next(), l.next(), l.next()
+// setConfig reads the arguments of set_config. The name must be a plain literal, or a parameter of the client's.
+func (s *scanner) setConfig(l lexer, inCode bool) {
+	opens := l.next()
+	call, name := boundCall{name: l.parameter()}, token{}
+	if call.name == 0 {
+		name = l.next()
+	}
+	after := l.next()
 	if after.is(":") && l.next().is(":") && l.next().is("text") {
 		after = l.next()
 	}
-	if !opens.is("(") || name.kind != literal || !after.is(",") {
+	if !opens.is("(") || !after.is(",") || name.kind != literal && (call.name == 0 || inCode || len(s.bound) == maxBoundCalls) {
 		s.traits |= pins
 		return
 	}
@@ -224,9 +231,17 @@ func (s *scanner) setConfig(l lexer) {
 			depth--
 		}
 	}
-	l.skipBlanks()
-	quoted := strings.HasPrefix(l.rest, `"`)
-	s.setting(strings.ToLower(name.text), !quoted && l.next().is("true") && l.next().is(")"))
+	if call.local = l.parameter(); call.local == 0 {
+		call.isLocal = !strings.HasPrefix(l.rest, `"`) && l.next().is("true")
+	}
+	if !l.next().is(")") {
+		call.local, call.isLocal = 0, false
+	}
+	if call.name == 0 {
+		s.setting(strings.ToLower(name.text), call.isLocal)
+	} else {
+		s.bound = append(s.bound, call)
+	}
 }
 
 func (s *scanner) setting(name string, local bool) {
@@ -236,7 +251,7 @@ func (s *scanner) setting(name string, local bool) {
 	switch name {
 	case "seed", "dynamic_library_path", "extension_control_path", "temp_buffers":
 		s.traits |= pins
-	case "statement_timeout", "lock_timeout", "idle_in_transaction_session_timeout", "role", "application_name", "work_mem":
+	case "statement_timeout", "lock_timeout", "idle_in_transaction_session_timeout", "role", applicationName, "work_mem":
 	default:
 		switch {
 		case !plainName(name):

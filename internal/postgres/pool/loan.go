@@ -19,8 +19,9 @@ type loan struct {
 	readies   int
 	// asked says that the backend has been given a message of the client's, and flushed that it has been told to send all its answers.
 	asked, flushed bool
-	// parsedUnnamed says that the client's present request has its own unnamed statement.
+	// parsedUnnamed says that the client's present request has its own unnamed statement, which is then unnamed.
 	parsedUnnamed bool
+	unnamed       *statement
 	// portals has the statements of those portals that may drop a prepared one, and dropped counts the drops of the running message.
 	portals map[string]*statement
 	dropped int

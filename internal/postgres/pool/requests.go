@@ -14,8 +14,8 @@ import (
 const (
 	// maxText bounds the statements that are read. A longer one pins its session.
 	maxText = 4 << 20
-	// maxHead is how much is read of any other message, for the names at its start.
-	maxHead = 1 << 10
+	// maxHead is how much is read of any other message, for the names and the parameters at its start.
+	maxHead = 16 << 10
 )
 
 var errLongName = fmt.Errorf("%w: a pooled session's portals and statements have names of at most %d bytes", pgwire.ErrForbidden, maxHead/2)
@@ -65,6 +65,9 @@ func (s *Session) wanted() int {
 	size := messageSize(s.input)
 	if kind := s.input[0]; (kind == 'P' || kind == 'Q') && size <= maxText {
 		return size
+	}
+	if s.input[0] == 'd' {
+		return pgwire.HeaderBytes
 	}
 	return min(size, maxHead)
 }
@@ -146,7 +149,9 @@ func (s *Session) judge(kind byte, body []byte, whole bool) (why purpose, st *st
 	case 'P':
 		text, types, _ := bytes.Cut(rest, []byte{0})
 		st = &statement{name: cutName(string(first)), text: string(text), types: string(types)}
-		l.parsedUnnamed = l.parsedUnnamed || st.name == ""
+		if st.name == "" {
+			l.parsedUnnamed, l.unnamed = true, st
+		}
 		if !whole {
 			s.loseUnnamed()
 			return clientOther, nil, true, nil
@@ -159,7 +164,12 @@ func (s *Session) judge(kind byte, body []byte, whole bool) (why purpose, st *st
 		if !found && !whole {
 			return why, nil, false, s.end(errLongName)
 		}
-		l.notePortal(cutName(string(first)), s.latest(cutName(string(name))))
+		for _, st := range s.candidates(cutName(string(name))) {
+			if calls := st.effectUnder(l.code).bound; len(calls) > 0 {
+				l.effect.add(boundEffect(calls, body))
+			}
+		}
+		l.notePortal(cutName(string(first)), s.candidates(cutName(string(name))))
 		return why, nil, s.bind(cutName(string(name))), nil
 	case 'E':
 		if st = l.portals[cutName(string(first))]; st != nil {

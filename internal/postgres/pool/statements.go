@@ -90,7 +90,9 @@ func (s *Session) provideNamedIn(st *statement, isQuery bool) (ready bool) {
 	for name, named := range s.state.statements {
 		if name != "" && (e.has(listsStatements) || words[(&lexer{rest: `"` + name + `"`}).next().text]) {
 			if names = append(names, name); words["execute"] {
-				l.run(named)
+				if l.run(named); len(named.effectUnder(l.code).bound) > 0 {
+					l.effect.traits |= pins // its parameters come in no Bind
+				}
 			}
 		}
 	}
@@ -205,22 +207,31 @@ func deallocated(text string) (names []string) {
 	return names
 }
 
-// latest returns the statement that a name will have once the server has caught up, or nil.
-func (s *Session) latest(name string) *statement {
-	for _, step := range slices.Backward(s.loan.steps) {
-		if step.purpose == clientParse && step.statement.name == name && !s.loan.pipeline.CaughtUp() && step.number >= s.loan.pipeline.Running() {
-			return step.statement
+// candidates returns the statements that a name may have once the server has caught up, the likeliest last. A Parse may yet fail.
+func (s *Session) candidates(name string) (found []*statement) {
+	l := s.loan
+	if st := s.state.statements[name]; st != nil && (name != "" || !l.parsedUnnamed) {
+		found = append(found, st)
+	}
+	if name == "" && l.parsedUnnamed {
+		return append(found, l.unnamed)
+	}
+	for _, step := range l.steps {
+		if step.purpose == clientParse && step.statement.name == name && !l.pipeline.CaughtUp() && step.number >= l.pipeline.Running() {
+			found = append(found, step.statement)
 		}
 	}
-	return s.state.statements[name]
+	return found
 }
 
-func (l *loan) notePortal(name string, st *statement) {
-	if delete(l.portals, name); st == nil || !st.effectUnder(l.code).has(namesStatements) {
+func (l *loan) notePortal(name string, candidates []*statement) {
+	if delete(l.portals, name); len(candidates) == 0 {
 		return
 	}
-	if l.portals == nil {
-		l.portals = map[string]*statement{}
+	if st := candidates[len(candidates)-1]; st.effectUnder(l.code).has(namesStatements) {
+		if l.portals == nil {
+			l.portals = map[string]*statement{}
+		}
+		l.portals[name] = st
 	}
-	l.portals[name] = st
 }
