@@ -229,3 +229,35 @@ func (s *sequence) addStatementUse() {
 	}
 	s.addEnd()
 }
+
+func TestWarmBackendsOutlastAPromotionAndAChangedPasswordEndsIdleSessions(t *testing.T) {
+	t.Parallel()
+	d := startFleetWith(t, map[string]string{"cellmend.pool_size": "2", "cellmend.pool_roles": "app"}).startGateway(t)
+	d.psql(t, "s0001", pooledSchema)
+	const login, processes = "user=app password=secret", "select pid from pg_stat_activity where usename = 'app'"
+	conn, stale := execute(t, d.connect(t, "s0001", login), "select choose('mine')"), d.connect(t, "s0001", login)
+	var drawn int64
+	must(t, conn.QueryRow(t.Context(), "select max(nextval('draws')) from generate_series(1, 100)").Scan(&drawn))
+	var warm []string
+	record := d.record(t, "s0001")
+	for _, m := range record.GetCohort() {
+		host, port, _ := net.SplitHostPort(m.GetDbAddr())
+		eventually(t, func() error {
+			found := strings.Fields(d.psql(t, "postgres", processes, "host="+host, "port="+port))
+			if len(found) < 2 {
+				return fmt.Errorf("%s has the backends %v", m.GetId(), found)
+			}
+			warm = append(warm, found...)
+			return nil
+		})
+	}
+	d.inject(t, lab.Kill, record.GetPrimary())
+	awaitText(t, func() string { return d.psql(t, "s0001", "select 'served'") }, "served")
+	expectValue(t, conn, fmt.Sprintf("select concat_ws(' ', current_setting('app.tenant'), nextval('draws') > %d)", drawn), "mine t")
+	if now := strings.Fields(d.psql(t, "s0001", processes)); len(now) != 2 || !slices.Contains(warm, now[0]) || !slices.Contains(warm, now[1]) {
+		t.Errorf("the new primary has the backends %v, and the warm ones were %v", now, warm)
+	}
+	d.psql(t, "s0001", "alter role app password 'new'")
+	_, err := stale.Exec(t.Context(), "select 1")
+	expectCode(t, err, "28000")
+}

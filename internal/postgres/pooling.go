@@ -114,7 +114,7 @@ func (e *Engine) showHolders(holders []pool.Holder) {
 // admission returns what stands for all that decides whether a serving primary takes a pooled session back, or "" for any other case.
 func (e *Engine) admission(client port.Client) string {
 	gateway := client.Gateway
-	if !client.Attached || gateway.Standby || len(client.Shown.Chain) > 0 || client.Parameters["replication"] != "" || !e.commits.Serving() {
+	if !client.Attached || client.Warms || gateway.Standby || len(client.Shown.Chain) > 0 || client.Parameters["replication"] != "" || !e.commits.Serving() {
 		return ""
 	}
 	user, database := access.LoginNames(client)

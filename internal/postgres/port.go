@@ -87,7 +87,7 @@ func (p portReplica) Admit(ctx context.Context, client port.Client) (port.Gate, 
 		return p.newGate(p.e.commits.Term, p.awaitWithRoom), nil
 	}
 	patience := admitPatience
-	if client.Gateway != nil && !client.Gateway.Standby {
+	if client.Gateway != nil && !client.Gateway.Standby && !client.Warms {
 		patience = relayedPatience
 		p.awaitLead(ctx)
 	}

@@ -35,6 +35,8 @@ func (p portReplica) admitRelayed(ctx context.Context, client port.Client) error
 	}
 	var leading bool
 	switch e.get(func() { leading = e.leading }); {
+	case client.Warms: // it runs nothing, and is for whichever role the replica will have
+		return nil
 	case leading && gateway.Standby:
 		return errors.New("this replica is the primary")
 	case !leading && !gateway.Standby:

@@ -269,7 +269,13 @@ func (g *pool) tend(now time.Time) {
 	}
 }
 
-func (g *pool) warmCount(k *kind) int { return min(k.warmers*mostWarm, mostWarm, g.config.Size) }
+// warmCount is how many backends a kind is to have with no demand. It leaves room for the other kinds.
+func (g *pool) warmCount(k *kind) int {
+	if k.warmers == 0 {
+		return 0
+	}
+	return min(mostWarm, max(1, g.config.Size/len(g.kinds)))
+}
 
 func (g *pool) closeIdle(due func(*backend) bool) {
 	g.idle = slices.DeleteFunc(g.idle, func(b *backend) bool {
