@@ -44,6 +44,8 @@ func TestOldPrimaryIsRewoundOnlyIfItsFilesMayShowItsTail(t *testing.T) {
 		"a commit":                          {statements: []string{lost}},
 		"a commit that it has replayed":     {statements: []string{lost}, replayed: true},
 		"a commit that waited in the guard": {statements: []string{lost}, settings: []string{"cellmend.commit_wait=guard"}},
+		"a vacuum":                          {statements: []string{lost, flush, "vacuum public.t"}, replayed: true},
+		"a written visibility map":          {statements: []string{lost, flush, "vacuum public.t", evict}, rewinds: true},
 		"a new table":                       {statements: []string{"create table public.made as select 1", lost}, replayed: true},
 		"a written hint of a commit":        {statements: []string{atOnce + "commit", flush, listRows, evict}},
 		"a written page":                    {statements: []string{lost, "delete from public.cold", evict}, rewinds: true},

@@ -149,7 +149,7 @@ func (x *extents) checkStopped(ctx context.Context, v Snapshot, start server.Sta
 	}
 	// Data that has just been copied or rewound has its source's lengths.
 	if !known || start.Copied {
-		if err := x.begin(v, start.Redo); err != nil {
+		if err := x.begin(v, start.Redo, start.Copied); err != nil {
 			return nil, err
 		}
 	}
@@ -202,7 +202,8 @@ func (x *extents) load(v Snapshot, expected bool) (known bool, err error) {
 }
 
 // begin takes the files as they are for the least that they must hold. It keeps what their pages must hold, since that is the same in any data of this log.
-func (x *extents) begin(v Snapshot, redo wal.LSN) (err error) {
+// A copy or a rewind has synced them already.
+func (x *extents) begin(v Snapshot, redo wal.LSN, synced bool) (err error) {
 	earlier, asOf := x.least, x.settled
 	if x.settled = redo; redo < v.Log.Start() {
 		x.settled = v.End
@@ -210,7 +211,7 @@ func (x *extents) begin(v Snapshot, redo wal.LSN) (err error) {
 	if asOf < v.Log.Size.Boundary(x.settled) {
 		earlier = nil // a record in between may have cut a file short
 	}
-	if x.least, err = x.files.Measure(); err != nil {
+	if x.least, err = x.files.Measure(synced); err != nil {
 		return x.c.opts.Replica.CheckSync(err)
 	}
 	for file, extent := range x.least {

@@ -77,7 +77,7 @@ func Describe(ctx context.Context, home *server.Home, data string, log *wal.Log,
 	if err != nil {
 		return ctx.Err() // as above
 	}
-	if err := x.begin(now, start.Redo); err != nil {
+	if err := x.begin(now, start.Redo, false); err != nil {
 		return err
 	}
 	x.learnCommits(now, start, true)

@@ -216,8 +216,8 @@ func (f *Files) walk(dirs []string, visit func(file wal.File, first bool, dir *o
 	}
 }
 
-// Measure returns what the files of a stopped server hold, once that is on disk.
-func (f *Files) Measure() (wal.Extents, error) {
+// Measure returns what the files of a stopped server hold, once that is on disk. With synced, the caller knows that it is.
+func (f *Files) Measure(synced bool) (wal.Extents, error) {
 	extents := wal.Extents{}
 	var syncs errgroup.Group
 	syncs.SetLimit(parallelSyncs)
@@ -229,7 +229,7 @@ func (f *Files) Measure() (wal.Extents, error) {
 		if extents[file] = (wal.Extent{Pages: pages}); file.HoldsTimes() {
 			extents[file] = wal.Extent{}
 		}
-		for block := uint32(0); block < pages; block += f.segmentPages {
+		for block := uint32(0); block < pages && !synced; block += f.segmentPages {
 			syncs.Go(func() error {
 				segment, err := f.open(wal.Page{File: file, Block: block})
 				if err != nil {
@@ -245,18 +245,11 @@ func (f *Files) Measure() (wal.Extents, error) {
 // preparedHasEnded reports whether a file is that of a prepared transaction which pg_xact shows as committed or aborted.
 // A primary keeps such a file while it waits for its standby, and a server that starts on a copy of it removes it.
 func (f *Files) preparedHasEnded(file wal.File) bool {
-	const perByte, perPage, committed, aborted = 4, 4 * PageSize, 1, 2 // as in clog.c
 	if file.IsRelation() || file.Database != wal.Prepared {
 		return false
 	}
-	id, page := file.Number, file.Number/perPage
-	at := wal.Page{File: wal.File{Database: wal.CommitLog, Number: page / wal.StatusPages}, Block: page % wal.StatusPages}
-	statuses, _ := f.Read(at, make([]byte, PageSize)) // the server says so if it can't read them
-	if len(statuses) == 0 {
-		return false
-	}
-	status := statuses[id%perPage/perByte] >> (2 * (id % perByte)) & 3
-	return status == committed || status == aborted
+	status, _ := f.status(file.Number, make([]byte, PageSize)) // the server says so if it can't read it
+	return status == statusCommitted || status == statusAborted
 }
 
 func (f *Files) open(page wal.Page) (*os.File, error) { return f.openName(f.Name(page)) }

@@ -70,7 +70,7 @@ func (f *Files) forkName(page wal.ForkPage) string {
 }
 
 // The statuses of clog.h.
-const statusRunning = 0
+const statusRunning, statusCommitted, statusAborted = 0, 1, 2
 
 // status returns what pg_xact says of a transaction. One that it has no page for is running.
 func (f *Files) status(id uint32, buffer []byte) (byte, error) {

@@ -72,7 +72,7 @@ func (r *record) traceable(c cursor) bool {
 	case heapManager:
 		return info&heapOperation != heapTruncateInfo
 	case heap2Manager:
-		return info&heapOperation != heapRewriteInfo && info&heapOperation != visibleInfo
+		return info&heapOperation != heapRewriteInfo
 	case btreeManager, hashManager, ginManager, gistManager, spgistManager, brinManager, sequenceManager, standbyManager, messageManager:
 		return true
 	}
