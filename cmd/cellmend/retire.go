@@ -22,7 +22,7 @@ type retirementReport struct {
 }
 
 func retireCommand() *cobra.Command {
-	var atOnce bool
+	var atOnce, force bool
 	c := newJobCommand(&cobra.Command{
 		Use:   "retire HOST",
 		Short: "Drain a host, move its replicas away, and end its key for good",
@@ -36,7 +36,7 @@ finished by running it again, and one that has finished can be repeated.`,
 		Args:    oneName,
 	}, placeNames, func(ctx context.Context, op *operation, job *upkeep.Job, args []string) error {
 		report := retirementReport{Retired: args[0], Replaced: []string{}, Behind: []string{}}
-		moved, err := retire(ctx, op, job, args[0], atOnce)
+		moved, err := retire(ctx, op, job, args[0], atOnce, force)
 		for _, m := range moved {
 			report.Replaced = append(report.Replaced, m.Replica)
 		}
@@ -49,15 +49,21 @@ finished by running it again, and one that has finished can be repeated.`,
 		return op.conclude(report, summary, err)
 	})
 	c.Flags().BoolVar(&atOnce, "at-once", false, "for a stolen machine: end its key first, so that its primaries fail over, and replace its replicas afterwards")
+	c.Flags().BoolVar(&force, "force", false, "with --at-once: go on though a shard would stop, or though that can't be told")
 	return c.Command
 }
 
-func retire(ctx context.Context, op *operation, job *upkeep.Job, name string, atOnce bool) (moved []upkeep.Move, err error) {
+func retire(ctx context.Context, op *operation, job *upkeep.Job, name string, atOnce, force bool) (moved []upkeep.Move, err error) {
 	// A stolen key must end even while the stores are down, and agents can't say where the replicas are.
 	fleet, unseen := op.Placement(ctx)
 	host, cell := upkeep.FindHost(fleet, name), cellOf(op, name)
 	if host == nil && cell == "" && !roster.Find(op.roster, name).GetRetired() {
 		return nil, cmp.Or(unseen, fmt.Errorf("the fleet has no host %q: see `cellmend status --json`", name))
+	}
+	if atOnce && !force && !roster.Find(op.roster, name).GetRetired() {
+		if err := checkSpare(ctx, op, name); err != nil {
+			return nil, fmt.Errorf("refused: %w. A retirement can't be undone, so nothing was changed: see `cellmend status --if-lost %s`, or add --force", err, name)
+		}
 	}
 	if atOnce {
 		if err := op.RetireHost(ctx, cell, name, true); err != nil {
@@ -81,7 +87,19 @@ func retire(ctx context.Context, op *operation, job *upkeep.Job, name string, at
 	case atOnce:
 		return moved, fmt.Errorf("its key has ended, but its replicas have not all been replaced: %w. Run it again to finish", err)
 	}
-	return moved, fmt.Errorf("%w. Run it again to finish, or with --at-once to end the key first. Until the key has ended, `cellmend undrain %s` keeps the host", err, name)
+	return moved, fmt.Errorf("%w. Run it again to finish. Until the key has ended, `cellmend undrain %s` keeps the host", err, name)
+}
+
+// checkSpare fails unless every shard is known to go on without a host.
+func checkSpare(ctx context.Context, op *operation, host string) error {
+	loss, err := op.IfLost(ctx, host)
+	if err != nil {
+		return fmt.Errorf("agents can't tell whether a shard needs %s (%w)", host, err)
+	}
+	if casualties := slices.Concat(loss.GetStop(), loss.GetUnknown()); len(casualties) > 0 {
+		return fmt.Errorf("without %s, %s may stop (%s)", host, casualties[0].GetName(), casualties[0].GetWhy())
+	}
+	return nil
 }
 
 // cellOf returns the cell of a host that is listed or has joined, or "".

@@ -1,6 +1,8 @@
 package joining
 
 import (
+	"cmp"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -47,7 +49,7 @@ func (d *Desk) Handler(others http.Handler) http.Handler {
 		case <-r.Context().Done():
 			return
 		}
-		answer, err := d.answer(request)
+		answer, err := d.answer(r.Context(), request, r.RemoteAddr)
 		<-places
 		switch {
 		case err == nil:
@@ -64,7 +66,7 @@ func (d *Desk) Handler(others http.Handler) http.Handler {
 	})
 }
 
-func (d *Desk) answer(request *api.JoinRequest) (*api.JoinAnswer, error) {
+func (d *Desk) answer(ctx context.Context, request *api.JoinRequest, from string) (*api.JoinAnswer, error) {
 	a, now := new(api.Application), d.State()
 	if a.UnmarshalVT(request.GetApplication()) != nil || a.GetFleet() != now.Config.Fleet {
 		return nil, errors.New("that is not an application to this fleet")
@@ -87,7 +89,7 @@ func (d *Desk) answer(request *api.JoinRequest) (*api.JoinAnswer, error) {
 		if a.GetCell() != d.Creds.Peer().Cell {
 			return referral(now.Config, a.GetCell())
 		}
-		if err := checkPlace(now, a); err != nil {
+		if err := cmp.Or(checkPlace(now, a), checkSource(ctx, now.Config, a.GetAddr(), from)); err != nil {
 			return nil, err
 		}
 		// The certificate comes first, so that a lack of a signer costs no use.
@@ -150,6 +152,9 @@ func httpAddrs(cell config.Cell) (addrs []string) {
 
 func machineOf(addr string) string {
 	machine, _, _ := net.SplitHostPort(addr) // one that is malformed has no machine
+	if ip := net.ParseIP(machine); ip != nil {
+		return ip.String()
+	}
 	return strings.ToLower(machine)
 }
 
@@ -190,10 +195,6 @@ func checkPlace(now *roster.State, a *api.Application) error {
 		return errors.New("this key has joined under another name: give the same --label as before, or join afresh, in an empty directory")
 	case a.GetFirstPort() > math.MaxUint16 || a.GetLastPort() > math.MaxUint16 || strings.HasSuffix(machine, ".invalid"):
 		return errors.New("the address or the ports are not a machine's: check --address and --ports")
-	case slices.ContainsFunc(now.Config.Gateways, func(g config.Gateway) bool {
-		return machine != machineOf(g.Addr) && slices.ContainsFunc(g.Aliases, func(alias string) bool { return strings.EqualFold(alias, machine) })
-	}):
-		return fmt.Errorf("%s is a gateway's alias: give the machine's own --address", machine)
 	}
 	// Only this machine's hosts are checked against it. Another machine may have a lost host and its successor.
 	cfg, hosts := withOnly(now.Config, entry), []config.Host(nil)
@@ -216,6 +217,38 @@ func checkPlace(now *roster.State, a *api.Application) error {
 			return fmt.Errorf("%s has had the ports %d-%d at that address, and clients may still call them: give --ports the same first port, or a range apart from it",
 				h.Name, h.Ports.First, h.Ports.Last)
 		}
+	}
+	return nil
+}
+
+// checkSource refuses a join at a machine that the fleet has already, unless it comes from that machine. The certificate names the machine, and a
+// stock client checks nothing else, so a token could otherwise pass for a gateway or another host. Any other join may come through a proxy.
+func checkSource(ctx context.Context, cfg *config.Config, addr, from string) error {
+	machine, inUse := machineOf(addr), cfg.Global.Addrs()
+	for _, cell := range cfg.Cells {
+		inUse = append(inUse, cell.Store.Addrs()...)
+		for _, agent := range cell.Agents {
+			inUse = append(inUse, agent.Addr, agent.HTTP)
+		}
+		for _, host := range cell.Hosts {
+			inUse = append(inUse, host.Addr)
+		}
+	}
+	for _, gateway := range cfg.Gateways {
+		inUse = append(inUse, gateway.Addr)
+		for _, alias := range gateway.Aliases {
+			inUse = append(inUse, net.JoinHostPort(alias, "0"))
+		}
+	}
+	if !slices.ContainsFunc(inUse, func(used string) bool { return machineOf(used) == machine }) {
+		return nil
+	}
+	own, err := net.DefaultResolver.LookupIP(ctx, "ip", machine)
+	if err != nil {
+		return api.Refuse(api.Code_CODE_UNAVAILABLE, "%v", err)
+	}
+	if !slices.ContainsFunc(own, net.ParseIP(machineOf(from)).Equal) {
+		return fmt.Errorf("the fleet has a part at %s, and this request came from %s: check --address, and call an agent with no proxy between", machine, machineOf(from))
 	}
 	return nil
 }

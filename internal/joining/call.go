@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -44,11 +45,15 @@ func requestFor(a *api.Application, key *ecdsa.PrivateKey) (*api.JoinRequest, er
 type caller struct{ http.Client }
 
 func newCaller(security *tls.Config, source string) *caller {
+	dialer := new(net.Dialer)
+	if ip := net.ParseIP(machineOf(source)); ip != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: ip}
+	}
 	return &caller{http.Client{
 		Timeout:       callTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
-			TLSClientConfig: security, DialContext: mtls.TCPDialer(source).DialContext, DisableKeepAlives: true, TLSHandshakeTimeout: callTimeout / 5,
+			TLSClientConfig: security, DialContext: dialer.DialContext, DisableKeepAlives: true, TLSHandshakeTimeout: callTimeout / 5,
 		},
 	}}
 }

@@ -274,6 +274,8 @@ func retirement(f *fleet) {
 		f.Errorf("after restarts, the retired key opens %v", opened)
 	}
 	_, err = f.try("", "retire", stolen.Name, "--at-once")
+	f.refused(err, "add --force")
+	_, err = f.try("", "retire", stolen.Name, "--at-once", "--force")
 	f.refused(err, "its key has ended")
 	restoreStores()
 	f.inject(lab.Kill, f.fresh.Name+"/replica", "b-host1/replica")
