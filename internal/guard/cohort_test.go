@@ -73,7 +73,11 @@ func (e cohortEngine) State() engine.State {
 }
 
 func (e cohortEngine) Features() engine.Features {
-	return engine.Features{ApplyWaiter: e, RoomKeeper: e, Greeter: e, LeisurelyApplier: e, ReaderEvicter: e, Streamer: e.r.db, MemberKeeper: &e.r.members}
+	features := engine.Features{ApplyWaiter: e, RoomKeeper: e, Pacer: e, Greeter: e, LeisurelyApplier: e, ReaderEvicter: e, Streamer: e.r.db, MemberKeeper: &e.r.members}
+	if e.r.spooler != nil {
+		features.Spooler = e.r.spooler
+	}
+	return features
 }
 
 func (e cohortEngine) AppliedByQuorum(index uint64) { e.r.applied = index }
@@ -81,8 +85,9 @@ func (e cohortEngine) AppliedByQuorum(index uint64) { e.r.applied = index }
 func (e cohortEngine) Hurry()          {}
 func (e cohortEngine) Unhurried() bool { return e.r.c.unhurried }
 
-func (e cohortEngine) RoomUntil() uint64          { return e.r.room }
-func (e cohortEngine) QuorumHasRoom(until uint64) { e.r.quorumRoom = until }
+func (e cohortEngine) RoomUntil() uint64           { return e.r.room }
+func (e cohortEngine) QuorumHasRoom(until uint64)  { e.r.quorumRoom = until }
+func (e cohortEngine) SlowestHasRoom(until uint64) { e.r.leastRoom = until }
 
 // called notes a call to the engine, unless it repeats the last.
 func (e cohortEngine) called(name string) { e.r.calls = slices.Compact(append(e.r.calls, name)) }
@@ -118,8 +123,10 @@ type replica struct {
 	calls []string
 	// applied is what the engine was last told that followers have applied.
 	applied uint64
-	// room is where its disk would be full, and quorumRoom what the engine was last told of its followers'.
-	room, quorumRoom uint64
+	// room is where its disk would be full, and the others what the engine was last told of its followers'.
+	room, quorumRoom, leastRoom uint64
+	// spooler, if set, makes the engine of each later run one.
+	spooler *spooler
 	// greeted counts the starts of followers that the engine was told of.
 	greeted int
 	// ailment, if set, changes what the engine reports.

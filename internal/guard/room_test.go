@@ -15,3 +15,14 @@ func TestAPrimarysEngineLearnsHowMuchRoomAWriteQuorumHas(t *testing.T) {
 	primary.mustWrite("third")
 	c.within(5*time.Second, "one that is away does not count", func() bool { return primary.quorumRoom == 1<<30 })
 }
+
+func TestAPrimarysEngineLearnsHowMuchRoomItsSlowestFollowerHas(t *testing.T) {
+	c, primary, neighbour := leasing(t)
+	slow, quick := c.replicas[1], c.replicas[2]
+	slow.room, quick.room, neighbour.room = 1000, 0, 10
+	primary.mustWrite("second")
+	c.within(2*time.Second, "it is the least of those that are eligible", func() bool { return primary.leastRoom == 1000 })
+	slow.process.Stop()
+	primary.mustWrite("third")
+	c.within(5*time.Second, "one that is away does not count", func() bool { return primary.leastRoom == 0 })
+}

@@ -132,7 +132,9 @@ func TestALongTransactionIsWholeOrAbsentWhateverComesBetweenItsPieces(t *testing
 	// The follower leads with all of them, before any was committed.
 	done = p.hold(update)
 	p.failOver()
-	<-done
+	if err := <-done; err == nil {
+		t.Fatal("a deposed primary has acknowledged a transaction")
+	}
 	expect(3)
 
 	// The primary has spooled it in one term, and appends it in the next.

@@ -93,12 +93,13 @@ func (s *segment) index(owner string, mayBeTorn bool) (History, error) {
 	for history := head.Before; ; {
 		s.bytes, s.offsets = in.offset, append(s.offsets, in.offset)
 		e, err := in.next(false, mayBeTorn)
-		if err != nil && !errors.Is(err, ErrDamaged) {
-			return History{}, err
+		if continues := err == nil && history.add(e) == nil; continues {
+			continue
 		}
-		if err != nil || history.add(e) != nil {
-			return history, nil
+		if errors.Is(err, ErrDamaged) {
+			err = nil // It is sound up to here.
 		}
+		return history, err
 	}
 }
 
