@@ -1,8 +1,11 @@
 package postgres
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 func TestEvictingReadersFreesReplayUnlessTheOperatorHasSetALimit(t *testing.T) {
@@ -32,8 +35,12 @@ func TestEvictingReadersFreesReplayUnlessTheOperatorHasSetALimit(t *testing.T) {
 				query(t, report, "commit")
 			}
 			b.shows("since")
-			if c.settings == nil && report.Exec(t.Context(), "commit").Close() == nil {
-				t.Error("the report went on")
+			if c.settings == nil {
+				// The server's own end to a conflict has another code.
+				_, err := report.ReceiveMessage(t.Context())
+				if said, _ := errors.AsType[*pgconn.PgError](err); said == nil || said.Code != "57P01" {
+					t.Errorf("the report ended with %v", err)
+				}
 			}
 			query(t, bystander, "commit")
 		})
