@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// A replica is hot if its guard has taken hotTurns a second for a whole heatLook. That is about 2,000 writes a second.
-	hotTurns = 4000
+	// A replica is hot if its guard has taken hotTurns a second for a whole heatLook. That is roughly 1,000 writes a second on a primary.
+	hotTurns = 2500
 	heatLook = 10 * time.Second
 )
 
@@ -114,6 +114,9 @@ func (n *node) run(ctx context.Context, r *run, locked func()) error {
 		err = replica.RunLocked(ctx, r.launch, r.watchingHeat(n.Engine), hooks)
 	})
 	hooks.Ended()
+	if replica.Killed(ctx) {
+		err = nil // Whatever the kill has cut short is no fault of the replica's.
+	}
 	if err != nil {
 		r.logf("%v", err) // Its host finds a replica's last words there.
 	}

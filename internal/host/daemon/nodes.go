@@ -96,7 +96,6 @@ func (n *nodes) start(r *api.Registration, command []string) error {
 		if err = seat.Start(n.layout.LaunchFile(id), startTimeout); err == nil {
 			return nil
 		}
-		n.forget(id)
 		// With this the node no longer takes the lock. If it has already, the replica is running there after all.
 		given := seat
 		seat.PID, seat.Began, seat.Taken = 0, 0, false
@@ -104,6 +103,7 @@ func (n *nodes) start(r *api.Registration, command []string) error {
 		if owner, _ := replica.Pid(n.layout.Dir(id)); given.In(owner) {
 			return given.Write(witness)
 		}
+		n.forget(id)
 		if passed = chosen; !errors.Is(err, node.ErrAbsent) || n.Addr != "" {
 			return fmt.Errorf("%s did not start: %w", id, err)
 		}
