@@ -37,8 +37,11 @@ const LendPortsEnv = "CELLMEND_LAB_LEND_PORTS"
 // ProcessorsEnv is the variable by which a lab tells a host its share of a machine that has several.
 const ProcessorsEnv = "CELLMEND_LAB_PROCESSORS"
 
-// GuardsEnv is the variable that gives Sharing.Guards its default, and SharedAddrEnv the one by which a lab sets Sharing.Addr.
-const GuardsEnv, SharedAddrEnv = "CELLMEND_GUARDS_PER_NODE", "CELLMEND_LAB_SHARED_ADDR"
+// GuardsEnv is the variable that gives Sharing.Guards its default.
+const GuardsEnv = "CELLMEND_GUARDS_PER_NODE"
+
+// SharedAddrEnv is the variable by which a lab sets Sharing.Addr.
+const SharedAddrEnv = "CELLMEND_LAB_SHARED_ADDR"
 
 // processors follows Go's runtime, which knows of a container's limit.
 func processors() float64 {
