@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/cpu"
 	"cellmend/internal/host/daemon"
 	"cellmend/internal/replica"
 	"cellmend/internal/sched"
@@ -166,6 +167,9 @@ func TestAFrozenNodeTakesNoReplicaAndIsEndedWhole(t *testing.T) {
 	rs := m.neighbours(2)
 	frozen, late := m.pid(rs[0]), m.placeIn("s0009", "late", "simdb")
 	must(0, syscall.Kill(frozen, syscall.SIGSTOP))
+	for cpu.State(frozen) != "T" { // A signal takes effect only when one of its threads next runs.
+		time.Sleep(time.Millisecond)
+	}
 	m.restart(late)
 	m.restart(rs[0])
 	if m.pid(late) == frozen || m.pid(rs[0]) == frozen || m.pid(rs[1]) != 0 {
