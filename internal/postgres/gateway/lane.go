@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"cellmend/internal/postgres/pgwire"
 	"cellmend/internal/sched"
 	"cellmend/internal/transport/proxy"
 	"cellmend/internal/upstream"
@@ -221,7 +220,10 @@ func (n *lane) dispatch() {
 }
 
 func (n *lane) grow(most int) {
-	for n.dials < n.queue.Len() && len(n.links)+n.dials < most && n.dial(sessionIn(n.queue.Front())) {
+	for n.dials < n.queue.Len() && len(n.links)+n.dials < most {
+		if !n.dial(sessionIn(n.queue.Front())) {
+			return
+		}
 	}
 }
 
@@ -283,8 +285,7 @@ func (n *lane) tend() {
 	}
 	for e := n.queue.Front(); e != nil; {
 		s := sessionIn(e)
-		if e = e.Next(); time.Since(s.asked) > n.gateway.Wait {
-			s.end(s.noteRefusal(refusal{pgwire.CannotConnectNow, s.notTaken("this request, which has not run,")}))
-		}
+		e = e.Next()
+		s.endIfLate()
 	}
 }

@@ -52,7 +52,7 @@ func (n *lane) admit(login *session, state pgwire.PooledState) (err error) {
 	l, err := n.add(connected, login.place)
 	if err != nil {
 		s.close()
-		return nil
+		return nil //nolint:nilerr // the session is the lane's by now, and has been ended
 	}
 	if len(n.links) == 1 {
 		n.moveTo(l.place.Member.GetId())

@@ -21,6 +21,8 @@ const (
 	givenUpAfter = 250 * time.Millisecond
 	// A session that has been idle for reattachAfter is attached anew, so that its request is not lost at a primary that has since fallen silent.
 	reattachAfter = time.Second
+	// promptRetries is how often a session goes straight on to another link, as it must when a replica has just lost its role.
+	promptRetries = 3
 
 	terminate     = "X\x00\x00\x00\x04"
 	queryCanceled = "57014"
@@ -44,6 +46,9 @@ type pooledSession struct {
 	asked   time.Time
 	// inLane and inQueue are its places in the lane's lists. The second is nil unless it waits for a link.
 	inLane, inQueue *list.Element
+	// refusals counts the links in a row that were lost before they took it. resting says that it waits before the next.
+	refusals int
+	resting  bool
 	// gone says that the client has hung up, and closing that the session lasts only until the client has its last answers.
 	gone, closing, closed bool
 }
@@ -120,7 +125,7 @@ func (s *pooledSession) Settle() {
 		s.close()
 	case len(s.ungiven) == 0 && s.carrier.draining.Load() && (l == nil || l.betweenTransactions()):
 		s.end(pgwire.Refusal(errDraining))
-	case len(s.ungiven) > 0 && l == nil && s.inQueue == nil:
+	case len(s.ungiven) > 0 && l == nil && s.inQueue == nil && !s.resting:
 		s.lane.enqueue(s)
 	}
 	if l := s.link; l != nil {
@@ -144,6 +149,31 @@ func (s *pooledSession) giveUngiven() {
 	}
 }
 
+// tryAgain follows the loss of a link on which nothing of the session's was under way. Each refusal costs a link, so a
+// session that keeps being refused rests ever longer.
+func (s *pooledSession) tryAgain() {
+	if s.refusals++; s.refusals <= promptRetries {
+		s.lane.requeue(s)
+		return
+	}
+	s.resting = true
+	time.AfterFunc(min(time.Millisecond<<min(s.refusals, 10), retryPause), func() {
+		s.lane.step(func() {
+			if s.resting = false; !s.endIfLate() {
+				s.Settle()
+			}
+		})
+	})
+}
+
+// endIfLate reports whether the session has ended, as it does once a request has waited for too long.
+func (s *pooledSession) endIfLate() bool {
+	if len(s.ungiven) > 0 && time.Since(s.asked) > s.Wait {
+		s.end(s.noteRefusal(refusal{pgwire.CannotConnectNow, s.notTaken("this request") + ", so it has not run"}))
+	}
+	return s.closing
+}
+
 // cancelTarget implements cancellable. A whole request that no port has been given is cancelled here.
 func (s *pooledSession) cancelTarget() (target backend) {
 	s.lane.step(func() {
@@ -153,7 +183,7 @@ func (s *pooledSession) cancelTarget() (target backend) {
 		case s.closing:
 		case l != nil && !l.betweenTransactions():
 			target = backend{l.place.Member, []byte(s.key)}
-		case requests.Asked == 1 && requests.Answered(1) && !s.state.Bound:
+		case requests.Asked == 1 && requests.Answered(1) && !s.state.Bound && bytes.ContainsAny(s.ungiven[:1], "QPB"):
 			cancelled := pgproto3.ErrorResponse{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: queryCanceled, Message: "canceling statement due to user request"}
 			answer, _ := cancelled.Encode(nil) // both are short
 			answer, _ = (&pgproto3.ReadyForQuery{TxStatus: 'I'}).Encode(answer)

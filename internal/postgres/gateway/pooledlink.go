@@ -142,7 +142,7 @@ func (l *pooledLink) Left(why error) {
 	case l.movable():
 		l.close()
 		if len(s.ungiven) > 0 {
-			l.lane.requeue(s)
+			s.tryAgain()
 		}
 	case l.betweenTransactions():
 		l.lane.gateway.meters.moves.WithLabelValues("ended").Inc()
@@ -198,7 +198,7 @@ func (l *pooledLink) take(message []byte) error {
 	switch {
 	case len(body) == 0 || l.session == nil:
 	case body[0] == pgwire.AttachAside:
-		l.attaching = time.Time{}
+		l.attaching, l.session.refusals = time.Time{}, 0
 	case !l.attached(): // It is left over from the last session.
 	case body[0] == pgwire.StateAside:
 		err := l.session.state.Take(body[1:])
