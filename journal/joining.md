@@ -67,4 +67,6 @@ On simdb, about 2 s passed from a join to the old host's retirement, and 7.5 s m
 ## Wrong guesses
 
 - The drill first killed primaries after the turnover. A drill aims only at the replicas that it began with, so that step found no target. Switchovers took its place, and `internal/joining` kills replicas on joined hosts.
+- A host from `cellmend.yaml` was to hear of its retirement in the roster, like any other part. In one of six crowded runs of the small drill on PostgreSQL, it was refused without having had the news, and went on running with no replicas.
+  A model found that while testing. Any host that is refused now asks the agents' HTTP ports, which tell anyone whether a name has been retired.
 - The directory that a part writes to was at first private, which a test of the bundle's modes could not walk. It holds nothing that `cellmend.yaml` does not, and is now as readable.

@@ -111,21 +111,15 @@ func runHost(ctx context.Context, path string, opts daemon.Options) error {
 	if err != nil {
 		return err
 	}
-	var (
-		failed   func(error)
-		renewing sync.WaitGroup
-	)
+	var renewing sync.WaitGroup
 	defer renewing.Wait()
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	if pki.Joined(keeper.Config().Certs, keeper.Name) {
-		renewer := joining.NewRenewer(keeper)
-		renewer.Prepare(ctx)
-		failed = renewer.Failed
-		renewing.Go(func() { renewer.Run(ctx) })
-	}
+	renewer := joining.NewRenewer(keeper)
+	renewer.Prepare(ctx)
+	renewing.Go(func() { renewer.Run(ctx) })
 	own, cell, _ := keeper.Config().Host(opts.Name) // only a retired one is missing
-	err = keeper.RunFollowing(ctx, cell.Name, own.Addr, failed, roster.Part{
+	err = keeper.RunFollowing(ctx, cell.Name, own.Addr, renewer.Failed, roster.Part{
 		Run: func(ctx context.Context, cfg *config.Config) error {
 			opts.Config, opts.Latest = cfg, keeper.Config
 			return daemon.Run(ctx, opts)

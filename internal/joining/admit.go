@@ -71,13 +71,17 @@ func (d *Desk) answer(ctx context.Context, request *api.JoinRequest, from string
 	if a.UnmarshalVT(request.GetApplication()) != nil || a.GetFleet() != now.Config.Fleet {
 		return nil, errors.New("that is not an application to this fleet")
 	}
-	key, err := pki.CheckApplicant(a.GetName(), request.GetCsr())
-	if err != nil {
-		return nil, err
-	}
+	// A retired host can prove nothing any more, and needs to hear why. So anyone who gives its name is told.
 	known := roster.Find(now.Roster, a.GetName())
 	if known.GetRetired() {
 		return nil, fmt.Errorf("%s %w", a.GetName(), pki.ErrRetired)
+	}
+	if len(request.GetCsr()) == 0 {
+		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "%s knows of no such retirement", d.Name)
+	}
+	key, err := pki.CheckApplicant(a.GetName(), request.GetCsr())
+	if err != nil {
+		return nil, err
 	}
 	answer := new(api.JoinAnswer)
 	switch {

@@ -37,7 +37,9 @@ func requestFor(a *api.Application, key *ecdsa.PrivateKey) (*api.JoinRequest, er
 	request := new(api.JoinRequest)
 	request.Application, _ = a.MarshalVT() // it has no type that can fail
 	var err error
-	request.Csr, err = x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), key)
+	if key != nil {
+		request.Csr, err = x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), key)
+	}
 	return request, err
 }
 

@@ -61,7 +61,9 @@ func up(t *testing.T, programs string) *fleet {
 // try runs a command, and returns its output, or else an error with its complaint.
 func (f *fleet) try(input string, args ...string) (string, error) {
 	var complaint strings.Builder
-	command := f.Command(f.Context(), args...)
+	ctx, cancel := context.WithTimeout(f.Context(), time.Minute)
+	defer cancel()
+	command := f.Command(ctx, args...)
 	command.Stdin, command.Stderr = strings.NewReader(input), &complaint
 	output, err := command.Output()
 	if err != nil {
@@ -240,8 +242,9 @@ func tokens(f *fleet) {
 }
 
 func retirement(f *fleet) {
-	copied := f.TempDir()
-	must(0, os.CopyFS(copied, os.DirFS(f.Config().Certs)))
+	image := f.TempDir()
+	copied, oldFile := filepath.Join(image, "certs"), filepath.Join(image, "cellmend.yaml")
+	must(0, errors.Join(os.CopyFS(copied, os.DirFS(f.Config().Certs)), os.Link(f.ConfigPath(), oldFile), os.Link(f.Config().PasswordFile, filepath.Join(image, "password"))))
 	old := must(pki.Load(copied, "lab", "a-host1"))
 	const doors = 8
 	f.await("the doors of a host in good standing", func() error {
@@ -263,6 +266,10 @@ func retirement(f *fleet) {
 	if opened := f.opens(old); len(opened) > 0 {
 		f.Errorf("the retired key opens %v", opened)
 	}
+
+	// The host returns on a disk from before its retirement, and finds out.
+	_, err = f.try("", "host", "--config", oldFile, "--name", "a-host1", "--data-dir", f.TempDir(), "--witness-dir", f.TempDir())
+	f.refused(err, "has been retired")
 
 	stolen := must(f.join(f.run("token", "create"), f.TempDir(), 2))
 

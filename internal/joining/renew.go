@@ -2,6 +2,7 @@ package joining
 
 import (
 	"context"
+	"crypto/ecdsa"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -25,7 +26,8 @@ const (
 )
 
 // askForCertificate gets a joined host a new chain. Its name is made from its key, so the key is all the proof that it needs,
-// even after its certificate has run out or its signer has been revoked.
+// even after its certificate has run out or its signer has been revoked. A host from cellmend.yaml sends no proof, and
+// learns only whether it has been retired.
 func askForCertificate(ctx context.Context, k *roster.Keeper) ([]byte, error) {
 	cfg := k.Config()
 	host, cell, err := cfg.Host(k.Name)
@@ -33,9 +35,11 @@ func askForCertificate(ctx context.Context, k *roster.Keeper) ([]byte, error) {
 		return nil, err
 	}
 	files := pki.Paths(cfg.Certs, k.Name)
-	key, err := pki.ReadKey(files.Key)
-	if err != nil {
-		return nil, err
+	var key *ecdsa.PrivateKey
+	if k.Joined() {
+		if key, err = pki.ReadKey(files.Key); err != nil {
+			return nil, err
+		}
 	}
 	authorities, err := os.ReadFile(files.CA)
 	if err != nil {
@@ -58,7 +62,8 @@ func askForCertificate(ctx context.Context, k *roster.Keeper) ([]byte, error) {
 	return answer.GetChain(), pki.CheckRenewal(cfg.Certs, cfg.Fleet, k.Name, answer.GetChain())
 }
 
-// Renewer keeps a joined host's certificate good.
+// Renewer keeps a joined host's certificate good. For any host that agents refuse, it finds out whether that has been retired,
+// since the refusal may come before the news.
 type Renewer struct {
 	keeper  *roster.Keeper
 	refused chan struct{}
@@ -79,6 +84,9 @@ func (r *Renewer) Failed(err error) {
 
 // look says whether the certificate can be used, and whether it is due to be renewed.
 func (r *Renewer) look() (usable, due bool) {
+	if !r.keeper.Joined() {
+		return true, false // the operator renews it
+	}
 	cfg := r.keeper.Config()
 	creds, err := pki.Load(cfg.Certs, cfg.Fleet, r.keeper.Name)
 	if err != nil {
@@ -104,7 +112,7 @@ func (r *Renewer) renew(ctx context.Context) {
 			k.Log.Info("renewed the certificate")
 		}
 	}
-	if err != nil && ctx.Err() == nil {
+	if err != nil && ctx.Err() == nil && k.Joined() {
 		k.Log.Warn("the certificate has not been renewed", "error", err)
 	}
 }

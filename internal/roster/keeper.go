@@ -107,6 +107,9 @@ func (k *Keeper) Config() *config.Config { return k.State().Config }
 // File is the digest of the holder's own file.
 func (k *Keeper) File() string { return k.local.config.Digest() }
 
+// Joined reports whether the holder is a host that has joined.
+func (k *Keeper) Joined() bool { return k.joined }
+
 // Retired returns an error if the holder is a host that has been retired.
 func (k *Keeper) Retired() error {
 	if Find(k.State().Roster, k.Name).GetRetired() {
