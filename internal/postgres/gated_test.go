@@ -299,3 +299,17 @@ func TestGatedCommitBetweenTwoTermsStaysOutOfTheLogUntilTheNextHasBegun(t *testi
 	rows += 1 + commitUnwritten(a, insert("b"))
 	eventually(t, "the standby has every row", func() bool { return b.run(countRows) == fmt.Sprint(rows) })
 }
+
+func TestGatedCommitHoldsUpNoBegin(t *testing.T) {
+	t.Parallel()
+	a, _, stop := newGatedPair(t)
+	writer, other := a.connect(), a.connect()
+	stop()
+	begin(t, writer, insert("a"))
+	eventually(t, "the server shows the row", func() bool { return a.inside(listRows) == "a" })
+	query(t, other, "begin")
+	heard := begin(t, other, "delete from t where v = 'b'")
+	if time.Sleep(quiet); len(heard) > 0 {
+		t.Error("the next statement was answered with no quorum")
+	}
+}

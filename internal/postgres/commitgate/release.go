@@ -13,6 +13,8 @@ import (
 type Answer struct {
 	// Values is false if it only says how a client's requests went.
 	Values bool
+	// Begins says that it tells of nothing but the start of a transaction, and so rests on no record.
+	Begins bool
 	// Ticket is that of the request which it answers, and Need what it needs of the term.
 	Ticket readgate.Ticket
 	Need   readgate.Need
@@ -44,8 +46,8 @@ func (g *Gate) Release(ctx context.Context, answer Answer) (primary bool, err er
 func (g *Gate) coverWAL(ctx context.Context, answer Answer) error {
 	var log Log
 	var seen memory
-	if log, _ = g.now(); !log.Led {
-		return nil // a standby's server writes nothing
+	if log, _ = g.now(); !log.Led || answer.Begins {
+		return nil // a standby's server writes nothing, and a BEGIN has read nothing
 	}
 	// A session from before a suspension waits here until the server can be asked to flush.
 	if err := g.await(ctx, func() bool { log, seen = g.log, g.memory; return g.Serving() || !log.Leading }); err != nil {

@@ -13,6 +13,8 @@ import (
 type Answer struct {
 	// Values is false if they only say how the client's requests went, and give nothing from the database.
 	Values bool
+	// Begins says that they tell of nothing but the start of a transaction.
+	Begins bool
 	// AltersSystem says that they acknowledge an ALTER SYSTEM.
 	AltersSystem bool
 	// Ticket is that of the latest request which they may answer, and Need what they need of the primary's term.

@@ -8,6 +8,12 @@ import (
 // keptBuffer is the most that a session keeps allocated for answers that wait.
 const keptBuffer = proxy.ReadBytes / 16
 
+// These are the whole answer to a BEGIN, sent as a query or as a prepared statement.
+const (
+	begun        = "C\x00\x00\x00\x0aBEGIN\x00Z\x00\x00\x00\x05T"
+	begunInSteps = "2\x00\x00\x00\x04n\x00\x00\x00\x04" + begun
+)
+
 // heldAnswers is what a port's client may not hear yet. One wait is under way whenever there is any.
 type heldAnswers struct {
 	bytes []byte
@@ -50,6 +56,7 @@ func (s *portSession) describe(bytes []byte) Answer {
 	if t.altersSystem = false; s.replicates || s.answers.backup {
 		answer.Need = readgate.Commit
 	}
+	answer.Begins = answer.Need == readgate.Provisional && !values && (string(bytes) == begun || string(bytes) == begunInSteps)
 	s.forecast.answered(answer.Need)
 	if s.requests.Answered(s.answers.Readies) {
 		s.leave(!t.failed)
