@@ -96,6 +96,8 @@ func (a *Appender) TryOffering(s Segment, p []byte, offset int64, offer func()) 
 	a.mu.Lock()
 	if err = a.direct.finish(); err == nil || errors.Is(err, ErrSyncFailed) {
 		a.offered = 0
+	} else if a.offered > 0 {
+		a.direct.end = offset // A full disk has it forget what its buffer still holds.
 	}
 	a.mu.Unlock()
 	switch {

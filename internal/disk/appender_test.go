@@ -194,3 +194,30 @@ func TestALogWaitsForAnotherProcesssAppendAndNotForItsOwn(t *testing.T) {
 		r.check(errors.Join(unix.Close(held), <-opened))
 	}
 }
+
+func TestAnAppendThatWasOfferedIsFinishedOrReportedAsAFailedSync(t *testing.T) {
+	for name, c := range map[string]struct {
+		open   func() (int, error)
+		damage bool
+	}{
+		"refused": {open: func() (int, error) { return unix.Eventfd(0, unix.EFD_CLOEXEC) }},
+		"full":    {open: func() (int, error) { return unix.Open("/dev/full", unix.O_WRONLY|unix.O_CLOEXEC, 0) }},
+		"failed":  {open: func() (int, error) { return unix.Open("/dev/null", unix.O_RDONLY|unix.O_CLOEXEC, 0) }, damage: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newDirectRig(t, disktest.New(t, "ext4").Dir)
+			fd, err := c.open()
+			r.check(errors.Join(err, unix.Dup3(fd, r.direct.fd, unix.O_CLOEXEC), unix.Close(fd)))
+			p, offset, recalled := content(len(r.want), block), int64(len(r.want)), make([]byte, block)
+			done, err := r.TryOffering(r.file, p, offset, func() { r.Recall(r.file.Number, recalled, offset) })
+			if !done || errors.Is(err, ErrSyncFailed) != c.damage || !c.damage && err != nil || !bytes.Equal(recalled, p) {
+				t.Fatalf("it gave %v, %v, and offered the right bytes: %t", done, err, bytes.Equal(recalled, p))
+			}
+			if !c.damage {
+				r.want = append(r.want, p...)
+				r.add(150)
+			}
+			r.compare()
+		})
+	}
+}
