@@ -8,8 +8,9 @@ import (
 const (
 	// A round begins with one window in which the writers run free, which shows how much they want. They are paced in the rest.
 	window, round = time.Second, 10 * time.Second
-	// hopelessRest is how long they are left alone after a round in which the follower has not gained.
-	hopelessRest = time.Minute
+	// They are left alone for hopelessRest after so many rounds in a row in which the follower has not gained.
+	// One would not do, since a follower's return may itself lower what the shard can take.
+	hopelessRounds, hopelessRest = 2, 2 * time.Minute
 	// leastShare of their free rate is always left to them, and the follower is to gain the rest at least.
 	leastShare = 0.5
 	// longestPace bounds a pause. To halve the rate of many writers that each wait for their commit, it must be as long as their transactions.
@@ -23,6 +24,8 @@ type Pacer struct {
 
 	// The rest belongs to the caller of Pause. No round begins before rested.
 	rested time.Time
+	// fruitless counts the rounds in a row in which the follower has not gained.
+	fruitless int
 	// began is the start of this round, and is zero between rounds. Opened is that of this window, and paced that of the round's second.
 	began, opened, paced sample
 	// free is the writers' own rate, and allowed theirs for now, in entries a second. It is 0 for no limit.
@@ -47,7 +50,7 @@ func (p *Pacer) Pause(now time.Time, end uint64) time.Duration {
 	written := float64(end - min(end, p.end))
 	switch p.end = end; {
 	case present.room == 0 || end <= present.room || now.Before(p.rested):
-		p.began, p.allowed = sample{}, 0
+		p.began, p.allowed, p.fruitless = sample{}, 0, 0
 	case p.began.at.IsZero() || now.Sub(p.opened.at) > round:
 		p.begin(present)
 	case now.Sub(p.opened.at) >= window:
@@ -73,7 +76,9 @@ func (p *Pacer) adjust(present sample) {
 	if p.free == 0 {
 		p.free, p.paced, p.due = float64(present.end-p.began.end)/seconds, present, present.at
 	} else if present.at.Sub(p.began.at) >= round {
-		if present.end-present.room >= p.paced.end-p.paced.room {
+		if p.fruitless++; present.end-present.room < p.paced.end-p.paced.room {
+			p.fruitless = 0
+		} else if p.fruitless >= hopelessRounds {
 			p.rested = present.at.Add(hopelessRest)
 		}
 		p.begin(present)
