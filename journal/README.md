@@ -122,6 +122,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [MySQL](mysql.md)
 - [Long MySQL transactions](mysql-long-transactions.md)
 - [Followers that have yet to apply](mysql-backlogs.md)
+- [What a MySQL guard costs](mysql-cost.md)
 - [From a preview of MySQL to a fleet](mysql-finishing.md)
 - [Which statements a MySQL shard accepts](mysql-screen.md)
 - [MySQL bugs that were looked at and left](mysql-what-stays-open.md)
