@@ -17,8 +17,11 @@ func (m *Members) MembersHave(index uint64) { m.have.Store(index) }
 // Have returns the latest index that it was given, or 0.
 func (m *Members) Have() uint64 { return m.have.Load() }
 
-// LogForAbsent is the most bytes of log to keep for a member that is away. Past the size of the data, a whole copy is the cheaper way back.
-func LogForAbsent(usual, data, free uint64) uint64 { return max(usual, min(data, AffordableLog(free))) }
+// LogForAbsent is the most bytes of log to keep for a member that is away: the usual amount, and as much more as its whole copy would be.
+func LogForAbsent(usual, data, free uint64) uint64 {
+	affordable := AffordableLog(free)
+	return max(usual, min(usual+min(data, affordable), affordable))
+}
 
 // AffordableLog is how much log that nobody needs may stay on a disk with so much free. A share of what is free, and not of the disk,
 // leaves room however many replicas take one, and gives way as anything else grows.
