@@ -42,6 +42,8 @@ type backend struct {
 	varied bool
 	// doubted says that only a survey, or a reading of the database's code, shows it to be clean. drew says that it may have a currval.
 	doubted, drew bool
+	// planned says that functions may have kept plans, whose literals were read under the settings of that time.
+	planned bool
 
 	// These buffers serve each session in turn.
 	toServer, toClient, gathered []byte

@@ -64,6 +64,9 @@ func (s *Session) wanted() int {
 	}
 	size := messageSize(s.input)
 	if kind := s.input[0]; (kind == 'P' || kind == 'Q') && size <= maxText {
+		if s.loan == nil { // so a long one takes memory only once it has a backend
+			return min(size, pgwire.MaxWaiting)
+		}
 		return size
 	}
 	if s.input[0] == 'd' {

@@ -31,7 +31,11 @@ func (s *Session) reset() {
 		commands = append(commands, "discard sequences")
 	}
 	_, hasUnnamed := l.statements[""]
-	if delete(l.statements, ""); len(l.statements) > 0 && (l.varied || thorough && !slices.Equal(parsing(l.settings), parsing(s.state.settings))) {
+	unlike := l.varied || thorough && !slices.Equal(parsing(l.settings), parsing(s.state.settings))
+	if unlike && l.planned {
+		commands, l.planned = append(commands, "discard plans"), false
+	}
+	if delete(l.statements, ""); unlike && len(l.statements) > 0 {
 		commands = append(commands, "deallocate all")
 		clear(l.statements)
 	}

@@ -247,7 +247,8 @@ func (s *Session) refuse(why error) error {
 		failure.Code = pgwire.TooManyConnections
 	}
 	// A client that overlooked a failed BEGIN would go on outside its transaction, so its session ends.
-	if !errors.Is(why, errCanceled) && (failure.Code == queryCanceled || s.beginsBlock()) {
+	// So does one whose message has not come whole, since nothing can answer that yet.
+	if messageSize(s.input) > len(s.input) || !errors.Is(why, errCanceled) && (failure.Code == queryCanceled || s.beginsBlock()) {
 		return s.end(why)
 	}
 	answer, _ := failure.Encode(nil) // it is short

@@ -13,11 +13,14 @@ const ownTransaction = "/* cellmend's pool */ set transaction isolation level re
 
 // surveyQuery takes the possible names of custom settings. It runs under the session's own settings and role, and gives rows of a kind,
 // a name and a value. The encoding comes first, since the rest is in it, and the role last, since it may lack the right to the others.
-const surveyQuery = ownTransaction + `select kind, name, value from (
-	select case vartype when 'real' then 'fraction' else 'setting' end, name, setting, case name when 'client_encoding' then 0 else 1 end
-		from pg_catalog.pg_settings where source = 'session' and name not in ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')
-	union all select 'custom', name, pg_catalog.current_setting(name, true), 2 from pg_catalog.unnest('{%s}'::pg_catalog.text[]) name
-		where pg_catalog.current_setting(name, true) is not null
+const surveyQuery = ownTransaction + `with listed as (select name, setting, vartype, context, source from pg_catalog.pg_settings)
+select kind, name, value from (
+	select case when context <> 'user' and pg_catalog.current_setting('is_superuser') = 'off' then 'holds'
+			when vartype = 'real' then 'fraction' else 'setting' end, name, setting, case name when 'client_encoding' then 0 else 1 end
+		from listed where source = 'session' and name not in ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')
+	union all select case when given in (select pg_catalog.lower(name) from listed) then 'listed' else 'custom' end,
+			given, pg_catalog.current_setting(given, true), 2
+		from pg_catalog.unnest('{%s}'::pg_catalog.text[]) given where pg_catalog.current_setting(given, true) is not null
 	union all select 'role', pg_catalog.current_setting('role'), session_user::pg_catalog.text, 3
 	union all select 'superuser', '', '', 4 from pg_catalog.pg_roles where rolname = session_user and rolsuper and current_user <> session_user
 	union all select case when from_sql then 'pins' else 'statement' end, name, '', 4 from pg_catalog.pg_prepared_statements
@@ -49,6 +52,8 @@ func (v *survey) row(kind, name, value string) {
 	case "custom":
 		v.settings, v.custom = with(v.settings, name, value), append(v.custom, name)
 		v.pins = v.pins || v.size > maxSettings
+	case "listed": // a library's, which is among the other settings if the session has changed it
+		v.custom = append(v.custom, name)
 	case "role":
 		v.role, v.user = name, value
 	case "statement":
@@ -57,7 +62,7 @@ func (v *survey) row(kind, name, value string) {
 		v.pins = true
 	case "spoiled":
 		v.spoiled = true
-	default: // a superuser under another role may have settings that it can't see
+	default: // that includes a setting which its role can't give again, and a superuser under a role which can't see them all
 		v.holds = true
 	}
 }
@@ -88,6 +93,7 @@ func (s *Session) ask() bool {
 	l.pinned = l.pinned || l.effect.has(pins) || hidesQuotes(l.reported)
 	l.spoiled, l.varied = l.spoiled || l.effect.has(spoils), l.varied || l.effect.has(varies)
 	l.doubted, l.drew = l.doubted || l.effect.has(changes|runsCode), l.drew || l.effect.has(draws)
+	l.planned = l.planned || l.effect.has(runsCode)
 	known := effect{custom: s.state.custom}
 	switch unknown := known.add(effect{custom: l.effect.custom}); {
 	case l.reader != nil:
