@@ -20,6 +20,8 @@ const (
 	tendEvery         = 250 * time.Millisecond
 	// mostWarm is how many backends wait for a login that has no session here yet.
 	mostWarm = 4
+	// refreshEvery bounds how often a pool with no work reads its database's code again.
+	refreshEvery = 5 * time.Second
 )
 
 // Server is a replica's, as one login sees it.
@@ -94,6 +96,8 @@ type pool struct {
 	// backends counts those that take up a place, which include the opening ones.
 	backends, opening int
 	stats             Stats
+	// refreshed is when a backend last made way for a reading of the code.
+	refreshed time.Time
 	// code may be read without the lock.
 	code atomic.Pointer[code]
 }
@@ -258,6 +262,7 @@ func (g *pool) tend(now time.Time) {
 		return spare || g.backends > g.config.Size || k.users == 0 && now.Sub(k.left) > deserted || b.socket.Stirred()
 	})
 	g.expire(now)
+	g.refresh(now)
 	g.supply()
 	for id, k := range g.kinds {
 		if k.users == 0 && k.backends == 0 {
@@ -266,6 +271,19 @@ func (g *pool) tend(now time.Time) {
 		for k.backends < g.warmCount(k) && g.backends < g.config.Size && g.opening < maxOpening && now.After(k.restUntil) {
 			g.open(k, nil)
 		}
+	}
+}
+
+// refresh keeps a warm pool's code up to date, so that the first transaction after a failover need not read it. It replaces one
+// backend, since a new one reads the code as it opens.
+func (g *pool) refresh(now time.Time) {
+	if g.current() != nil || g.opening > 0 || len(g.idle) == 0 || now.Sub(g.refreshed) < refreshEvery {
+		return
+	}
+	if b := g.idle[0]; b.kind.warmers > 0 && now.Sub(b.idleSince) > time.Second && now.After(b.kind.restUntil) {
+		g.idle, g.refreshed = slices.Delete(g.idle, 0, 1), now
+		g.close(b)
+		g.open(b.kind, nil)
 	}
 }
 
