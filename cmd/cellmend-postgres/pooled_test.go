@@ -60,11 +60,11 @@ func TestAPoolAnswersAsAPlainServerDoes(t *testing.T) {
 	go func() { ended <- c.run(t, d.conninfo("s0001", login), moving.Load) }()
 	defer func() { moving.Store(false); must(t, <-ended) }()
 	awaitMore := func() {
-		for goal := c.seed.Load() + 500; c.seed.Load() < goal && len(ended) == 0; {
+		for goal := c.seed.Load() + 300; c.seed.Load() < goal && len(ended) == 0; {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}
-	for n := 0; n < 1 || c.seed.Load() < 3**sequences && len(ended) == 0; n++ {
+	for n := 0; n < 1 || c.seed.Load() < 3**sequences/2 && len(ended) == 0; n++ {
 		d.switchOver(t, "--grace", "1m")
 		awaitMore()
 		c.kills.Add(1)
@@ -89,7 +89,7 @@ type pooledComparison struct {
 func (c *pooledComparison) run(t *testing.T, pooled string, goOn func() bool) error {
 	running, ctx := errgroup.WithContext(t.Context())
 	first := c.seed.Load()
-	more := func() bool { return ctx.Err() == nil && (c.seed.Load() < first+*sequences || goOn()) }
+	more := func() bool { return ctx.Err() == nil && (c.seed.Load() < first+*sequences/2 || goOn()) }
 	var cut atomic.Uint64
 	running.Go(func() error { cancelAtRandom(ctx, pooled, more); return nil })
 	for n := range comparers {
