@@ -54,7 +54,7 @@ func (m moves) Account(ctx context.Context, client port.Client) (*port.Account, 
 		return nil, err
 	}
 	if row == nil || !relogin.IsVerifier(row[0]) || row[3] == "t" && !client.Attached && isOperatorsTool(client) {
-		return nil, nil //nolint:nilerr // the server judges the login itself
+		return nil, nil // the server judges the login itself
 	}
 	login := pool.Login{User: user, Database: database, Identity: row[1], Config: config}
 	if e.get(func() { login.Standby, login.LogEnd = !e.leading, uint64(e.end) }); !login.Standby {

@@ -115,7 +115,8 @@ func (s *Session) take(step step, message []byte, more bool) error {
 	case '3':
 		if step.purpose == clientClose {
 			s.forget(step.statement.name)
-		} else if step.purpose == ownLastReset {
+		}
+		if step.purpose == ownLastReset {
 			l.resetting, l.unproven, s.failedResets = false, nil, 0
 		}
 	}

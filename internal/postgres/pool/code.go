@@ -1,58 +1,14 @@
 package pool
 
 import (
-	"fmt"
-	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"unicode/utf8"
 
 	"cellmend/internal/postgres/sessionstate"
 )
 
-const (
-	// maxCode bounds the text that is read of a database's code. With more, every session there is pinned.
-	maxCode = 64 << 20
-	// recentChanges is how many commits can be looked for by their transactions' IDs.
-	recentChanges = 256
-)
-
-// Changes counts the commits in a replica's log that change a catalog. The zero value is ready, and is safe for concurrent use.
-type Changes struct {
-	count atomic.Uint64
-
-	mu     sync.Mutex
-	recent [recentChanges]uint32
-	end    uint64
-}
-
-// Note takes such a commit, and the position after it, before the server can show it. The ID is 0 for a prepared transaction.
-func (c *Changes) Note(transaction uint32, end uint64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.recent[c.count.Load()%recentChanges], c.end = transaction, end
-	c.count.Add(1)
-}
-
-// query returns codeQuery, and the count for which its answer holds. A standby must also have replayed up to floor.
-func (c *Changes) query(since, floor uint64) (query string, count uint64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	var ids []string
-	count = c.count.Load()
-	for n := max(since, count-min(count, recentChanges)); n < count; n++ {
-		ids = append(ids, strconv.FormatUint(uint64(c.recent[n%recentChanges]), 10))
-	}
-	end := max(c.end, floor)
-	return fmt.Sprintf(pendingQuery, end>>32, uint32(end), strings.Join(ids, ",")) + codeQuery, count
-}
-
-// pendingQuery gives a row if the server does not yet show one of the commits. A transaction holds the lock on its ID until it is shown.
-const pendingQuery = ownTransaction + `set local search_path = pg_catalog, pg_temp; set local jit = off; set local statement_timeout = 0;
-select 'pending', '', '' where case when pg_is_in_recovery() then pg_last_wal_replay_lsn() < '%X/%X' else exists (select from pg_locks
-	where locktype = 'transactionid' and case when pid is null then '0' else transactionid::text end = any ('{%s}')) end;
-`
+// maxCode bounds the text that is read of a database's code. With more, every session there is pinned.
+const maxCode = 64 << 20
 
 // codeQuery lists what may run when a request has a name, in rows of a kind, that name and a text. The empty name is in every request.
 // It takes no lock on a table.
@@ -130,16 +86,21 @@ func (c *code) effectOf(text string) (e effect) {
 	return e
 }
 
-// codeReader gathers the rows of Changes.query.
+// codeReader gathers the rows of a query from Changes.beginReading.
 type codeReader struct {
 	code
 	// users has, for each name, those that can reach it.
 	users map[string][]string
 	size  int
+	// before has, for each commit's transaction, the count of the changes before it.
+	before map[string]uint64
+	// known is set if the query asks only whether that code still holds. outdated then says that it does not.
+	known    *code
+	outdated bool
 }
 
 func newCodeReader(count uint64) *codeReader {
-	return &codeReader{code: code{count: count, names: map[string]effect{}}, users: map[string][]string{}}
+	return &codeReader{code: code{count: count, names: map[string]effect{}}, users: map[string][]string{}, before: map[string]uint64{}}
 }
 
 func (r *codeReader) row(kind, name, text string) {
@@ -158,7 +119,13 @@ func (r *codeReader) row(kind, name, text string) {
 	}
 	switch kind {
 	case "pending":
-		r.pending = true
+		if count, found := r.before[name]; found {
+			r.count = min(r.count, count)
+		} else {
+			r.pending = true
+		}
+	case "lasting":
+		r.outdated = true
 	case "source":
 		r.worst.add(r.raise(name, scan(text, true, uses)))
 	case "uses":
@@ -187,8 +154,15 @@ func (r *codeReader) raise(name string, by effect) effect {
 	return by
 }
 
-// finish gives each name the effects of all that it can reach.
+// finish gives each name the effects of all that it can reach. It returns nil if the code must be read in full.
 func (r *codeReader) finish() *code {
+	if r.outdated {
+		return nil
+	} else if r.known != nil {
+		same := *r.known
+		same.count, same.pending = r.count, r.pending
+		return &same
+	}
 	var work []string
 	for name := range r.users {
 		if t, known := builtinTraits(name); known {

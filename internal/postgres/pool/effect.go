@@ -45,7 +45,7 @@ type effect struct {
 	bound []boundCall
 }
 
-func (t traits) has(any traits) bool { return t&any != 0 }
+func (t traits) has(some traits) bool { return t&some != 0 }
 
 // add reports whether the other effect has anything new.
 func (e *effect) add(other effect) (grown bool) {

@@ -44,7 +44,9 @@ type loan struct {
 	survey *survey
 	// queryFailed says that it has, and judged that the transaction has been judged by code that was read after it.
 	queryFailed, judged bool
-	failedQueries       int
+	// outdated says that the code must be read in full.
+	outdated      bool
+	failedQueries int
 	// renaming says that the backend is being given the session's application_name again, and heardSetting that it has reported another setting.
 	renaming, heardSetting bool
 

@@ -326,16 +326,6 @@ func (g *pool) current() *code {
 	return nil
 }
 
-// beginReading returns the query for the pool's code, and the reader for its rows.
-func (g *pool) beginReading(logEnd uint64) (*codeReader, string) {
-	var since uint64
-	if c := g.code.Load(); c != nil {
-		since, logEnd = c.count, 0
-	}
-	query, count := g.all.Changes.query(since, logEnd)
-	return newCodeReader(count), query
-}
-
 // learn keeps some code that has been read, unless it is in doubt or the pool has newer.
 func (g *pool) learn(c *code) {
 	if old := g.code.Load(); !c.pending && (old == nil || old.count < c.count) {

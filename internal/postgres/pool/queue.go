@@ -203,7 +203,7 @@ func (g *pool) open(k *kind, w *waiter) {
 	var reader *codeReader
 	var query string
 	if g.current() == nil && g.opening == 0 {
-		reader, query = g.beginReading(k.login.LogEnd)
+		reader, query = g.all.Changes.beginReading(g.code.Load(), k.login.LogEnd, true)
 	}
 	g.backends, g.opening, k.backends = g.backends+1, g.opening+1, k.backends+1
 	login := k.login

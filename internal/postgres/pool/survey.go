@@ -85,7 +85,7 @@ func (s *Session) ask() bool {
 	var query string
 	if !l.pinned && !l.judged && !l.effect.has(pins) && len(l.ran)+l.ranBytes > 0 {
 		if c := g.current(); c == nil {
-			l.reader, query = g.beginReading(s.logEnd)
+			l.reader, query = g.all.Changes.beginReading(g.code.Load(), s.logEnd, l.outdated)
 		} else if c != l.code {
 			l.rejudge(c)
 		}
@@ -130,9 +130,10 @@ func (s *Session) endQuery() {
 		l.pinned = l.pinned || l.failedQueries >= maxTries
 	case reader != nil:
 		c := reader.finish()
-		s.kind.pool.learn(c)
-		l.rejudge(c)
-		l.judged = true
+		if l.outdated, l.judged = c == nil, c != nil; c != nil {
+			s.kind.pool.learn(c)
+			l.rejudge(c)
+		}
 	default:
 		s.adopt(found)
 		l.effect = effect{}
