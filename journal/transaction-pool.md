@@ -1,0 +1,96 @@
+# A pool of backends at the port
+
+## The problem
+
+Each client had a backend of its own, and logged in again at a failover. One shard with 2,000 clients had not recovered after 27 s. PgBouncer
+cures that, but leaves the application to avoid all state, and leaks it between clients if the application does not.
+[The split of the front](front-split.md) says why the pool is at the port. This entry is about how it stays exact, and what that costs.
+
+## Where it sits
+
+A pooled session takes the place of the backend's socket, beneath the commit gate, the bound on staleness and the hold of a planned move.
+None of those knows of it. The port checks SCRAM itself, since `relogin` could already turn a proof into a key, and a library's server would not
+give up the proof that a ticket needs. Whoever the catalog would refuse takes the old way, so the server words the refusal.
+
+## Knowing what a transaction left behind
+
+| Option | Cost for each transaction | Why not, or why |
+| --- | --- | --- |
+| `DISCARD ALL` between clients | not measured | It leaks nothing but the names of custom settings. A client silently loses its own lock or setting. |
+| a survey after each transaction | reads all of `pg_settings`; not measured by itself | That is several times a short read. It also can't list custom settings or a seed. |
+| a survey only when the backend changes hands | as often, with many clients | The state is lost with the primary, and nobody knows that there was any. |
+| words of the request alone | next to none | They miss functions, triggers, views and defaults. |
+| **words, followed through the catalog, and a survey if any may leave something** | next to none for plain SQL | Chosen. The log says when the catalog has changed. |
+
+The server's own functions are judged from a list of what is safe: any other volatile one pins, also in a release that has not been written yet.
+A command whose tag is not known has the session surveyed, and the backend closed.
+
+A backend never forgets that a custom setting exists, so `current_setting('app.tenant', true)` would be empty, and not null, for the next client.
+A backend therefore serves only sessions that have all of its custom names. The price is one new process for each session that first uses such a name.
+
+## The reset
+
+It goes in the same write as the client's request, as a transaction with no Sync after it. If it fails, the server skips the request, which then
+tries another backend. A reset as a Query would have let the request run on a backend that was not clean.
+
+The first version cleared everything at each change of hands, and woke a goroutine to hand the backend on. pgbench had 64 clients over 16
+backends, with a whole shard and pgbench on four shared cores. PgBouncer 1.18 stood before the same port. The figures are transactions a second.
+
+| Version | Reads | Reads, extended protocol | Simple updates |
+| --- | --- | --- | --- |
+| PgBouncer; the first version | 14,567; 10,230 | 16,669; 12,279 | 2,627; 2,450 |
+| PgBouncer; the present one | 11,978; 23,552 | 15,135; 16,004 | 2,177; 2,128 |
+| the same again | 11,883; 18,319 | 14,777; 18,248 | 2,481; 2,648 |
+| three more, on a machine that was badly overloaded | 1,191; 2,061 | 1,364; 1,663 | 338; 665 |
+| | 5,685; 6,141 | 4,162; 5,045 | 809; 512 |
+| | 5,058; 6,956 | 6,698; 6,036 | 493; 666 |
+
+By perf, the first version raised the server's time for a read from 74 to 143 µs, and the guard's from 71 to 115 µs. Two changes went in together,
+one for each of those, and were not timed apart:
+
+- Everything is cleared only after a session that changed something, or ran any function of the database's own. After plain writes only the
+  sequences are discarded, and after plain reads nothing is.
+- The thread that takes a backend back gives it to the next waiter, and sends that one's request.
+
+PgBouncer was not set against plain PostgreSQL here, and 1.18 has no prepared statements.
+
+## A stream of temporary tables
+
+Each commit with invalidations made the pool read the code again. With one other client making 50 temporary tables a second, pooled reads fell
+to 117 and 280 a second. A commit that has changed only some relations now costs one short query, which asks whether any of them is lasting.
+That gave 4,085 and 5,935, on the overloaded machine of the table's last rows. A stream of lasting DDL, such as `TRUNCATE`, is still as slow as before.
+
+## Prepared statements
+
+They keep their names, so no message is rewritten, and errors name what the client named. A reset closes those that the next session does not have
+in the same form. Drivers that number their statements, as JDBC does, so prepare more often than those that name them by their text.
+A statement that is prepared again is described too, since a client would misread other columns than it was told of.
+
+## How it was tested
+
+`TestAPoolAnswersAsAPlainServerDoes` has 16 clients over three backends, and a seventeenth that only sends cancels. Each session is compared with
+one of its own on a plain server: straight at the port, through a gateway, and through switchovers and kills. A model found these with it, before any landed:
+
+- A `DEALLOCATE` was followed only by the survey, so a pinned session got the statement back.
+- After `RESET ALL`, a pinned session had no `application_name`. The port now gives it again at the end of that request.
+- A statement that lists the others was loaded, and those others then were not.
+
+Five leaks were planted, one at a time, and each was caught:
+
+| Planted | Sequences until it showed |
+| --- | --- |
+| no `RESET ALL` | 106 |
+| no reset of the role | 180 |
+| another session's statements stay | 76 |
+| any backend fits, whatever its custom settings | 96 |
+| the database's code is not followed | 107 |
+
+`cases/slow/pooled-drivers` runs JDBC, psycopg, node-postgres and Django's migrations across a failover. It found that standbys refused to keep
+backends warm for a primary's sessions.
+
+## What is left
+
+- An unpooled client gets no warm backend. That needs a spare process for each startup packet, and a gateway that asks for it.
+- The port hears of new code from its log. A commit that does not wait for the relay can be seen a moment before that. A transaction which ends in
+  that moment is judged by the old code.
+- A session's prepared statements may take 8 MB at the port, and nothing bounds their sum.
