@@ -6,6 +6,7 @@
 //   - session.go opens it, once identify.go has found who the client is. policy.go carries it from then on.
 //   - entering.go has a request wait while the server is overloaded.
 //   - needs.go says which answers need a confirmation, forecast.go which requests are likely to, and release.go holds those that must wait.
+//   - pooled.go opens a session that shares backends, and link.go carries those, one at a time on a gateway's connection.
 //   - staleness.go keeps a reader on a standby within its bound.
 //   - holding.go holds new transactions during a planned move, and ahead.go has the exception for pipelined reads.
 //
