@@ -88,6 +88,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [One pump, and a policy each for the port and the gateway](port-and-gateway-sessions.md)
 - [The PostgreSQL front, split for a pool](front-split.md)
 - [One way to a shard's replicas for both SQL gateways](upstream.md)
+- [A pool of backends at the port](transaction-pool.md)
 - [Planned moves that applications don't notice](planned-moves.md)
 - [Backups, and a restore under the same name](restores.md)
 - [Major upgrades](major-upgrades.md)
