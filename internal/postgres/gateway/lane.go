@@ -14,10 +14,11 @@ import (
 )
 
 const (
-	// A lane keeps the connections of its first fewLinks logins. It opens more at once up to quickLinks, which is twice a usual pool.
-	// Beyond that it is mostly the pool that makes sessions wait, so it adds a few each growEvery, up to mostLinks.
-	fewLinks, quickLinks, mostLinks = 4, 32, 256
-	growEvery                       = 50 * time.Millisecond
+	// A lane opens fewLinks at once. It adds a few, up to mostLinks, after each growEvery in which its queue has not shrunk by a quarter.
+	// To add them for a backlog that is draining would only slow that, by their handshakes and by the backends that the pool would start.
+	// Up to stayLinks are added just so that busy sessions can stay attached.
+	fewLinks, stayLinks, mostLinks = 4, 32, 256
+	growEvery                      = 50 * time.Millisecond
 	// mostDials is how many links a lane opens at once.
 	mostDials = 4
 	// tendEvery is how often a lane looks for what has taken too long, and linkLinger how long a link may go unused.
@@ -200,20 +201,21 @@ func (n *lane) dispatch() {
 		s := sessionIn(n.queue.Front())
 		l, _ := n.idle.Front().Value.(*pooledLink)
 		// Sessions that are both in use would take this link from each other at every request.
-		if l.session != nil && time.Since(l.rested) < reattachAfter && len(n.links)+n.dials < quickLinks {
+		if l.session != nil && time.Since(l.rested) < reattachAfter && !n.growing && n.dials == 0 && len(n.links) < stayLinks {
 			n.dial(s)
 		}
 		n.dequeue(s)
 		l.attach(s)
 	}
-	n.grow(quickLinks)
+	n.grow(fewLinks)
 	if n.queue.Len() > 0 && !n.growing {
 		n.growing = true
+		before := n.queue.Len()
 		time.AfterFunc(growEvery, func() {
 			n.step(func() {
-				// A session that is bound to its link may keep that for ever.
-				n.growing = false
-				n.grow(mostLinks + n.boundLinks())
+				if n.growing = false; 4*n.queue.Len() > 3*before {
+					n.grow(mostLinks + n.boundLinks()) // A session that is bound to its link may keep that for ever.
+				}
 			})
 		})
 	}
