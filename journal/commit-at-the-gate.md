@@ -61,7 +61,7 @@ A model found these while building and testing it, before or soon after it was f
 - `release` handed back a primary's `pg_wal` as it was, which would have dropped the last acknowledged commits. It now completes that from the log.
 - A shard that is out of room holds commits by withholding the relay's acknowledgement, which no longer held anything. The port now holds the answer.
 - A write's answer first waited for all the WAL that the server had made, to spare a search. A rollback then waited behind a bulk load. That short cut now needs a lead of under 64 KB.
-- A direct append that had been offered, and that a full disk then refused, ended the guard with a panic. It is now finished by a plain write, or counts as a failed sync.
+- A direct append that had been offered, and that a full disk then refused, was finished at the wrong offset, over the start of its segment. It is now finished by a plain write, or counts as a failed sync.
 - A primary went on reading and syncing commits after the mode was turned off, so each was synced twice. It now stops with the last such session.
 
 In 25 real power cuts of all three machines, none of 5,817 acknowledged writes was lost, and no log was behind its witness.
