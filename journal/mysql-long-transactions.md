@@ -33,11 +33,14 @@ A prepared XA transaction is read into memory if it is still open when its part 
 
 ## Measurements
 
-Three updates of 800 MB each beside short writes, on MySQL 8.4. The three replicas shared four cores and one busy disk, with a steal of 4 to 9%.
+Five updates of 800 MB each beside short writes, in two labs, on MySQL 8.4. The three replicas shared four cores and one busy disk, with a steal of 2 to 9%.
 
 | | |
 | --- | --- |
 | Term changes | 0 |
-| The largest guard's peak | 118 MB |
-| The update, s | 8.6; 10.9; 9.8 |
-| The pause of other writes, s | 8.0; 10.2; 9.2 |
+| The largest guard's peak | 118 MB; 121 MB |
+| The update, s | 8.6; 10.9; 9.8; 13.4; 8.3 |
+| The pause of other writes, s | 8.0; 10.2; 9.2; 11.7; 7.6 |
+
+In a lab with updates of 100 MB, the primary, one follower and both followers were each killed while a spool was being written, and a failover was ordered amid one.
+All three replicas had each update whole or not at all, and none needed a copy. The same held with the previous build as a follower, and as the primary.
