@@ -116,6 +116,9 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Where a PostgreSQL repair's time goes, and storms of logins](postgres-failover-time.md)
 - [A promotion that does not read the data again, and a successor that is ready](postgres-promotion.md)
 - [The pause of a planned move, and a promotion with many databases](move-pause.md)
+- [Rejoining without a rewind](rejoin-without-rewind.md)
+- [What a PostgreSQL replica's start costs](quick-starts.md)
+- [Keeping the log for an absent member](log-for-absent-members.md)
 - [Beside Patroni 5.0.0](beside-patroni.md)
 
 ## MySQL

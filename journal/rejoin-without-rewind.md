@@ -62,8 +62,9 @@ All were taken on four cores of a crowded machine, with up to 40% of their time 
 | 2 GB under load: the old primary shows a new write, s | 35.7 | 4.6 |
 | there: a killed standby does, s | 15.2 | 13.5 |
 | 30 old primaries on one disk, while a vacuum's records still took a rewind, s | not run | 15.0 with 25 rewinds, and 21.2 with 22 |
+| the same since, beside a build, s | not run | 20.9 with 5 rewinds |
 
-The processors were full throughout the last of those.
+The goal of 10 s for 30 was missed. In the one run that was watched the processors were full, and the rewinds took 6 to 10 s each in all three.
 
 `cases/slow/postgres-rejoins` loses a primary amid statements of some 35 kinds, and then compares every replica's rows and indexes. Its servers have 2 MB of buffers, and often
 evict them or make a checkpoint on purpose, so it needs a rewind far more often than a real shard would. No replica differed.
