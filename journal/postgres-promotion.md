@@ -19,7 +19,14 @@ Each promotion now logs how long its steps took. "Before" is `de423988` with tha
 | 3 GB | 1,052; 1,742; 1,344 | 556; 757; 679 | 32 |
 | 3 GB, out of the page cache | 2,377; 2,251; 2,152 | 312; 444; 391 | 12 |
 
-What is left there is mostly syncs, on a disk that others were filling.
+What is left there is mostly syncs, on a disk that others were filling. On PostgreSQL 18, one kill each at 64 MB, 1 GB and 3 GB cost 0.55, 0.85 and 0.48 s there.
+
+| On a tmpfs, ms | Before | After |
+| --- | --- | --- |
+| 6,000 new tables, each with an index and a sequence | 2,049; 5,291; 1,886 | 719; 2,695; 784 |
+| a planned move's pause, the median of nine | 414 | 321, with other changes of the same day |
+
+With those tables, the step for files still took 100 to 300 ms, since they had all just been written. The slow second kill promoted a former primary, for which see the sequences below.
 
 ## Which pages a promotion reads
 
