@@ -87,6 +87,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [A gateway for PostgreSQL](postgres-gateway.md)
 - [One pump, and a policy each for the port and the gateway](port-and-gateway-sessions.md)
 - [The PostgreSQL front, split for a pool](front-split.md)
+- [The gateway's side of pooling, and links that are kept](gateway-links.md)
 - [One way to a shard's replicas for both SQL gateways](upstream.md)
 - [A pool of backends at the port](transaction-pool.md)
 - [Planned moves that applications don't notice](planned-moves.md)
