@@ -75,6 +75,10 @@ one of its own on a plain server: straight at the port, through a gateway, and t
 - After `RESET ALL`, a pinned session had no `application_name`. The port now gives it again at the end of that request.
 - A statement that lists the others was loaded, and those others then were not.
 
+On PostgreSQL 18 it found one more, after the pool had landed. A Query amid a pipeline left the plain server in a state in which it said that it was
+idle, and then failed a `ROLLBACK` with an internal error. The likely cause is a transaction that stays open, which the next client would have
+inherited. Such a session is now pinned.
+
 Five leaks were planted, one at a time, and each was caught:
 
 | Planted | Sequences until it showed |

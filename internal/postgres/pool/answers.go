@@ -178,6 +178,8 @@ func (s *Session) ready(step step, body []byte, more bool) error {
 		s.forget("")
 	default:
 	}
+	// PostgreSQL 18 can leave such a transaction open at the next Sync, and yet say that it is idle.
+	l.pinned = l.pinned || l.mixed && body[0] != 'I'
 	if l.renaming = step.purpose != ownRename && s.rename(body[0]); l.renaming {
 		return nil
 	}
@@ -197,7 +199,7 @@ func (s *Session) finish(more bool) error {
 		return nil
 	}
 	l.kept, l.asked, l.portals, s.canceled = l.pinned || l.holding, false, nil, false
-	s.turn = g.all.turns.Add(1)
+	s.turn, l.mixed = g.all.turns.Add(1), false
 	l.turn = s.turn
 	l.toClient = s.appendReady(s.report(l.toClient, l.reported), 'I')
 	if err := s.deliver(); err != nil {

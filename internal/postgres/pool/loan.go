@@ -19,6 +19,8 @@ type loan struct {
 	readies   int
 	// asked says that the backend has been given a message of the client's, and flushed that it has been told to send all its answers.
 	asked, flushed bool
+	// mixed says that a Query or a FunctionCall of this transaction has come before the last request's Sync.
+	mixed bool
 	// parsedUnnamed says that the client's present request has its own unnamed statement, which is then unnamed.
 	parsedUnnamed bool
 	unnamed       *statement

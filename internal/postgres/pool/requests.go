@@ -113,6 +113,7 @@ func (s *Session) next() (moved bool, _ error) {
 		return false, err
 	}
 	ends := kind == 'S' || kind == 'Q' || kind == 'F'
+	l.mixed = l.mixed || ends && kind != 'S' && l.asked && l.pipeline.InBatch()
 	if l.resetting {
 		l.unproven, l.terminated = append(l.unproven, s.input[:size]...), ends
 	}
