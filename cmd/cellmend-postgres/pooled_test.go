@@ -126,6 +126,10 @@ func (c *pooledComparison) compareSession(ctx context.Context, plain, pooled *ra
 		if _, refused := errors.AsType[*pgconn.ConnectError](failure); refused && c.faults {
 			return nil
 		}
+		if slices.Contains(want.said, "EXX000") {
+			cut.Add(1)
+			return nil // the plain server has met a bug of its own, as 18 does after a Query amid a pipeline
+		}
 		agree := 0
 		for agree < min(len(got.said), len(want.said)) && got.said[agree] == want.said[agree] {
 			agree++

@@ -112,7 +112,8 @@ func (s *Session) rename(status byte) bool {
 	if !l.effect.has(resets) || status == 'E' || s.client.Application == "" || !l.pipeline.Answered(l.readies) || l.pipeline.Doubtful > 0 {
 		return false
 	}
-	if name, _ := valueOf(l.reported, applicationName); name != l.firstName {
+	// After a Query amid a pipeline, a command of the port's own might fail, and take the client's work with it. It can wait.
+	if name, _ := valueOf(l.reported, applicationName); name != l.firstName || l.mixed && l.pinned {
 		return false
 	}
 	delete(l.statements, "")

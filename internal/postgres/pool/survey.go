@@ -98,7 +98,10 @@ func (s *Session) ask() bool {
 	switch unknown := known.add(effect{custom: l.effect.custom}); {
 	case l.reader != nil:
 	case l.pinned || !unknown && !l.effect.has(changes):
-		l.effect, l.ran, l.ranBytes, l.judged = effect{}, nil, 0, false
+		if !l.mixed {
+			l.effect = effect{}
+		}
+		l.ran, l.ranBytes, l.judged = nil, 0, false
 		return false
 	default:
 		l.pinned, l.judged, l.doubted = known.has(pins), true, true
