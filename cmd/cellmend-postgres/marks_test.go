@@ -24,20 +24,21 @@ func (d door) unmarkedSession(t *testing.T, watcher *pgx.Conn) (conn *pgx.Conn) 
 	return conn
 }
 
-// A default comes and goes around a login. Marks that were shared from before it would look right again.
+// A function comes and goes around a login. Marks that were shared from before it would look right again.
 func TestLoginsShareMarksOnlyWhileTheCatalogsStayTheSame(t *testing.T) {
 	t.Parallel()
 	d := startFleet(t).startGateway(t)
 	watcher := d.connect(t, "s0001")
 	d.unmarkedSession(t, watcher)
 
-	execute(t, watcher, "alter role postgres set work_mem = '7MB'")
-	withDefault := d.unmarkedSession(t, watcher)
-	execute(t, watcher, "alter role postgres reset work_mem")
+	execute(t, watcher, fmt.Sprintf(replaceEnter, "hidden"))
+	caller := d.unmarkedSession(t, watcher)
+	execute(t, caller, "begin", "select enter()") // No survey comes within a transaction.
+	execute(t, watcher, "drop function enter")
+	execute(t, caller, "commit")
 	plain := execute(t, d.unmarkedSession(t, watcher), "set app.tenant = 5")
-	expectValue(t, withDefault, "show work_mem", "7MB")
 
 	d.switchOver(t)
 	expectValue(t, plain, "show app.tenant", "5")
-	expectFarewell(t, withDefault, "default settings")
+	expectFarewell(t, caller, "has changed since it logged in")
 }
