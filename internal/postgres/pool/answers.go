@@ -179,7 +179,7 @@ func (s *Session) ready(step step, body []byte, more bool) error {
 	default:
 	}
 	// PostgreSQL 18 can leave such a transaction open at the next Sync, and yet say that it is idle.
-	l.pinned = l.pinned || l.mixed && body[0] != 'I'
+	l.pinned, l.aborted = l.pinned || l.mixed && body[0] != 'I', body[0] == 'E'
 	if l.renaming = step.purpose != ownRename && s.rename(body[0]); l.renaming {
 		return nil
 	}

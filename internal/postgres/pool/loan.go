@@ -21,6 +21,8 @@ type loan struct {
 	asked, flushed bool
 	// mixed says that a Query or a FunctionCall of this transaction has come before the last request's Sync.
 	mixed bool
+	// aborted says that the server was last ready within a transaction that has failed.
+	aborted bool
 	// parsedUnnamed says that the client's present request has its own unnamed statement, which is then unnamed.
 	parsedUnnamed bool
 	unnamed       *statement

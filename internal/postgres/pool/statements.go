@@ -101,7 +101,7 @@ func (s *Session) provideNamedIn(st *statement, isQuery bool) (ready bool) {
 	}
 	if isQuery {
 		// A Sync of the port's own would end the client's request, if that is open. The Query is then lost if the statement fails.
-		if !l.mixed && (!l.pipeline.InBatch() || !l.asked) {
+		if (!l.mixed || l.aborted) && (!l.pipeline.InBatch() || !l.asked) {
 			how |= apart
 		} else {
 			how |= atRisk
