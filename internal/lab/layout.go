@@ -175,7 +175,10 @@ func (l *layout) placeCell(index, subnet int) {
 	}
 	for n := range cell.Gateways {
 		// A drill's clients run beside the hosts, so the gateways do too.
-		add(fmt.Sprintf("%s-gateway%d", cell.Name, n+1), Gateway).Machine = first + n%min(hosts, machines)
+		p := add(fmt.Sprintf("%s-gateway%d", cell.Name, n+1), Gateway)
+		if p.Machine = first + n%min(hosts, machines); len(l.Machines) > 0 {
+			p.Address = l.Machines[p.Machine]
+		}
 	}
 	if len(l.Machines) == 0 {
 		add(cell.Name+"-client", Client)

@@ -30,9 +30,11 @@ func TestUniformHasTheTotalsAskedFor(t *testing.T) {
 func TestNoTwoPartsShareAPortOrCellsAMachine(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		topology, _ := Uniform(4, 12, 40)
+		topology.Engine = Postgres
 		for i := range topology.Cells {
 			topology.Cells[i].Hosts = rapid.IntRange(0, 20).Draw(t, "hosts")
 			topology.Cells[i].SpareHosts = rapid.IntRange(0, 2).Draw(t, "spare")
+			topology.Cells[i].Gateways = rapid.IntRange(0, 3).Draw(t, "gateways")
 		}
 		var machines []string
 		for n := range rapid.IntRange(0, 60).Draw(t, "machines") {
@@ -45,6 +47,9 @@ func TestNoTwoPartsShareAPortOrCellsAMachine(t *testing.T) {
 		for i, p := range l.Parts {
 			if p.Ports.First < firstPort || p.Ports.Last > lastPort {
 				t.Fatalf("%+v is outside the lab's ports", p)
+			}
+			if len(machines) > 0 && p.Address != machines[p.Machine] {
+				t.Fatalf("%+v has the address of another machine", p)
 			}
 			for _, q := range l.Parts[:i] {
 				overlap := p.Ports.First <= q.Ports.Last && q.Ports.First <= p.Ports.Last
