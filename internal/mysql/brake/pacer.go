@@ -8,6 +8,9 @@ import (
 const (
 	// A round begins with one window in which the writers run free, which shows how much they want. They are paced in the rest.
 	window, round = time.Second, 10 * time.Second
+	// The round may have measured them in a lull, so they also run free for a glance at the start of each window.
+	// If they are then faster than measured by the factor surge, the round begins again.
+	glance, surge = 100 * time.Millisecond, 1.5
 	// They are left alone for hopelessRest after so many rounds in a row in which the follower has not gained.
 	// One would not do, since a follower's return may itself lower what the shard can take.
 	hopelessRounds, hopelessRest = 2, 2 * time.Minute
@@ -28,6 +31,8 @@ type Pacer struct {
 	fruitless int
 	// began is the start of this round, and is zero between rounds. Opened is that of this window, and paced that of the round's second.
 	began, opened, paced sample
+	// glancing says that this window's glance has not ended.
+	glancing bool
 	// free is the writers' own rate, and allowed theirs for now, in entries a second. It is 0 for no limit.
 	free, allowed float64
 	// due is when the entries up to end may have been written.
@@ -39,6 +44,11 @@ type Pacer struct {
 type sample struct {
 	at        time.Time
 	end, room uint64
+}
+
+// writtenSince is a rate, in entries a second.
+func (s sample) writtenSince(earlier sample) float64 {
+	return float64(s.end-earlier.end) / s.at.Sub(earlier.at).Seconds()
 }
 
 // SlowestHasRoom takes the index up to which every eligible follower that is applying has room, or 0 for no limit.
@@ -55,18 +65,24 @@ func (p *Pacer) Pause(now time.Time, end uint64) time.Duration {
 		p.begin(present)
 	case now.Sub(p.opened.at) >= window:
 		p.adjust(present)
+	case p.glancing && now.Sub(p.opened.at) >= glance:
+		if p.glancing = false; present.writtenSince(p.opened) > surge*p.free {
+			p.begin(present)
+		}
 	}
 	if p.allowed == 0 {
 		return 0
 	}
 	// Neither an idle time nor one huge batch counts for long.
 	pause := min(max(p.due.Sub(now)+time.Duration(written/p.allowed*float64(time.Second)), -longestPause), longestPace)
-	p.due = now.Add(pause)
+	if p.due = now.Add(pause); p.glancing {
+		return 0
+	}
 	return max(pause, 0)
 }
 
 func (p *Pacer) begin(present sample) {
-	p.began, p.opened, p.free, p.allowed = present, present, 0, 0
+	p.began, p.opened, p.free, p.allowed, p.glancing = present, present, 0, 0, false
 }
 
 // adjust ends a window.
@@ -74,7 +90,7 @@ func (p *Pacer) adjust(present sample) {
 	seconds := present.at.Sub(p.began.at).Seconds()
 	applying := (float64(present.room) - float64(p.began.room)) / seconds
 	if p.free == 0 {
-		p.free, p.paced, p.due = float64(present.end-p.began.end)/seconds, present, present.at
+		p.free, p.paced, p.due = present.writtenSince(p.began), present, present.at
 	} else if present.at.Sub(p.began.at) >= round {
 		if p.fruitless++; present.end-present.room < p.paced.end-p.paced.room {
 			p.fruitless = 0
@@ -84,7 +100,7 @@ func (p *Pacer) adjust(present sample) {
 		p.begin(present)
 		return
 	}
-	p.opened = present
+	p.opened, p.glancing = present, true
 	if p.allowed = max(leastShare*p.free, applying-(1-leastShare)*p.free); p.allowed >= p.free {
 		p.allowed = 0
 	}

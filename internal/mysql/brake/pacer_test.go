@@ -50,3 +50,22 @@ func TestAFollowerThatCouldNeverGainCostsLittle(t *testing.T) {
 		}
 	}
 }
+
+// The round has measured the writers in a lull, or while a long transaction held them up.
+func TestWritersThatSpeedUpAmidARoundKeepHalfOfTheirRate(t *testing.T) {
+	const lull, millis, behind = 2000, 10_000, 1000
+	var pacer Pacer
+	var written uint64
+	end := uint64(behind)
+	for milli := int64(1); milli <= millis; end++ {
+		pacer.SlowestHasRoom(1 + uint64(milli)/500)
+		if milli += pacer.Pause(time.UnixMilli(milli), end).Milliseconds() + 1; milli < lull {
+			milli += 300
+		} else {
+			written++
+		}
+	}
+	if wanted := uint64(millis - lull); written < wanted*2/5 {
+		t.Fatalf("one writer made %d of the %d commits that it would have", written, wanted)
+	}
+}
