@@ -819,7 +819,9 @@ type RetireHostRequest struct {
 	Asker *Asker                 `protobuf:"bytes,1,opt,name=asker,proto3" json:"asker,omitempty"`
 	Host  string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
 	// End its key though shards still need it.
-	AtOnce        bool `protobuf:"varint,3,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
+	AtOnce bool `protobuf:"varint,3,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
+	// The Retirement, signed by the operator.
+	Retirement    *Signed `protobuf:"bytes,4,opt,name=retirement,proto3" json:"retirement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -873,6 +875,13 @@ func (x *RetireHostRequest) GetAtOnce() bool {
 		return x.AtOnce
 	}
 	return false
+}
+
+func (x *RetireHostRequest) GetRetirement() *Signed {
+	if x != nil {
+		return x.Retirement
+	}
+	return nil
 }
 
 var File_joining_proto protoreflect.FileDescriptor
@@ -943,11 +952,14 @@ const file_joining_proto_rawDesc = "" +
 	"\x05hosts\x18\x05 \x03(\tR\x05hosts\"q\n" +
 	"\x0ePublishRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x125\n" +
-	"\vpublication\x18\x02 \x01(\v2\x13.cellmend.v1.SignedR\vpublication\"j\n" +
+	"\vpublication\x18\x02 \x01(\v2\x13.cellmend.v1.SignedR\vpublication\"\x9f\x01\n" +
 	"\x11RetireHostRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x17\n" +
-	"\aat_once\x18\x03 \x01(\bR\x06atOnceB\x0eZ\fcellmend/apib\x06proto3"
+	"\aat_once\x18\x03 \x01(\bR\x06atOnce\x123\n" +
+	"\n" +
+	"retirement\x18\x04 \x01(\v2\x13.cellmend.v1.SignedR\n" +
+	"retirementB\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_joining_proto_rawDescOnce sync.Once
@@ -993,11 +1005,12 @@ var file_joining_proto_depIdxs = []int32{
 	16, // 7: cellmend.v1.PublishRequest.asker:type_name -> cellmend.v1.Asker
 	17, // 8: cellmend.v1.PublishRequest.publication:type_name -> cellmend.v1.Signed
 	16, // 9: cellmend.v1.RetireHostRequest.asker:type_name -> cellmend.v1.Asker
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	17, // 10: cellmend.v1.RetireHostRequest.retirement:type_name -> cellmend.v1.Signed
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_joining_proto_init() }

@@ -356,6 +356,7 @@ func (m *RetireHostRequest) CloneVT() *RetireHostRequest {
 	r.Asker = m.Asker.CloneVT()
 	r.Host = m.Host
 	r.AtOnce = m.AtOnce
+	r.Retirement = m.Retirement.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -757,6 +758,9 @@ func (this *RetireHostRequest) EqualVT(that *RetireHostRequest) bool {
 		return false
 	}
 	if this.AtOnce != that.AtOnce {
+		return false
+	}
+	if !this.Retirement.EqualVT(that.Retirement) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1541,6 +1545,16 @@ func (m *RetireHostRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Retirement != nil {
+		size, err := m.Retirement.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.AtOnce {
 		i--
 		if m.AtOnce {
@@ -1894,6 +1908,10 @@ func (m *RetireHostRequest) SizeVT() (n int) {
 	}
 	if m.AtOnce {
 		n += 2
+	}
+	if m.Retirement != nil {
+		l = m.Retirement.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4181,6 +4199,42 @@ func (m *RetireHostRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AtOnce = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retirement", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Retirement == nil {
+				m.Retirement = &Signed{}
+			}
+			if err := m.Retirement.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -93,9 +93,11 @@ type RosterHost struct {
 	FirstPort uint32                 `protobuf:"varint,4,opt,name=first_port,json=firstPort,proto3" json:"first_port,omitempty"`
 	LastPort  uint32                 `protobuf:"varint,5,opt,name=last_port,json=lastPort,proto3" json:"last_port,omitempty"`
 	// The token by which it joined, and which of that token's uses it took. A host from cellmend.yaml has none.
-	Token         string `protobuf:"bytes,6,opt,name=token,proto3" json:"token,omitempty"`
-	Use           uint32 `protobuf:"varint,7,opt,name=use,proto3" json:"use,omitempty"`
-	Retired       bool   `protobuf:"varint,8,opt,name=retired,proto3" json:"retired,omitempty"`
+	Token   string `protobuf:"bytes,6,opt,name=token,proto3" json:"token,omitempty"`
+	Use     uint32 `protobuf:"varint,7,opt,name=use,proto3" json:"use,omitempty"`
+	Retired bool   `protobuf:"varint,8,opt,name=retired,proto3" json:"retired,omitempty"`
+	// The Retirement, signed by an operator. No part believes in one without that.
+	Retirement    *Signed `protobuf:"bytes,9,opt,name=retirement,proto3" json:"retirement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,66 @@ func (x *RosterHost) GetRetired() bool {
 	return false
 }
 
+func (x *RosterHost) GetRetirement() *Signed {
+	if x != nil {
+		return x.Retirement
+	}
+	return nil
+}
+
+// Retirement is an operator's word that a host's name and key have ended.
+type Retirement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fleet         string                 `protobuf:"bytes,1,opt,name=fleet,proto3" json:"fleet,omitempty"`
+	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retirement) Reset() {
+	*x = Retirement{}
+	mi := &file_roster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retirement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retirement) ProtoMessage() {}
+
+func (x *Retirement) ProtoReflect() protoreflect.Message {
+	mi := &file_roster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
+func (*Retirement) Descriptor() ([]byte, []int) {
+	return file_roster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Retirement) GetFleet() string {
+	if x != nil {
+		return x.Fleet
+	}
+	return ""
+}
+
+func (x *Retirement) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
 // Publication is a cellmend.yaml that an operator has sent to every part.
 type Publication struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -196,14 +258,16 @@ type Publication struct {
 	// The content of ca.crl, if there is one.
 	Revoked []byte `protobuf:"bytes,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// The digests of the files that it replaces, however lately they were copied to a machine.
-	Replaces      []string `protobuf:"bytes,5,rep,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces []string `protobuf:"bytes,5,rep,name=replaces,proto3" json:"replaces,omitempty"`
+	// The hosts that had been retired, sorted. That keeps their retirements good once the authority has been replaced.
+	Retired       []string `protobuf:"bytes,6,rep,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Publication) Reset() {
 	*x = Publication{}
-	mi := &file_roster_proto_msgTypes[2]
+	mi := &file_roster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +279,7 @@ func (x *Publication) String() string {
 func (*Publication) ProtoMessage() {}
 
 func (x *Publication) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[2]
+	mi := &file_roster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +292,7 @@ func (x *Publication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publication.ProtoReflect.Descriptor instead.
 func (*Publication) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{2}
+	return file_roster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Publication) GetFleet() string {
@@ -266,13 +330,20 @@ func (x *Publication) GetReplaces() []string {
 	return nil
 }
 
+func (x *Publication) GetRetired() []string {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
 // PartReport is what a part says of the configuration that it runs with.
 type PartReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Digest string                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	// When that configuration's file was written or published.
-	AsOfUnixMs uint64 `protobuf:"varint,3,opt,name=as_of_unix_ms,json=asOfUnixMs,proto3" json:"as_of_unix_ms,omitempty"`
+	// The digests of the file that it started from, and of any other that is now in its place.
+	Files []string `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	// It rises with each thing that the part's roster learns.
 	Learned uint64 `protobuf:"varint,4,opt,name=learned,proto3" json:"learned,omitempty"`
 	// Why it does not use or keep what it has been told.
@@ -289,7 +360,7 @@ type PartReport struct {
 
 func (x *PartReport) Reset() {
 	*x = PartReport{}
-	mi := &file_roster_proto_msgTypes[3]
+	mi := &file_roster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +372,7 @@ func (x *PartReport) String() string {
 func (*PartReport) ProtoMessage() {}
 
 func (x *PartReport) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[3]
+	mi := &file_roster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +385,7 @@ func (x *PartReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartReport.ProtoReflect.Descriptor instead.
 func (*PartReport) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{3}
+	return file_roster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PartReport) GetName() string {
@@ -331,11 +402,11 @@ func (x *PartReport) GetDigest() string {
 	return ""
 }
 
-func (x *PartReport) GetAsOfUnixMs() uint64 {
+func (x *PartReport) GetFiles() []string {
 	if x != nil {
-		return x.AsOfUnixMs
+		return x.Files
 	}
-	return 0
+	return nil
 }
 
 func (x *PartReport) GetLearned() uint64 {
@@ -386,7 +457,7 @@ type OldConfiguration struct {
 
 func (x *OldConfiguration) Reset() {
 	*x = OldConfiguration{}
-	mi := &file_roster_proto_msgTypes[4]
+	mi := &file_roster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +469,7 @@ func (x *OldConfiguration) String() string {
 func (*OldConfiguration) ProtoMessage() {}
 
 func (x *OldConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[4]
+	mi := &file_roster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +482,7 @@ func (x *OldConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldConfiguration.ProtoReflect.Descriptor instead.
 func (*OldConfiguration) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{4}
+	return file_roster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OldConfiguration) GetName() string {
@@ -449,7 +520,7 @@ type RosterRequest struct {
 
 func (x *RosterRequest) Reset() {
 	*x = RosterRequest{}
-	mi := &file_roster_proto_msgTypes[5]
+	mi := &file_roster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +532,7 @@ func (x *RosterRequest) String() string {
 func (*RosterRequest) ProtoMessage() {}
 
 func (x *RosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[5]
+	mi := &file_roster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +545,7 @@ func (x *RosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRequest.ProtoReflect.Descriptor instead.
 func (*RosterRequest) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{5}
+	return file_roster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RosterRequest) GetFleet() string {
@@ -510,17 +581,19 @@ type RosterAnswer struct {
 	Digest string                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// It is left out if the digest is the one that was seen.
 	Roster *Roster `protobuf:"bytes,2,opt,name=roster,proto3" json:"roster,omitempty"`
-	// The digest of the file that the agent started from.
-	File string `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
+	// The digests of the files that the agent and its followers have. Only an operator is told.
+	Files []string `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	// The parts that the agent knows of. Only an operator is told.
-	Parts         []string `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
+	Parts []string `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
+	// How many certificates the agent knows to be revoked.
+	Revoked       uint32 `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RosterAnswer) Reset() {
 	*x = RosterAnswer{}
-	mi := &file_roster_proto_msgTypes[6]
+	mi := &file_roster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +605,7 @@ func (x *RosterAnswer) String() string {
 func (*RosterAnswer) ProtoMessage() {}
 
 func (x *RosterAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[6]
+	mi := &file_roster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +618,7 @@ func (x *RosterAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterAnswer.ProtoReflect.Descriptor instead.
 func (*RosterAnswer) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{6}
+	return file_roster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RosterAnswer) GetDigest() string {
@@ -562,11 +635,11 @@ func (x *RosterAnswer) GetRoster() *Roster {
 	return nil
 }
 
-func (x *RosterAnswer) GetFile() string {
+func (x *RosterAnswer) GetFiles() []string {
 	if x != nil {
-		return x.File
+		return x.Files
 	}
-	return ""
+	return nil
 }
 
 func (x *RosterAnswer) GetParts() []string {
@@ -574,6 +647,13 @@ func (x *RosterAnswer) GetParts() []string {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *RosterAnswer) GetRevoked() uint32 {
+	if x != nil {
+		return x.Revoked
+	}
+	return 0
 }
 
 var File_roster_proto protoreflect.FileDescriptor
@@ -584,7 +664,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x06Roster\x12-\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x17.cellmend.v1.RosterHostR\x05hosts\x12%\n" +
 	"\x0erevoked_tokens\x18\x02 \x03(\tR\rrevokedTokens\x125\n" +
-	"\vpublication\x18\x03 \x01(\v2\x13.cellmend.v1.SignedR\vpublication\"\xc6\x01\n" +
+	"\vpublication\x18\x03 \x01(\v2\x13.cellmend.v1.SignedR\vpublication\"\xfb\x01\n" +
 	"\n" +
 	"RosterHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -595,19 +675,26 @@ const file_roster_proto_rawDesc = "" +
 	"\tlast_port\x18\x05 \x01(\rR\blastPort\x12\x14\n" +
 	"\x05token\x18\x06 \x01(\tR\x05token\x12\x10\n" +
 	"\x03use\x18\a \x01(\rR\x03use\x12\x18\n" +
-	"\aretired\x18\b \x01(\bR\aretired\"\x89\x01\n" +
+	"\aretired\x18\b \x01(\bR\aretired\x123\n" +
+	"\n" +
+	"retirement\x18\t \x01(\v2\x13.cellmend.v1.SignedR\n" +
+	"retirement\"6\n" +
+	"\n" +
+	"Retirement\x12\x14\n" +
+	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\"\xa3\x01\n" +
 	"\vPublication\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04text\x18\x03 \x01(\fR\x04text\x12\x18\n" +
 	"\arevoked\x18\x04 \x01(\fR\arevoked\x12\x1a\n" +
-	"\breplaces\x18\x05 \x03(\tR\breplaces\"\xdd\x01\n" +
+	"\breplaces\x18\x05 \x03(\tR\breplaces\x12\x18\n" +
+	"\aretired\x18\x06 \x03(\tR\aretired\"\xd0\x01\n" +
 	"\n" +
 	"PartReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\tR\x06digest\x12!\n" +
-	"\ras_of_unix_ms\x18\x03 \x01(\x04R\n" +
-	"asOfUnixMs\x12\x18\n" +
+	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x14\n" +
+	"\x05files\x18\x03 \x03(\tR\x05files\x12\x18\n" +
 	"\alearned\x18\x04 \x01(\x04R\alearned\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x15\n" +
 	"\x06age_ms\x18\x06 \x01(\rR\x05ageMs\x12\x18\n" +
@@ -621,12 +708,13 @@ const file_roster_proto_rawDesc = "" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\tR\x04seen\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12/\n" +
-	"\x06report\x18\x04 \x01(\v2\x17.cellmend.v1.PartReportR\x06report\"}\n" +
+	"\x06report\x18\x04 \x01(\v2\x17.cellmend.v1.PartReportR\x06report\"\x99\x01\n" +
 	"\fRosterAnswer\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x12+\n" +
-	"\x06roster\x18\x02 \x01(\v2\x13.cellmend.v1.RosterR\x06roster\x12\x12\n" +
-	"\x04file\x18\x03 \x01(\tR\x04file\x12\x14\n" +
-	"\x05parts\x18\x04 \x03(\tR\x05partsB\x0eZ\fcellmend/apib\x06proto3"
+	"\x06roster\x18\x02 \x01(\v2\x13.cellmend.v1.RosterR\x06roster\x12\x14\n" +
+	"\x05files\x18\x03 \x03(\tR\x05files\x12\x14\n" +
+	"\x05parts\x18\x04 \x03(\tR\x05parts\x12\x18\n" +
+	"\arevoked\x18\x05 \x01(\rR\arevokedB\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_roster_proto_rawDescOnce sync.Once
@@ -640,27 +728,29 @@ func file_roster_proto_rawDescGZIP() []byte {
 	return file_roster_proto_rawDescData
 }
 
-var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_roster_proto_goTypes = []any{
 	(*Roster)(nil),           // 0: cellmend.v1.Roster
 	(*RosterHost)(nil),       // 1: cellmend.v1.RosterHost
-	(*Publication)(nil),      // 2: cellmend.v1.Publication
-	(*PartReport)(nil),       // 3: cellmend.v1.PartReport
-	(*OldConfiguration)(nil), // 4: cellmend.v1.OldConfiguration
-	(*RosterRequest)(nil),    // 5: cellmend.v1.RosterRequest
-	(*RosterAnswer)(nil),     // 6: cellmend.v1.RosterAnswer
-	(*Signed)(nil),           // 7: cellmend.v1.Signed
+	(*Retirement)(nil),       // 2: cellmend.v1.Retirement
+	(*Publication)(nil),      // 3: cellmend.v1.Publication
+	(*PartReport)(nil),       // 4: cellmend.v1.PartReport
+	(*OldConfiguration)(nil), // 5: cellmend.v1.OldConfiguration
+	(*RosterRequest)(nil),    // 6: cellmend.v1.RosterRequest
+	(*RosterAnswer)(nil),     // 7: cellmend.v1.RosterAnswer
+	(*Signed)(nil),           // 8: cellmend.v1.Signed
 }
 var file_roster_proto_depIdxs = []int32{
 	1, // 0: cellmend.v1.Roster.hosts:type_name -> cellmend.v1.RosterHost
-	7, // 1: cellmend.v1.Roster.publication:type_name -> cellmend.v1.Signed
-	3, // 2: cellmend.v1.RosterRequest.report:type_name -> cellmend.v1.PartReport
-	0, // 3: cellmend.v1.RosterAnswer.roster:type_name -> cellmend.v1.Roster
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	8, // 1: cellmend.v1.Roster.publication:type_name -> cellmend.v1.Signed
+	8, // 2: cellmend.v1.RosterHost.retirement:type_name -> cellmend.v1.Signed
+	4, // 3: cellmend.v1.RosterRequest.report:type_name -> cellmend.v1.PartReport
+	0, // 4: cellmend.v1.RosterAnswer.roster:type_name -> cellmend.v1.Roster
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_roster_proto_init() }
@@ -675,7 +765,7 @@ func file_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_roster_proto_rawDesc), len(file_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

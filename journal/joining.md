@@ -27,7 +27,7 @@ The authorities of earlier releases forbid intermediate ones. The parts therefor
 Stock clients can't do that, so `init` signs the authority again with the same key, and permits one level. An older cellmend with that file would then trust a signer for any role.
 The signer's certificate therefore permits only the URI domain `joined.FLEET`, which older programs take for another fleet.
 
-One thing remains: a signer can name any address, and a stock client checks nothing else. The manual lists that as not defended.
+At first every agent got a signer, which could name any address. [A review](bugs/every-agent-could-sign-and-retire.md) made signers something that a cell asks for, and confined them to its networks.
 
 ## The token
 
@@ -45,7 +45,7 @@ Joins come in at the agents' HTTP port. Admitting strangers to the API port woul
 | A list of the hosts that are allowed. | A part that missed the news would refuse a good host, which turns a late message into an outage. |
 | **A set that only grows, passed between agents and kept on each disk.** | It needs no store and no order, and an old copy undoes nothing. |
 
-Its cost is that a retired host's entry, of about 80 bytes, stays for good, and that each change sends the whole roster to every part. That has not been tried with a thousand hosts.
+Its cost is that a retired host's entry, of about 700 bytes with the operator's signature, stays for good, and that each change sends the whole roster to every part. That has not been tried with a thousand hosts.
 
 Hosts and limits are swapped into a running agent. Cells, stores and agents are held in many places in its sessions, so for those it starts again within its process, and a cell's agents take turns.
 That is the path which every restart already tests. Parts do not watch their own files, because the steps for moving the global store depend on when each agent reads its file.

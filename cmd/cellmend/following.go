@@ -85,7 +85,7 @@ func agentPart(name string, run func(context.Context, *config.Config) error) ros
 		Fixed: func(cfg *config.Config) string {
 			fixed := config.Config{Global: cfg.Global, Webhooks: cfg.Webhooks}
 			for _, cell := range cfg.Cells {
-				cell.Hosts = nil
+				cell.Hosts, cell.JoinsFrom = nil, nil
 				fixed.Cells = append(fixed.Cells, cell)
 			}
 			return fixed.Digest()
@@ -119,7 +119,7 @@ func runHost(ctx context.Context, path string, opts daemon.Options) error {
 	renewer.Prepare(ctx)
 	renewing.Go(func() { renewer.Run(ctx) })
 	own, cell, _ := keeper.Config().Host(opts.Name) // only a retired one is missing
-	err = keeper.RunFollowing(ctx, cell.Name, own.Addr, renewer.Failed, roster.Part{
+	err = keeper.RunFollowing(ctx, cell.Name, own.Addr, renewer.Heard, roster.Part{
 		Run: func(ctx context.Context, cfg *config.Config) error {
 			opts.Config, opts.Latest = cfg, keeper.Config
 			return daemon.Run(ctx, opts)

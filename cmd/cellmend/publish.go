@@ -34,7 +34,7 @@ func publishCommand() *cobra.Command {
 		Use:   "publish",
 		Short: "Send your cellmend.yaml and ca.crl to every running part",
 		Long: `Send this machine's cellmend.yaml, and its revocation list, to every part, and wait until they
-run with it. It needs no store. Parts keep it on their disks, and prefer it to any older file.
+run with it. It needs no store. Parts keep it on their disks, and prefer it to any file that they had before.
 
 Engines and the paths of secrets are not sent, since those are each machine's own. A new agent,
 store member or gateway still needs its bundle. Hosts that have joined need not be in the file.`,

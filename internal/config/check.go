@@ -62,6 +62,7 @@ func (c *Config) check(source *Source) error {
 	}
 	for i, cell := range c.Cells {
 		k.cell(fmt.Sprintf("cells[%d]", i), cell)
+		k.joinsFrom(fmt.Sprintf("cells[%d]", i), cell)
 	}
 	k.regions(c.Cells)
 	for _, name := range slices.Sorted(maps.Keys(c.Engines)) {

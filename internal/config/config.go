@@ -39,6 +39,8 @@ type Cell struct {
 	Store  Store   `yaml:"store"`
 	Agents []Agent `yaml:"agents"`
 	Hosts  []Host  `yaml:"hosts"`
+	// JoinsFrom has the networks and domains at which machines may join. Only with these do the cell's agents get signers.
+	JoinsFrom []string `yaml:"joins-from,omitempty"`
 }
 
 // Store is an etcd cluster: members that `cellmend store` runs, or the

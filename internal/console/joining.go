@@ -22,7 +22,7 @@ type Desk interface {
 	Tokens() (*api.Tokens, error)
 	RevokeToken(id string) error
 	Publish(*api.Signed) error
-	Retire(host string)
+	Retire(host string, retirement *api.Signed) error
 }
 
 // latest returns the configuration with the hosts and gateways that there are now. Its cells and agents are those of c.Config.
@@ -99,8 +99,9 @@ func (c joiningAPI) retire(from transport.Peer, request *api.RetireHostRequest) 
 				return nil, nil, err
 			}
 		}
-		c.Sched.Outside(func() { c.Desk.Retire(name) })
-		return new(api.Empty), nil, nil
+		var err error
+		c.Sched.Outside(func() { err = c.Desk.Retire(name, request.GetRetirement()) })
+		return new(api.Empty), nil, err
 	})
 }
 
@@ -183,13 +184,17 @@ func (v *view) partReports() map[string]*api.PartReport {
 	return latest
 }
 
-// oldConfigurations compares each part with the agent that has the newest configuration. Only agents are believed about that.
+// oldConfigurations compares each part with the agent that has learned most, and of those, with one whose configuration is the commonest.
 func (v *view) oldConfigurations(cfg *config.Config) (lines []*api.OldConfiguration) {
 	reports := v.partReports()
+	users := map[string]int{}
+	for _, r := range reports {
+		users[r.GetDigest()]++
+	}
 	var newest *api.PartReport
 	for _, agent := range cfg.Agents() {
 		r := reports[agent.GetName()]
-		if r != nil && (newest == nil || cmp.Or(cmp.Compare(r.GetLearned(), newest.GetLearned()), cmp.Compare(r.GetAsOfUnixMs(), newest.GetAsOfUnixMs())) > 0) {
+		if r != nil && (newest == nil || cmp.Or(cmp.Compare(r.GetLearned(), newest.GetLearned()), cmp.Compare(users[r.GetDigest()], users[newest.GetDigest()])) > 0) {
 			newest = r
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -27,7 +28,9 @@ const (
 	maxRequestBytes = 8 << 10
 	// maxAtOnce bounds the requests that an agent works on, since strangers can send them.
 	maxAtOnce = 8
-	newToken  = "make another with `cellmend token create`"
+	// retirementHeader has the signed Retirement of a host that is refused, in base64.
+	retirementHeader = "Cellmend-Retirement"
+	newToken         = "make another with `cellmend token create`"
 )
 
 // Handler serves joins and renewals, and passes every other request on. An answer is a JoinAnswer, or else a refusal in plain text.
@@ -51,12 +54,14 @@ func (d *Desk) Handler(others http.Handler) http.Handler {
 		}
 		answer, err := d.answer(r.Context(), request, r.RemoteAddr)
 		<-places
-		switch {
+		switch told, _ := errors.AsType[*refusal](err); {
 		case err == nil:
 			body, _ = answer.MarshalVT() // it has no type that can fail
 			w.Header().Set("Content-Type", "application/x-protobuf")
 			_, _ = w.Write(body) // the machine asks again
-		case errors.Is(err, pki.ErrRetired):
+		case told != nil && told.retired:
+			proof, _ := told.retirement.MarshalVT() // likewise
+			w.Header().Set(retirementHeader, base64.StdEncoding.EncodeToString(proof))
 			http.Error(w, err.Error(), http.StatusGone)
 		case api.Refused(err, api.Code_CODE_UNAVAILABLE):
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -74,7 +79,7 @@ func (d *Desk) answer(ctx context.Context, request *api.JoinRequest, from string
 	// A retired host can prove nothing any more, and needs to hear why. So anyone who gives its name is told.
 	known := roster.Find(now.Roster, a.GetName())
 	if known.GetRetired() {
-		return nil, fmt.Errorf("%s %w", a.GetName(), pki.ErrRetired)
+		return nil, &refusal{fmt.Sprintf("%s %v", a.GetName(), pki.ErrRetired), true, known.GetRetirement()}
 	}
 	if len(request.GetCsr()) == 0 {
 		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "%s knows of no such retirement", d.Name)
@@ -93,11 +98,13 @@ func (d *Desk) answer(ctx context.Context, request *api.JoinRequest, from string
 		if a.GetCell() != d.Creds.Peer().Cell {
 			return referral(now.Config, a.GetCell())
 		}
-		if err := cmp.Or(checkPlace(now, a), checkSource(ctx, now.Config, a.GetAddr(), from)); err != nil {
+		if err := cmp.Or(now.Config.CheckTakesJoins(a.GetCell()), checkPlace(now, a), checkSource(ctx, now.Config, a.GetAddr(), from)); err != nil {
 			return nil, err
 		}
 		// The certificate comes first, so that a lack of a signer costs no use.
-		if answer.Chain, err = d.Creds.SignHost(a.GetName(), a.GetAddr(), key); err != nil {
+		if answer.Chain, err = d.Creds.SignHost(a.GetName(), a.GetAddr(), key); errors.Is(err, pki.ErrOutOfScope) {
+			return nil, fmt.Errorf("%w: check --address, or add its network there, run `cellmend init --bundles`, and copy the agents' bundles", err)
+		} else if err != nil {
 			return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "%v", err)
 		}
 		return answer, d.admit(a, grant, answer)

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -27,6 +28,8 @@ const callTimeout = 15 * time.Second
 type refusal struct {
 	text    string
 	retired bool
+	// retirement is the operator's word for that.
+	retirement *api.Signed
 }
 
 func (r *refusal) Error() string { return r.text }
@@ -99,8 +102,13 @@ func (c *caller) ask(ctx context.Context, agent string, request *api.JoinRequest
 	case http.StatusOK:
 		answer := new(api.JoinAnswer)
 		return answer, answer.UnmarshalVT(body)
-	case http.StatusForbidden, http.StatusGone:
-		return nil, &refusal{text, response.StatusCode == http.StatusGone}
+	case http.StatusForbidden:
+		return nil, &refusal{text: text}
+	case http.StatusGone:
+		told := &refusal{text, true, new(api.Signed)}
+		proof, _ := base64.StdEncoding.DecodeString(response.Header.Get(retirementHeader))
+		_ = told.retirement.UnmarshalVT(proof) // one that is damaged fails its check
+		return nil, told
 	case http.StatusServiceUnavailable:
 		return nil, errors.New(text)
 	}

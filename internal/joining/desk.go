@@ -173,14 +173,18 @@ func (d *Desk) Publish(signed *api.Signed) error {
 }
 
 // Retire ends a host's name and key for good.
-func (d *Desk) Retire(name string) {
+func (d *Desk) Retire(name string, retirement *api.Signed) error {
+	if err := roster.CheckRetirement(retirement, d.Creds, d.Config().Fleet, name); err != nil {
+		return api.Refuse(api.Code_CODE_INVALID, "%v", err)
+	}
 	entry := roster.Find(d.State().Roster, name).CloneVT()
 	if entry == nil {
 		listed, cell, _ := d.Config().Host(name) // it may be known only to its cell's store
 		entry = &api.RosterHost{Name: name, Cell: cell.Name, Addr: listed.Addr, FirstPort: uint32(listed.Ports.First), LastPort: uint32(listed.Ports.Last)}
 	}
-	entry.Retired = true
+	entry.Retired, entry.Retirement = true, retirement
 	d.learn(&api.Roster{Hosts: []*api.RosterHost{entry}})
+	return nil
 }
 
 // Known returns the configuration as it is now, and the roster.

@@ -186,6 +186,11 @@ func tokens(f *fleet) {
 	_, err = f.join(token, f.TempDir(), 9, "--address", f.Config().Cells[0].Agents[0].Addr)
 	f.refused(err, "is given to both")
 
+	_, err = f.join(token, f.TempDir(), 9, "--address", "127.0.0.1")
+	f.refused(err, "outside the cell's joins-from")
+	_, err = f.try("", "token", "create", "--cell", "b")
+	f.refused(err, "takes no joins")
+
 	// Of four machines at once, only two get in, and each has a salt of its own.
 	var joins sync.WaitGroup
 	joined, errs := make([]joining.Joined, len(dirs)), make([]error, len(dirs))
@@ -224,6 +229,9 @@ func tokens(f *fleet) {
 	// One token is another fleet's of the same name. The other has this fleet's authorities, and a secret that no operator has granted.
 	other := filepath.Join(f.TempDir(), "cellmend.yaml")
 	must(0, plan.Init(plan.Arrange("lab", []plan.CellMachines{{Name: "a", Machines: []string{"127.0.0.1"}}}), other))
+	elsewhere := must(config.Load(other))
+	elsewhere.Cells[0].JoinsFrom = []string{"127.0.0.0/8"}
+	must(0, elsewhere.Save(other))
 	for path, words := range map[string]string{other: "not an agent of this fleet", f.ConfigPath(): "no such token"} {
 		stranger, _, err := joining.NewToken(must(config.Load(path)), path, joining.Terms{Life: time.Hour, Uses: 1})
 		_, err = f.join(must(stranger, err).Text(), f.TempDir(), 9)
@@ -332,7 +340,7 @@ func publication(f *fleet) {
 	}
 	path := f.edited(func(cfg *config.Config) {
 		cfg.Cells = append(cfg.Cells, config.Cell{
-			Name: "d", Store: config.Store{Members: []config.StoreMember{{Name: "d-store1", Addr: at(7410), Peer: at(7411)}}},
+			Name: "d", JoinsFrom: cfg.Cells[0].JoinsFrom, Store: config.Store{Members: []config.StoreMember{{Name: "d-store1", Addr: at(7410), Peer: at(7411)}}},
 			Agents: []config.Agent{{Name: "d-agent1", Addr: at(7401), HTTP: at(7402)}},
 		})
 	})
@@ -362,6 +370,15 @@ func publication(f *fleet) {
 		defer func() { stop(); _ = part.Wait() }() // it is killed
 	}
 	f.awaitOld()
+
+	// The parts' own file is changed, with no restart. The next publication replaces that one too, however new it looks.
+	copied := must(config.Load(f.ConfigPath()))
+	copied.CopyLimits.Host = 1 << 30
+	must(0, errors.Join(copied.Save(f.ConfigPath()), os.Chtimes(f.ConfigPath(), time.Time{}, time.Now().AddDate(1, 0, 0))))
+	f.run("publish", "--config", path)
+	f.inject(lab.Upgrade, "agent")
+	f.awaitOld()
+
 	must(f.join(f.run("token", "create", "--cell", "d"), f.TempDir(), 1, "--cell", "d"))
 
 	f.inject(lab.Kill, "global-store")

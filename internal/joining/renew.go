@@ -67,14 +67,19 @@ func askForCertificate(ctx context.Context, k *roster.Keeper) ([]byte, error) {
 type Renewer struct {
 	keeper  *roster.Keeper
 	refused chan struct{}
+	// revoked is the most certificates that an agent has known to be revoked.
+	revoked uint32
 }
 
 // NewRenewer returns one for the host of a Keeper.
-func NewRenewer(k *roster.Keeper) *Renewer { return &Renewer{k, make(chan struct{}, 1)} }
+func NewRenewer(k *roster.Keeper) *Renewer {
+	return &Renewer{keeper: k, refused: make(chan struct{}, 1)}
+}
 
-// Failed takes the failures of the host's calls to agents. They may know of a revocation or a retirement that the host does not.
-func (r *Renewer) Failed(err error) {
-	if pki.RefusedByPeer(err) {
+// Heard takes the outcomes of the host's calls to agents, one at a time. They may know of a revocation or a retirement that the host does not.
+func (r *Renewer) Heard(answer *api.RosterAnswer, err error) {
+	more := r.keeper.Joined() && answer.GetRevoked() > r.revoked
+	if r.revoked = max(r.revoked, answer.GetRevoked()); more || err != nil && pki.RefusedByPeer(err) {
 		select {
 		case r.refused <- struct{}{}:
 		default:
@@ -92,7 +97,7 @@ func (r *Renewer) look() (usable, due bool) {
 	if err != nil {
 		return false, true
 	}
-	return true, time.Until(creds.Expires()) < renewWithin || !creds.UnderFirstAuthority()
+	return true, time.Until(creds.Expires()) < renewWithin || !creds.UnderFirstAuthority() || creds.SignerRevoked()
 }
 
 // Prepare renews a certificate with which the host could not start.
@@ -102,19 +107,24 @@ func (r *Renewer) Prepare(ctx context.Context) {
 	}
 }
 
-func (r *Renewer) renew(ctx context.Context) {
+// renew reports whether a joined host should try again.
+func (r *Renewer) renew(ctx context.Context) (again bool) {
 	k := r.keeper
 	chain, err := askForCertificate(ctx, k)
-	if errors.Is(err, pki.ErrRetired) {
-		err = k.Learn(&api.Roster{Hosts: []*api.RosterHost{{Name: k.Name, Retired: true}}}, nil)
+	if told, is := errors.AsType[*refusal](err); is && told.retired {
+		var opener pki.Opener
+		if opener, err = pki.LoadOpener(k.Config().Certs, k.Config().Fleet, k.Name); err == nil {
+			err = k.Learn(&api.Roster{Hosts: []*api.RosterHost{{Name: k.Name, Retired: true, Retirement: told.retirement}}}, opener)
+		}
 	} else if err == nil {
 		if err = renameio.WriteFile(pki.RenewedFile(k.Config().Certs, k.Name), chain, 0o644); err == nil {
 			k.Log.Info("renewed the certificate")
 		}
 	}
-	if err != nil && ctx.Err() == nil && k.Joined() {
+	if again = err != nil && ctx.Err() == nil && k.Joined(); again {
 		k.Log.Warn("the certificate has not been renewed", "error", err)
 	}
+	return again
 }
 
 // Run renews the certificate whenever it is refused or near its end, until ctx ends.
@@ -123,10 +133,10 @@ func (r *Renewer) Run(ctx context.Context) {
 	for refused := false; ctx.Err() == nil; {
 		changed, wait := r.keeper.State().Changed, lookEvery
 		if _, due := r.look(); refused || due {
-			r.renew(ctx)
+			refused = r.renew(ctx)
 			sched.Rest(ctx, pause)
 			pause = min(2*pause, lastRenewalPause)
-			if usable, _ := r.look(); !usable {
+			if usable, _ := r.look(); refused || !usable {
 				wait = 0
 			}
 		}
@@ -135,9 +145,8 @@ func (r *Renewer) Run(ctx context.Context) {
 		case <-r.refused:
 			refused = true
 		case <-changed:
-			refused, pause = false, firstRenewalPause
+			pause = firstRenewalPause
 		case <-time.After(wait):
-			refused = false
 		}
 	}
 }

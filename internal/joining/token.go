@@ -123,6 +123,9 @@ func NewToken(cfg *config.Config, path string, terms Terms) (Token, *api.Grant, 
 	if _, err := cfg.Cell(terms.Cell); terms.Cell != "" && err != nil {
 		return Token{}, nil, err
 	}
+	if err := cfg.CheckTakesJoins(terms.Cell); err != nil {
+		return Token{}, nil, err
+	}
 	secret, err := cfg.Password()
 	if err != nil {
 		return Token{}, nil, fmt.Errorf("a token carries hashes of the fleet's password, so make it where that file is: %w", err)

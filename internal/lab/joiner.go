@@ -7,9 +7,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"cellmend/internal/config"
@@ -26,6 +28,16 @@ func newMachine(cell string, n int) (string, *ecdsa.PrivateKey) {
 	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader) // neither can fail for this curve
 	name, _ := pki.JoinedName(fmt.Sprint(cell, "-new", n), key)
 	return name, key
+}
+
+// allowJoin has a cell take joins from around a new machine's address.
+func allowJoin(cell *config.Cell, place string) {
+	if ip, err := netip.ParseAddr(place); err == nil {
+		place = netip.PrefixFrom(ip, ip.BitLen()-16).Masked().String()
+	}
+	if !slices.Contains(cell.JoinsFrom, place) {
+		cell.JoinsFrom = append(cell.JoinsFrom, place)
+	}
 }
 
 func machineDir(labDir, name string) string { return filepath.Join(labDir, "machines", name) }

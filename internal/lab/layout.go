@@ -233,6 +233,7 @@ func (l *layout) config() *config.Config {
 	}
 	for _, p := range l.Parts {
 		if p.New {
+			allowJoin(&cfg.Cells[len(cfg.Cells)-1], p.Address)
 			continue
 		}
 		if len(cfg.Cells) == 0 || p.Kind == Host && p.Name == p.Cell+"-host1" {

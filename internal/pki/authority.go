@@ -55,7 +55,7 @@ func OpenAuthority(dir, fleet string) (*Authority, error) {
 		}
 		template := &x509.Certificate{
 			Subject:  pkix.Name{CommonName: ownAuthority, Organization: []string{fleet}},
-			KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign, IsCA: true, MaxPathLen: 1,
+			KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign, IsCA: true, MaxPathLenZero: true,
 		}
 		if err := sign(files, template, authorityLife, nil); err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -21,10 +22,11 @@ import (
 )
 
 // A host that joins gets its certificate from an agent's signer, since the authority's key is on no machine of the fleet.
-// Three rules keep a signer from making anything but new hosts, and every part checks them for itself:
+// Four rules keep a signer from making anything but new hosts, and every part checks them for itself:
 //
 //   - The certificate's role is host, and its cell is the signer's.
 //   - The host's name ends in a digest of its key, so no other key can be given a name that is in use.
+//   - Its address is in a network or domain that the operator has named for the cell.
 //   - Its URI is in a domain of its own, the only one that the signer's certificate permits. Programs that know nothing of
 //     these rules therefore refuse all that a signer has signed.
 const (
@@ -42,6 +44,12 @@ func keyMark(publicKey []byte) string {
 func JoinedName(label string, key *ecdsa.PrivateKey) (string, error) {
 	public, err := x509.MarshalPKIXPublicKey(key.Public())
 	return label + keyMark(public), err
+}
+
+// IsJoinedName reports whether a name has the form that JoinedName gives it.
+func IsJoinedName(name string) bool {
+	mark, err := base32.StdEncoding.DecodeString(strings.ToUpper(name[strings.LastIndexByte(name, '-')+1:]))
+	return err == nil && len(mark) == keyMarkBytes
 }
 
 // SameKey reports whether one name was made from the same key as a joined host's.
@@ -166,5 +174,5 @@ func checkSigned(cert, signer *x509.Certificate, now time.Time) error {
 	case now.Before(cert.NotBefore) || now.After(cert.NotAfter):
 		return x509.CertificateInvalidError{Cert: cert, Reason: x509.Expired, Detail: "that of " + host.Name}
 	}
-	return signer.CheckSignature(cert.SignatureAlgorithm, cert.RawTBSCertificate, cert.Signature)
+	return cmp.Or(checkScope(cert, signer), signer.CheckSignature(cert.SignatureAlgorithm, cert.RawTBSCertificate, cert.Signature))
 }

@@ -36,7 +36,7 @@ type joinFleet struct {
 func newJoinFleet(t *testing.T, authority string) joinFleet {
 	dir := t.TempDir()
 	f := joinFleet{cfg: &config.Config{Fleet: "f", Certs: dir, Cells: []config.Cell{{
-		Name: "a", Agents: []config.Agent{{Name: "a-agent1", Addr: "10.0.0.1:1", HTTP: "10.0.0.1:2"}}, Hosts: []config.Host{{Name: "a-host1", Addr: "10.0.0.1:3"}},
+		Name: "a", JoinsFrom: []string{"10.0.1.0/24", "hosts.example"}, Agents: []config.Agent{{Name: "a-agent1", Addr: "10.0.0.1:1", HTTP: "10.0.0.1:2"}}, Hosts: []config.Host{{Name: "a-host1", Addr: "10.0.0.1:3"}},
 	}}}}
 	root := &x509.Certificate{Subject: pkix.Name{CommonName: authority}, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign, IsCA: true, MaxPathLenZero: true}
 	sure(0, sign(Paths(dir, authorityName), root, authorityLife, nil))
@@ -52,9 +52,9 @@ func newJoinFleet(t *testing.T, authority string) joinFleet {
 }
 
 // forge has the agent's signer sign any claim.
-func (f joinFleet) forge(uri string) []*x509.Certificate {
+func (f joinFleet) forge(uri string, addrs ...string) []*x509.Certificate {
 	signer := sure(f.agent.signer())
-	template := leafTemplate("f", Subject{Peer: transport.Peer{Name: "x", Role: transport.RoleHost}})
+	template := joinedTemplate("f", transport.Peer{Name: "x", Role: transport.RoleHost}, append(addrs, "10.0.1.9:1")[0])
 	template.URIs, template.NotBefore, template.NotAfter = []*url.URL{sure(url.Parse(uri))}, time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
 	der := sure(x509.CreateCertificate(rand.Reader, template, signer.Leaf, f.key.Public(), signer.PrivateKey))
 	return []*x509.Certificate{sure(x509.ParseCertificate(der)), signer.Leaf}
@@ -110,6 +110,62 @@ func TestPlainRulesKeepASignerFromTheFleetsOwnNames(t *testing.T) {
 		between.AddCert(chain[1])
 		if _, err := chain[0].Verify(x509.VerifyOptions{Roots: f.agent.fresh().roots, Intermediates: between}); (err == nil) != admitted {
 			t.Errorf("%s: %v", uri, err)
+		}
+	}
+}
+
+func TestASignerNamesOnlyTheMachinesThatItsCellTakesJoinsFrom(t *testing.T) {
+	f := newJoinFleet(t, ownAuthority)
+	expect := func(machines map[string]bool) {
+		t.Helper()
+		for machine, admitted := range machines {
+			chain, between := f.forge("cellmend://joined.f/host/"+f.name+"/a", machine+":1"), x509.NewCertPool()
+			between.AddCert(chain[1])
+			_, plain := chain[0].Verify(x509.VerifyOptions{Roots: f.agent.fresh().roots, Intermediates: between})
+			if err := judge(f.host, chain); (err == nil) != admitted || (plain == nil) != admitted {
+				t.Errorf("of %s, a part says %v, and a stock client %v", machine, err, plain)
+			}
+		}
+	}
+	expect(map[string]bool{
+		"10.0.1.7": true, "x.hosts.example": true, "10.0.0.1": false, "[fd00::1]": false, "db.example": false, "xhosts.example": false,
+		RoleName("f", transport.RoleStore, ""): false,
+	})
+	f.cfg.Cells[0].JoinsFrom = []string{"db.example"}
+	sure(Provision(f.cfg, false))
+	expect(map[string]bool{"10.0.1.7": false, "[fd00::1]": false, "x.hosts.example": false, "db.example": true})
+
+	// Without joins the signer goes, and can still be revoked.
+	signed := f.forge("cellmend://joined.f/host/"+f.name+"/a", "db.example:1")
+	f.cfg.Cells[0].JoinsFrom = nil
+	sure(Provision(f.cfg, false))
+	sure(0, sure(OpenAuthority(f.cfg.Certs, "f")).Revoke([]string{"a-agent1"}))
+	if _, err := os.Stat(SignerFile(f.cfg.Certs, "a-agent1")); err == nil || !errors.Is(judge(f.agent, signed), ErrRevoked) {
+		t.Error("the signer has outlasted joins-from")
+	}
+}
+
+func TestAFleetThatTakesNoJoinsHasNoSigner(t *testing.T) {
+	cfg := &config.Config{Fleet: "f", Certs: t.TempDir(), Cells: []config.Cell{{Name: "a", Agents: []config.Agent{{Name: "a-agent1"}}}}}
+	sure(Provision(cfg, false))
+	if _, err := os.Stat(SignerFile(cfg.Certs, "a-agent1")); err == nil || !sure(readCertificates(Paths(cfg.Certs, "").CA))[0].MaxPathLenZero {
+		t.Error("it has one, or its authority permits one")
+	}
+}
+
+func TestAHostInTheRosterOutlastsItsSigner(t *testing.T) {
+	f := newJoinFleet(t, ownAuthority)
+	member := f.forge("cellmend://joined.f/host/" + f.name + "/a")
+	sure(0, WriteRoster(f.agent.files, &api.Roster{Hosts: []*api.RosterHost{{Name: f.name}}}))
+	f.key = sure(OwnKey(filepath.Join(t.TempDir(), "key")))
+	stranger, agent := f.forge("cellmend://joined.f/host/"+sure(JoinedName("a", f.key))+"/a"), f.agent.fresh().cert.Leaf
+	sure(0, sure(OpenAuthority(f.cfg.Certs, "f")).Revoke([]string{"a-agent1"}))
+	if err := judge(f.agent, member); err != nil {
+		t.Error(err)
+	}
+	for _, chain := range [][]*x509.Certificate{stranger, {agent}, member[1:]} {
+		if err := judge(f.agent, chain); !errors.Is(err, ErrRevoked) {
+			t.Errorf("%s: %v", chain[0].Subject, err)
 		}
 	}
 }

@@ -73,7 +73,7 @@ func CheckLists(files Files, lists []byte) error {
 	return err
 }
 
-// readLearned returns the published revocation lists and the retired hosts.
+// readLearned returns the published revocation lists and whether each host in the roster has been retired.
 func readLearned(files Files) (lists []list, retired map[string]bool, err error) {
 	roster, err := ReadRoster(files)
 	if err != nil {
@@ -81,9 +81,7 @@ func readLearned(files Files) (lists []list, retired map[string]bool, err error)
 	}
 	retired = map[string]bool{}
 	for _, host := range roster.GetHosts() {
-		if host.GetRetired() {
-			retired[host.GetName()] = true
-		}
+		retired[host.GetName()] = host.GetRetired()
 	}
 	// Its signature was checked before it was stored.
 	publication := new(api.Publication)

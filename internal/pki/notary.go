@@ -60,6 +60,22 @@ func (c *Credentials) Open(signed *api.Signed, m transport.Message, roles ...tra
 	return m.UnmarshalVT(signed.GetBody())
 }
 
+// Opener checks what others have signed.
+type Opener interface {
+	Open(signed *api.Signed, m transport.Message, roles ...transport.Role) error
+}
+
+// LoadOpener returns an Opener for a holder whose own certificate may be of no use any more.
+func LoadOpener(dir, fleet, name string) (Opener, error) {
+	c := &Credentials{fleet: fleet, files: Paths(dir, name), current: &material{roots: x509.NewCertPool()}}
+	c.stamps, c.revocations.files = c.stat(), c.files
+	authorities, err := readCertificates(c.files.CA)
+	for _, cert := range authorities {
+		c.current.roots.AddCert(cert)
+	}
+	return c, err
+}
+
 // SameAuthority implements transport.Notary.
 func (c *Credentials) SameAuthority(signed *api.Signed) bool {
 	chain, _ := x509.ParseCertificates(slices.Concat(signed.GetChain()...)) // one that can't be read is empty

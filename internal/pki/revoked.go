@@ -70,6 +70,7 @@ type revocations struct {
 	stamps  [3]stamp
 	failed  bool
 	revoked map[serial]bool
+	// retired has every host in the roster, and is false for those that have joined and are still in the fleet.
 	retired map[string]bool
 	// since is the earliest time at which a revoked holder's certificate may begin.
 	since map[holder]time.Time
@@ -131,9 +132,18 @@ func (r *revocations) refresh() {
 }
 
 func (r *revocations) find(chain []*x509.Certificate) error {
-	for _, cert := range chain {
-		if _, peer, _ := holderOf(cert); peer.Role == transport.RoleHost && r.retired[peer.Name] { // an authority names no holder
-			return fmt.Errorf("%s %w", peer.Name, ErrRetired)
+	admitted := false
+	for i, cert := range chain {
+		// A host in the roster outlasts its signer. Its name proves its key, so any other signer would renew it for the asking.
+		if i == 1 && admitted {
+			continue
+		}
+		if _, peer, _ := holderOf(cert); peer.Role == transport.RoleHost { // an authority names no holder
+			retired, known := r.retired[peer.Name]
+			if retired {
+				return fmt.Errorf("%s %w", peer.Name, ErrRetired)
+			}
+			admitted = i == 0 && known && isJoined(cert)
 		}
 		earlier := func(uri *url.URL) bool {
 			return cert.NotBefore.Before(r.since[holder{string(cert.RawIssuer), uri.String()}])

@@ -9,9 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	renameio "github.com/google/renameio/v2/maybe"
@@ -29,37 +31,101 @@ const joinedLife = 365 * 24 * time.Hour
 // SignerFile is a second certificate for an agent's key, with which it signs for the hosts that join its cell.
 func SignerFile(dir, agent string) string { return filepath.Join(dir, agent+".signer") }
 
-// provideSigners gives a signer to each agent that lacks one for its present key. Without the authority's key it does nothing.
+// provideSigners gives a signer to each agent of a cell that takes joins, unless it has one for its present key and the cell's present
+// networks. It takes away those of other cells. Without the authority's key it does nothing.
 func provideSigners(c *config.Config) error {
 	if _, err := os.Stat(Paths(c.Certs, authorityName).Key); err != nil {
 		return nil //nolint:nilerr // such a fleet's hosts come from its file
 	}
-	for _, s := range subjects(c) {
-		if s.Role != transport.RoleAgent {
-			continue
-		}
-		creds, err := Load(c.Certs, c.Fleet, s.Name)
-		if err != nil {
-			return err
-		}
-		if _, err := creds.signer(); err == nil {
-			continue
-		}
-		a, err := OpenAuthority(c.Certs, c.Fleet)
-		if err == nil {
-			err = a.issueSigner(c, s.Peer, creds.current.cert.Leaf)
-		}
-		if err != nil {
-			return err
+	for _, cell := range c.Cells {
+		for _, agent := range cell.Agents {
+			if err := provideSigner(c, cell, agent.Name); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func (a *Authority) issueSigner(c *config.Config, agent transport.Peer, own *x509.Certificate) error {
-	agent.Role = roleSigner
-	template := leafTemplate(a.fleet, Subject{Peer: agent})
-	template.Subject.CommonName, template.DNSNames = agent.Name+" for joining hosts", nil
+func provideSigner(c *config.Config, cell config.Cell, agent string) error {
+	path := SignerFile(c.Certs, agent)
+	_, missing := os.Stat(path)
+	if missing != nil && len(cell.JoinsFrom) == 0 {
+		return nil
+	}
+	creds, err := Load(c.Certs, c.Fleet, agent)
+	if err != nil {
+		return err
+	}
+	template := signerTemplate(c, cell, agent)
+	if signer, err := creds.signer(); err == nil && scopeOf(signer.Leaf) == scopeOf(template) {
+		return nil
+	}
+	a, err := OpenAuthority(c.Certs, c.Fleet)
+	if err == nil && missing == nil {
+		err = a.keepEarlier(agent)
+	}
+	switch {
+	case err != nil:
+		return err
+	case len(cell.JoinsFrom) == 0:
+		return os.Remove(path)
+	}
+	return a.issueSigner(path, template, creds.current.cert.Leaf)
+}
+
+// signerTemplate has the name constraints that keep a signer to its cell's networks and domains.
+func signerTemplate(c *config.Config, cell config.Cell, agent string) *x509.Certificate {
+	template := leafTemplate(c.Fleet, Subject{Peer: transport.Peer{Name: agent, Role: roleSigner, Cell: cell.Name}})
+	template.Subject.CommonName, template.DNSNames = agent+" for joining hosts", nil
+	networks, domains := cell.JoinScope()
+	template.PermittedURIDomains, template.PermittedIPRanges = []string{joinedDomain + c.Fleet}, networks
+	// An empty list would permit everything. With no DNS name allowed at all, OpenSSL also checks the common name, which libpq falls back on.
+	if template.PermittedDNSDomains = domains; len(domains) == 0 {
+		template.PermittedDNSDomains, template.ExcludedDNSDomains = []string{"invalid"}, []string{"invalid"}
+	}
+	if len(networks) == 0 {
+		for _, size := range []int{net.IPv4len, net.IPv6len} {
+			template.ExcludedIPRanges = append(template.ExcludedIPRanges, &net.IPNet{IP: make(net.IP, size), Mask: make(net.IPMask, size)})
+		}
+	}
+	for _, g := range c.Gateways {
+		template.ExcludedDNSDomains = append(template.ExcludedDNSDomains, g.ShardDomains()...)
+	}
+	return template
+}
+
+func scopeOf(signer *x509.Certificate) string {
+	return fmt.Sprint(signer.PermittedIPRanges, signer.PermittedDNSDomains, signer.ExcludedDNSDomains)
+}
+
+// permits reports whether a signer may name a machine.
+func permits(signer *x509.Certificate, machine string) bool {
+	if ip := net.ParseIP(machine); ip != nil {
+		return slices.ContainsFunc(signer.PermittedIPRanges, func(network *net.IPNet) bool { return network.Contains(ip) })
+	}
+	within := func(domain string) bool { return strings.HasSuffix(strings.ToLower("."+machine), "."+domain) }
+	return slices.ContainsFunc(signer.PermittedDNSDomains, within) && !slices.ContainsFunc(signer.ExcludedDNSDomains, within)
+}
+
+// ErrOutOfScope means that an address is in none of the networks and domains from which a cell takes joins.
+var ErrOutOfScope = errors.New("is outside the cell's joins-from")
+
+// checkScope refuses a certificate that names a machine which its signer may not.
+func checkScope(cert, signer *x509.Certificate) error {
+	machines := slices.Clone(cert.DNSNames)
+	for _, ip := range cert.IPAddresses {
+		machines = append(machines, ip.String())
+	}
+	for _, machine := range machines {
+		if !permits(signer, machine) {
+			return fmt.Errorf("%.80s %w", machine, ErrOutOfScope)
+		}
+	}
+	return nil
+}
+
+func (a *Authority) issueSigner(path string, template, own *x509.Certificate) error {
 	template.NotBefore, template.NotAfter, template.BasicConstraintsValid = time.Now().Add(-backdate), own.NotAfter, true
 	// Stock clients of a database follow only a chain of authorities. An operator's own authority may be trusted far beyond the fleet,
 	// so it is never given one below it.
@@ -68,23 +134,15 @@ func (a *Authority) issueSigner(c *config.Config, agent transport.Peer, own *x50
 			return err
 		}
 		template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
-		template.PermittedURIDomains = []string{joinedDomain + a.fleet}
-		for _, role := range []transport.Role{transport.RoleAgent, transport.RoleStore, transport.RoleOperator, RoleGateway} {
-			template.ExcludedDNSDomains = append(template.ExcludedDNSDomains, RoleName(a.fleet, role, ""))
-		}
-		for _, g := range c.Gateways {
-			template.ExcludedDNSDomains = append(template.ExcludedDNSDomains, g.ShardDomains()...)
-		}
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, a.pair.Leaf, own.PublicKey, a.pair.PrivateKey)
 	if err != nil {
 		return err
 	}
-	// The signer before was for an earlier key, and was saved when that key was replaced.
-	return renameio.WriteFile(SignerFile(a.dir, agent.Name), EncodeChain(der), 0o644)
+	return renameio.WriteFile(path, EncodeChain(der), 0o644)
 }
 
-// allowSigners signs an older release's authority again, with the same key and name, so that it permits one level below it.
+// allowSigners signs the authority again, with the same key and name, so that it permits one level below it.
 // The parts accept either copy. Only stock clients that check a joined host's certificate need the new one.
 func (a *Authority) allowSigners() error {
 	old, path := a.pair.Leaf, Paths(a.dir, authorityName).CA
@@ -107,6 +165,12 @@ func EncodeChain(chain ...[]byte) []byte {
 		all = append(all, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
 	}
 	return all
+}
+
+// SignerRevoked reports whether the holder is a joined host whose signer has been revoked.
+func (c *Credentials) SignerRevoked() bool {
+	own := c.fresh().cert
+	return isJoined(own.Leaf) && c.CheckUnrevoked(own.Certificate[1]) != nil
 }
 
 // signer returns the holder's signer, if that is good now.
@@ -132,14 +196,29 @@ func (c *Credentials) signer() (tls.Certificate, error) {
 	return signer, nil
 }
 
+// joinedTemplate names a host and its machine, and nothing else.
+func joinedTemplate(fleet string, host transport.Peer, addr string) *x509.Certificate {
+	template := leafTemplate(fleet, Subject{Peer: host})
+	template.URIs[0].Host, template.BasicConstraintsValid, template.DNSNames = joinedDomain+fleet, true, nil
+	machine, _, _ := net.SplitHostPort(addr) // no signer permits the empty name of a malformed one
+	if ip := net.ParseIP(machine); ip != nil {
+		template.IPAddresses = []net.IP{ip}
+	} else {
+		template.DNSNames = []string{machine}
+	}
+	return template
+}
+
 // SignHost returns, in PEM, the chain of a host that joins this agent's cell or renews its certificate.
 func (c *Credentials) SignHost(name, addr string, request *x509.CertificateRequest) ([]byte, error) {
 	signer, err := c.signer()
 	if err != nil {
 		return nil, err
 	}
-	template := leafTemplate(c.fleet, Subject{transport.Peer{Name: name, Role: transport.RoleHost, Cell: c.peer.Cell}, []string{addr}})
-	template.URIs[0].Host, template.BasicConstraintsValid = joinedDomain+c.fleet, true
+	template := joinedTemplate(c.fleet, transport.Peer{Name: name, Role: transport.RoleHost, Cell: c.peer.Cell}, addr)
+	if err := checkScope(template, signer.Leaf); err != nil {
+		return nil, err
+	}
 	template.NotBefore = time.Now().Add(-backdate)
 	template.NotAfter = slices.MinFunc([]time.Time{time.Now().Add(joinedLife), signer.Leaf.NotAfter}, time.Time.Compare)
 	der, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, request.PublicKey, signer.PrivateKey)

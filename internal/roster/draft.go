@@ -2,6 +2,7 @@ package roster
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -36,6 +37,9 @@ func NewDraft(ctx context.Context, path, operator string) (*Draft, error) {
 	}
 	defer link.Close()
 	answers := link.Refresh(ctx, true)
+	if len(answers) == 0 {
+		return nil, errors.New("no agent has said what this would replace, so nothing was published: see `cellmend status`, and upgrade any agent of an older release")
+	}
 	now := k.State()
 	earlier := Published(now.Roster)
 	p := &api.Publication{
@@ -45,17 +49,22 @@ func NewDraft(ctx context.Context, path, operator string) (*Draft, error) {
 	if p.Revoked, err = pki.NewestLists(k.files, earlier.GetRevoked()); err != nil {
 		return nil, err
 	}
-	replace := func(digest string) {
-		if !slices.Contains(p.GetReplaces(), digest) {
-			p.Replaces = append(p.Replaces[max(0, len(p.GetReplaces())+1-maxReplaced):], digest)
+	for _, h := range now.Roster.GetHosts() {
+		if h.GetRetired() {
+			p.Retired = append(p.Retired, h.GetName())
 		}
+	}
+	// A file that is still on some machine goes to the end, so that it is the last to be forgotten.
+	replace := func(digests ...string) {
+		p.Replaces = append(slices.DeleteFunc(p.Replaces, func(d string) bool { return slices.Contains(digests, d) }), digests...)
+		p.Replaces = p.Replaces[max(0, len(p.GetReplaces())-maxReplaced):]
 	}
 	var known []string
 	for _, answer := range answers {
-		replace(answer.GetFile())
+		replace(answer.GetFiles()...)
 		known = append(known, answer.GetParts()...)
 	}
-	replace(k.File())
+	replace(k.local.config.Digest())
 	d := &Draft{Config: k.local.config.WithHosts(now.Roster.GetHosts()), keeper: k, creds: link.creds}
 	// A host may have joined or been retired since an agent answered, and that is not this file's doing.
 	known = slices.DeleteFunc(known, func(name string) bool { return Find(now.Roster, name) != nil })

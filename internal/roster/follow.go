@@ -29,8 +29,8 @@ type Link struct {
 	keeper *Keeper
 	creds  *pki.Credentials
 	dialer *mtls.Dialer
-	// Failed, if set, is told of each request that got no answer.
-	Failed func(error)
+	// Heard, if set, is told how each request of Follow has ended.
+	Heard func(*api.RosterAnswer, error)
 }
 
 // Link returns one that calls from an address, which may be empty.
@@ -83,10 +83,10 @@ func (l *Link) follow(ctx context.Context, agents func() []*api.Agent) {
 		for _, agent := range agents() {
 			for seen := l.keeper.State().digest; ; pause = firstPause {
 				answer, err := l.ask(ctx, agent, seen, longestWait)
+				if l.Heard != nil && ctx.Err() == nil {
+					l.Heard(answer, err)
+				}
 				if err != nil {
-					if l.Failed != nil && ctx.Err() == nil {
-						l.Failed(err)
-					}
 					break
 				}
 				// An agent that knows less than this part may be cut off from the others.
@@ -100,7 +100,11 @@ func (l *Link) follow(ctx context.Context, agents func() []*api.Agent) {
 
 // Refresh learns from the first agent to answer, or with all set, from each that answers in time. It returns their answers.
 func (l *Link) Refresh(ctx context.Context, all bool) (answers []*api.RosterAnswer) {
-	ctx, cancel := context.WithTimeout(ctx, commandPatience)
+	patience := commandPatience
+	if all {
+		patience = answerTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var (
 		asking sync.WaitGroup
@@ -140,13 +144,13 @@ func Load(ctx context.Context, path, name string) (*State, error) {
 }
 
 // RunFollowing runs a part other than an agent, and follows the agents meanwhile. The part is in a cell, at an address.
-func (k *Keeper) RunFollowing(ctx context.Context, cell, addr string, failed func(error), part Part) error {
+func (k *Keeper) RunFollowing(ctx context.Context, cell, addr string, heard func(*api.RosterAnswer, error), part Part) error {
 	link, err := k.Link(addr)
 	if err != nil {
 		return err
 	}
 	defer link.Close()
-	link.Failed = failed
+	link.Heard = heard
 	var following sync.WaitGroup
 	defer following.Wait()
 	life, end := context.WithCancel(ctx)

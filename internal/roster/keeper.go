@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -33,8 +32,6 @@ type Options struct {
 type source struct {
 	config *config.Config
 	text   []byte
-	// asOf is when it was written or published, in Unix milliseconds.
-	asOf uint64
 }
 
 // State is what a holder knows at one moment. It must not be changed.
@@ -87,9 +84,6 @@ func Open(o Options) (*Keeper, error) {
 		return nil, err
 	}
 	k.files, k.joined = pki.Paths(k.local.config.Certs, o.Name), pki.Joined(k.local.config.Certs, o.Name)
-	if info, err := os.Stat(o.Path); err == nil && !k.joined {
-		k.local.asOf = uint64(max(info.ModTime().UnixMilli(), 0))
-	}
 	roster, err := pki.ReadRoster(k.files)
 	if err != nil {
 		return nil, err
@@ -104,9 +98,6 @@ func (k *Keeper) State() *State { return k.state.Load() }
 // Config returns the configuration as it is now.
 func (k *Keeper) Config() *config.Config { return k.State().Config }
 
-// File is the digest of the holder's own file.
-func (k *Keeper) File() string { return k.local.config.Digest() }
-
 // Joined reports whether the holder is a host that has joined.
 func (k *Keeper) Joined() bool { return k.joined }
 
@@ -118,10 +109,10 @@ func (k *Keeper) Retired() error {
 	return nil
 }
 
-// choose returns the published configuration, unless the holder's own file has been edited since.
+// choose returns the published configuration, unless the holder's own file is none of those that it replaces, and so is a later edit.
 func (k *Keeper) choose(roster *api.Roster) (source, error) {
 	p := Published(roster)
-	if p.GetRevision() == 0 || k.local.asOf > p.GetRevision() && !slices.Contains(p.GetReplaces(), k.File()) {
+	if p.GetRevision() == 0 || !k.joined && !slices.Contains(p.GetReplaces(), k.local.config.Digest()) {
 		return k.local, nil
 	}
 	published, err := config.Parse("the published configuration", p.GetText(), k.dir)
@@ -135,7 +126,7 @@ func (k *Keeper) choose(roster *api.Roster) (source, error) {
 	if k.Usable != nil && !Find(roster, k.Name).GetRetired() {
 		err = k.Usable(published.WithHosts(roster.GetHosts()))
 	}
-	return source{published, p.GetText(), p.GetRevision()}, err
+	return source{published, p.GetText()}, err
 }
 
 // adopt makes a roster the present one.
@@ -148,7 +139,7 @@ func (k *Keeper) adopt(roster *api.Roster, fallback source) {
 	earlier := k.changed
 	k.changed = make(chan struct{})
 	s := &State{Roster: roster, Config: chosen.config.WithHosts(roster.GetHosts()), Text: chosen.text, Changed: k.changed, source: chosen, digest: digestOf(roster)}
-	s.report = &api.PartReport{Name: k.Name, Digest: s.Config.Digest(), AsOfUnixMs: chosen.asOf, Learned: learned(roster)}
+	s.report = &api.PartReport{Name: k.Name, Digest: s.Config.Digest(), Learned: learned(roster)}
 	if err = errors.Join(err, k.unsaved); err != nil {
 		s.report.Problem = err.Error()
 	}
@@ -158,17 +149,11 @@ func (k *Keeper) adopt(roster *api.Roster, fallback source) {
 }
 
 // Learn merges news into the roster, and stores it. The news is used even if it can't be stored, which the error then says.
-func (k *Keeper) Learn(news *api.Roster, notary transport.Notary) error {
+func (k *Keeper) Learn(news *api.Roster, notary pki.Opener) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	now := k.State()
-	merged := merge(now.Roster, news)
-	if later(news, now.Roster) {
-		if err := k.Check(news.GetPublication(), notary); err != nil {
-			k.Log.Warn("ignoring a published configuration", "error", err)
-			merged.Publication = now.Roster.GetPublication()
-		}
-	}
+	merged := merge(now.Roster, k.believed(news, now.Roster, notary))
 	same := merged.EqualVT(now.Roster)
 	if same && k.unsaved == nil {
 		return nil
@@ -182,13 +167,56 @@ func (k *Keeper) Learn(news *api.Roster, notary transport.Notary) error {
 	return k.unsaved
 }
 
+// believed returns the part of some news that may be added to a roster. Only an operator can publish or retire, and an agent can
+// add only hosts whose names are made from a key, so it can't move one that is listed.
+func (k *Keeper) believed(news, own *api.Roster, notary pki.Opener) *api.Roster {
+	good := &api.Roster{RevokedTokens: news.GetRevokedTokens(), Publication: own.GetPublication()}
+	if later(news, own) {
+		if err := k.Check(news.GetPublication(), notary); err != nil {
+			k.Log.Warn("ignoring a published configuration", "error", err)
+		} else {
+			good.Publication = news.GetPublication()
+		}
+	}
+	vouched := Published(good).GetRetired()
+	for _, h := range news.GetHosts() {
+		if known := Find(own, h.GetName()); known != nil && further(known, h) >= 0 {
+			continue
+		}
+		var err error
+		if _, named := slices.BinarySearch(vouched, h.GetName()); h.GetRetired() && !named {
+			err = CheckRetirement(h.GetRetirement(), notary, k.local.config.Fleet, h.GetName())
+		} else if !h.GetRetired() && (h.GetRetirement() != nil || !pki.IsJoinedName(h.GetName())) {
+			err = errors.New("that is not the entry of a host that has joined")
+		}
+		if err != nil {
+			k.Log.Warn("ignoring news of a host", "name", h.GetName(), "error", err)
+			continue
+		}
+		good.Hosts = append(good.Hosts, h)
+	}
+	return good
+}
+
+// CheckRetirement refuses one that no operator of a fleet has signed for a host.
+func CheckRetirement(signed *api.Signed, notary pki.Opener, fleet, host string) error {
+	r := new(api.Retirement)
+	if err := notary.Open(signed, r, transport.RoleOperator); err != nil {
+		return err
+	}
+	if r.GetFleet() != fleet || r.GetHost() != host {
+		return fmt.Errorf("the retirement is that of %.80q in the fleet %.80q", r.GetHost(), r.GetFleet())
+	}
+	return nil
+}
+
 // Check is CheckPublication for the holder.
-func (k *Keeper) Check(signed *api.Signed, notary transport.Notary) error {
+func (k *Keeper) Check(signed *api.Signed, notary pki.Opener) error {
 	return CheckPublication(signed, notary, k.local.config.Fleet, k.files)
 }
 
 // CheckPublication refuses one that no operator of a fleet has signed, or whose revocation lists a holder could not start with.
-func CheckPublication(signed *api.Signed, notary transport.Notary, fleet string, files pki.Files) error {
+func CheckPublication(signed *api.Signed, notary pki.Opener, fleet string, files pki.Files) error {
 	p := new(api.Publication)
 	if err := notary.Open(signed, p, transport.RoleOperator); err != nil {
 		return err
@@ -202,10 +230,9 @@ func CheckPublication(signed *api.Signed, notary transport.Notary, fleet string,
 // report is what the holder says of the configuration that it runs with.
 func (k *Keeper) report(creds *pki.Credentials) *api.PartReport {
 	report := k.State().report.CloneVT()
-	report.Revoked = uint32(creds.Revoked())
+	report.Revoked, report.Files = uint32(creds.Revoked()), k.ownFiles()
 	if held := k.held.Load(); held != nil {
-		report.Digest, report.AsOfUnixMs, report.Problem = held.GetDigest(), held.GetAsOfUnixMs(), held.GetProblem()
-		report.UnderWay = held.GetUnderWay()
+		report.Digest, report.Problem, report.UnderWay = held.GetDigest(), held.GetProblem(), held.GetUnderWay()
 	}
 	return report
 }

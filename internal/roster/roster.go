@@ -23,7 +23,7 @@ import (
 func merge(own, other *api.Roster) *api.Roster {
 	hosts := slices.Concat(own.GetHosts(), other.GetHosts())
 	slices.SortStableFunc(hosts, func(a, b *api.RosterHost) int {
-		return cmp.Or(strings.Compare(a.GetName(), b.GetName()), cmp.Compare(steps(b), steps(a)))
+		return cmp.Or(strings.Compare(a.GetName(), b.GetName()), further(b, a))
 	})
 	merged := &api.Roster{
 		Hosts:         slices.CompactFunc(hosts, func(a, b *api.RosterHost) bool { return a.GetName() == b.GetName() }),
@@ -34,6 +34,11 @@ func merge(own, other *api.Roster) *api.Roster {
 		merged.Publication = other.GetPublication()
 	}
 	return merged
+}
+
+// further orders two entries of one host. Of two retirements, every roster must keep the same one.
+func further(a, b *api.RosterHost) int {
+	return cmp.Or(cmp.Compare(steps(a), steps(b)), bytes.Compare(a.GetRetirement().GetSignature(), b.GetRetirement().GetSignature()))
 }
 
 // steps is how far a host has come.

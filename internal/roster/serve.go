@@ -18,13 +18,13 @@ const (
 	// reportsLast outlasts a request that is held, and the search for another agent.
 	reportsLast = 3 * longestWait
 	maxProblem  = 500
+	maxFiles    = 2
 )
 
 // Server gives an agent's roster to those that follow it, and remembers what they say of themselves. It is safe for concurrent use.
 type Server struct {
 	keeper *Keeper
 	creds  *pki.Credentials
-	file   string
 
 	mu    sync.Mutex
 	heard map[string]heard
@@ -37,7 +37,7 @@ type heard struct {
 
 // Serve registers the request for the roster. No request is held after ctx has ended.
 func Serve(ctx context.Context, mux *transport.Mux, turns sched.Scheduler, k *Keeper, creds *pki.Credentials) *Server {
-	s := &Server{keeper: k, creds: creds, file: k.File(), heard: map[string]heard{}}
+	s := &Server{keeper: k, creds: creds, heard: map[string]heard{}}
 	transport.Handle(mux, func(from transport.Peer, request *api.RosterRequest) (answer *api.RosterAnswer, err error) {
 		turns.Outside(func() { answer, err = s.answer(ctx, from, request) })
 		return answer, err
@@ -53,8 +53,11 @@ func (s *Server) answer(ctx context.Context, from transport.Peer, request *api.R
 	if said := request.GetReport(); pki.IsServer(from.Role) {
 		cut := func(text string) string { return strings.ToValidUTF8(text[:min(len(text), maxProblem)], "") }
 		report := &api.PartReport{
-			Name: from.Name, Digest: cut(said.GetDigest()), AsOfUnixMs: said.GetAsOfUnixMs(), Learned: said.GetLearned(),
+			Name: from.Name, Digest: cut(said.GetDigest()), Learned: said.GetLearned(),
 			Problem: cut(said.GetProblem()), Revoked: said.GetRevoked(), UnderWay: said.GetUnderWay(),
+		}
+		for _, file := range said.GetFiles()[:min(len(said.GetFiles()), maxFiles)] {
+			report.Files = append(report.Files, cut(file))
 		}
 		s.mu.Lock()
 		s.heard[from.Name] = heard{report, time.Now()}
@@ -69,12 +72,16 @@ func (s *Server) answer(ctx context.Context, from transport.Peer, request *api.R
 		}
 		now = s.keeper.State()
 	}
-	answer := &api.RosterAnswer{Digest: now.digest, File: s.file}
+	answer := &api.RosterAnswer{Digest: now.digest, Revoked: uint32(s.creds.Revoked())}
 	if request.GetSeen() != now.digest {
 		answer.Roster = now.Roster
 	}
 	if from.Role == transport.RoleOperator {
 		answer.Parts = now.Config.Parts()
+		for _, report := range s.Reports() {
+			answer.Files = append(answer.Files, report.GetFiles()...)
+		}
+		answer.Files = slices.Compact(slices.Sorted(slices.Values(answer.GetFiles())))
 	}
 	return answer, nil
 }

@@ -38,7 +38,11 @@ func (c *Client) RetireHost(ctx context.Context, cell, host string, atOnce bool)
 	if atOnce {
 		cell = anyCell
 	}
-	_, err := change[api.Empty](ctx, c, cell, &api.RetireHostRequest{Asker: c.asker(), Host: host, AtOnce: atOnce})
+	retirement, err := c.notary.Sign(&api.Retirement{Fleet: c.fleet, Host: host})
+	if err != nil {
+		return err
+	}
+	_, err = change[api.Empty](ctx, c, cell, &api.RetireHostRequest{Asker: c.asker(), Host: host, AtOnce: atOnce, Retirement: retirement})
 	return orUpgrade(err)
 }
 

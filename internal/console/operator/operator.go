@@ -42,6 +42,7 @@ type Client struct {
 	fleet  string
 	agents []*api.Agent
 	dialer *mtls.Dialer
+	notary transport.Notary
 	// user is the login on this machine, and holder the name in the certificate.
 	user, holder string
 }
@@ -59,7 +60,7 @@ func DialAs(cfg *config.Config, name string) (*Client, error) {
 	if current, err := user.Current(); err == nil {
 		login = current.Username
 	}
-	return &Client{cfg.Fleet, cfg.Agents(), mtls.NewDialer(credentials, mtls.Options{}), login, credentials.Peer().Name}, nil
+	return &Client{cfg.Fleet, cfg.Agents(), mtls.NewDialer(credentials, mtls.Options{}), credentials, login, credentials.Peer().Name}, nil
 }
 
 // Close ends every call and connection.
