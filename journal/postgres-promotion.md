@@ -3,7 +3,7 @@
 A PostgreSQL outage grew with the data, because a promotion read every file whose date had changed. It grew with reports on the standbys, because their replay stood still.
 And an empty shard's promotion spent 130 to 200 ms on steps whose floor is about 20.
 
-The figures are from `cases/slow/postgres-promotion`, on four cores of a crowded machine with a shared, busy disk. Equal runs differed by up to 70%.
+The figures date from before the reading of unchanged files was put back, which takes up to 0.1 s. They are from `cases/slow/postgres-promotion`, on four cores of a crowded machine with a shared, busy disk. Equal runs differed by up to 70%.
 Each promotion now logs how long its steps took. "Before" is `de423988` with that log added.
 
 | Step of an empty shard on a tmpfs, ms | Before, two promotions | After, medians of five runs | What changed |
@@ -40,13 +40,29 @@ A file's date changes when the server writes it and when a stranger does. Only t
 | Ask whether the log gave the server cause to write that segment. | Chosen. |
 
 So a promotion reads what has not been read since the start, what changed with no cause, and 32 MiB of the busy files. No clock decides that.
-**The price is that a stranger's write to a large, busy file, shortly before a promotion, is found only after it.** The reading of unchanged pages has moved to after the promotion too.
+That alone [let a stranger's write to a busy file through](bugs/harmed-busy-file-was-promoted.md), and the next section deals with that.
 A standby that has just started still reads all that it has yet to, since a start is when lost writes show. Agents don't yet prefer a standby that has finished.
 
 Routine readings are cheaper as well. The checksum uses AVX2, a page is no longer read again for a change that is only in a buffer, busy files are read at most every 2 s,
 and a turn waits up to 5 s for a swamped machine. These were not timed one by one.
 
 My first version subtracted from the longest duration, which overflowed, so a promotion just after a start looked at no file. Five existing tests caught that before it landed.
+
+## Who has had the file open
+
+A stranger must open a file to write it or map it. So a standby counts the openings and closings of each segment of a file of 4 MiB or more, and of its visibility map,
+and matches them against the descriptors of the server's processes. It spares a segment only if all of it has been read since the last one that it could not match.
+A second name, a hole, another file in its place, a lost event or a missing watch all mean that the segment is read.
+
+| Option | Verdict |
+| --- | --- |
+| Read every changed file, as before. | It misses nothing, but the outage grows with the data. It is what happens at any doubt. |
+| Watch the directories alone. | They hear nothing of a hard link elsewhere, and small shards would pay for each opening. |
+| Watch the files alone. | The kernel merges equal events, so a stranger's opening could hide behind the guard's. |
+| Watch both, on standbys with large files. | Chosen. |
+
+Three kinds of harm to a large, busy file still leave no sign, where a full reading found them: what a disk does below the file system, a write by a process
+that has had the file open since before it was watched, and a cut by name that replay fills with zeros before the file is next measured.
 
 ## Transaction IDs
 

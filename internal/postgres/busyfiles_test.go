@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"cellmend/internal/postgres/server"
@@ -56,17 +55,13 @@ func TestAPromotionReadsALargeBusyFileThatItsServerHasJustStartedOn(t *testing.T
 	b.refusesToLead(2, "block 3 is invalid")
 }
 
-func TestALargeBusyFileIsReadAfterThePromotion(t *testing.T) {
+func TestAPromotionReadsALargeBusyFileThatAStrangerHasWritten(t *testing.T) {
 	t.Parallel()
 	a, b, stop, harm := newPairWithWideTable(t, largePages)
 	keepBusy(a, b)
 	stop()
 	harm()
-	// A routine reading may come first.
-	if err := b.do(func() error { return b.engine.Lead(2) }); err != nil && !strings.Contains(err.Error(), "block 3 is invalid") {
-		t.Fatal(err)
-	}
-	b.damaged("block 3 is invalid")
+	b.refusesToLead(2, "block 3 is invalid")
 }
 
 func TestAPromotionFindsTheHarmedFileAmongMany(t *testing.T) {

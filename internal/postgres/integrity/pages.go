@@ -62,7 +62,7 @@ func (c *Checker) VerifyForPromotion(ctx context.Context) error {
 	if s := c.running(); s != nil {
 		unasked := s.askServer(ctx) != nil || !c.opts.Replica.Snapshot().measurable()
 		c.locked(func() { c.unasked = unasked })
-		unread = s.readForPromotion(ctx)
+		unread = s.readForPromotion(ctx, glance)
 	}
 	return cmp.Or(c.conclude(ctx), unread, context.Cause(ctx))
 }
@@ -86,7 +86,7 @@ func (c *Checker) VerifyPromoted(ctx context.Context) error {
 		return err
 	}
 	// What followed the checkpoint is forgotten if the server stops meanwhile.
-	err := cmp.Or(s.readForPromotion(ctx), unchecked(s.findBuffers(ctx, 0)))
+	err := cmp.Or(s.readForPromotion(ctx, 0), unchecked(s.findBuffers(ctx, 0)))
 	if !c.Findings().Losses.Empty() {
 		err = cmp.Or(c.conclude(ctx), err)
 	}

@@ -3,6 +3,7 @@ package integrity
 import (
 	"context"
 	"hash/crc32"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ type part struct {
 	state partState
 	// settled is how far the extents had got before the state was taken.
 	settled wal.LSN
+	// surveyed is a time before that.
+	surveyed time.Time
 }
 
 func (p part) run() wal.Run { return wal.Run{From: p.Block, To: p.Block + partPages} }
@@ -47,6 +50,8 @@ type reading struct {
 	reported bool
 	// repeated says that the reading before found the file as this one did. So the log had been followed past all that is in it.
 	repeated bool
+	// checked is a time since which all of its pages have been found sound, or unchanged.
+	checked time.Time
 }
 
 // stands reports whether a part is as it was read. A change since the checkpoint is only in a buffer, for as long as the file's date stays.
@@ -59,7 +64,7 @@ func (r reading) stands(now partState) bool {
 
 // survey divides files into parts, but for the segments that are spared.
 func (s *scrubber) survey(ctx context.Context, files []wal.File, spared map[wal.Page]bool) (parts []part) {
-	settled := s.extents.settledAt()
+	settled, surveyed := s.extents.settledAt(), time.Now()
 	for _, file := range files {
 		if ctx.Err() != nil || !file.IsRelation() && file.Database == wal.Prepared {
 			continue // the server checks the sum of a prepared transaction's file
@@ -69,7 +74,7 @@ func (s *scrubber) survey(ctx context.Context, files []wal.File, spared map[wal.
 		var touched time.Time
 		var steady bool
 		for from := uint32(0); from == 0 || from < pages; from += partPages {
-			p := part{Page: wal.Page{File: file, Block: from}, last: pages-from <= partPages, settled: settled}
+			p := part{Page: wal.Page{File: file, Block: from}, last: pages-from <= partPages, settled: settled, surveyed: surveyed}
 			if from == 0 || !s.files.SameSegment(from-partPages, from) {
 				touched = s.files.Touched(p.Page)
 				steady = time.Since(touched).Abs() > server.ClockTick
@@ -113,7 +118,7 @@ func (s *scrubber) divide(parts []part, flawsLast time.Duration) (due, unchanged
 			lasts = flawsLast
 		}
 		if last.stands(p.state) && time.Since(last.when) < lasts {
-			last.settled = max(last.settled, p.settled)
+			last.settled, last.checked = max(last.settled, p.settled), p.surveyed
 			s.read[p.Page], unchanged = last, append(unchanged, p)
 		} else {
 			due = append(due, p)
@@ -136,10 +141,10 @@ func (s *scrubber) unfinished(parts []part) (files []wal.File) {
 // spared, or whose last reading is scrubEvery old. What the server has only been busy with can wait.
 func (s *scrubber) overdue(p part) bool {
 	s.mu.Lock()
-	last, promoted := s.read[p.Page], s.promoted
+	last, promoted, doubted := s.read[p.Page], s.promoted, s.holdsUpVouching(p)
 	s.mu.Unlock()
 	switch {
-	case last.when.Before(promoted), last.when.IsZero() && p.Block < s.inherited[p.File]:
+	case doubted, last.when.Before(promoted), last.when.IsZero() && p.Block < s.inherited[p.File]:
 		return true
 	case !last.when.IsZero() && time.Since(last.when) >= scrubEvery:
 		return true
@@ -157,7 +162,10 @@ func (s *scrubber) noteRead(p part, judged, flawed bool) {
 	defer s.mu.Unlock()
 	last := s.read[p.Page]
 	repeated := last.state.touched.Equal(p.state.touched) && time.Since(last.when) > LookEvery
-	s.read[p.Page] = reading{time.Now(), p.state, p.settled, judged && flawed, repeated}
+	if !flawed {
+		last.checked = p.surveyed
+	}
+	s.read[p.Page] = reading{time.Now(), p.state, p.settled, judged && flawed, repeated, last.checked}
 }
 
 // forgetOthers drops what is known of the files that have gone.
@@ -170,6 +178,10 @@ func (s *scrubber) forgetOthers(parts []part) {
 		}
 		s.read = kept
 	}
+	maps.DeleteFunc(s.vouchers, func(segment wal.Page, _ voucher) bool {
+		_, known := s.read[segment]
+		return !known && s.files.Touched(segment).IsZero()
+	})
 	s.mu.Unlock()
 	files := make(map[wal.File]bool, len(parts))
 	for _, p := range parts {

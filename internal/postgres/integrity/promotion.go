@@ -17,13 +17,16 @@ import (
 //
 //   - each part that has not been read since the server started, which is when a disk's lost writes show;
 //   - each part whose file has changed though the log gave the server no cause to write it, or in which a flaw has been reported;
+//   - each segment that anything but the server may have written since it was last read (vouched.go);
 //   - the files that the server has had cause to write, smallest first, up to busyPages.
 //
-// The other busy files are only measured. They are read first of all once the term is open. See journal/postgres-promotion.md.
+// It then reads unchanged files for a glance. The other busy files are only measured. They are read first of all once the term is open. See journal/postgres-promotion.md.
 
 const (
 	// busyPages are 32 MiB. A file counts as leastPages at least, for the cost of opening it.
 	busyPages, leastPages = 4096, 16
+	// glanceFiles are surveyed at once.
+	glanceFiles = 1024
 	// The routine readings begin again clientsFirst after a promotion that has spared some file, and else othersFirst after.
 	// Many shards on a machine are often promoted together.
 	clientsFirst, othersFirst = 500 * time.Millisecond, 3 * time.Second
@@ -36,7 +39,7 @@ type backlog struct {
 }
 
 // readForPromotion returns nil only if all that it should have found is in the losses.
-func (s *scrubber) readForPromotion(ctx context.Context) error {
+func (s *scrubber) readForPromotion(ctx context.Context, others time.Duration) error {
 	if err := s.follow(ctx, math.MaxInt64, s.c.opts.Replica.Advance); err != nil {
 		return unchecked(err)
 	}
@@ -58,7 +61,31 @@ func (s *scrubber) readForPromotion(ctx context.Context) error {
 	if len(spared) > 0 {
 		s.c.opts.Log.Info("some of the files that replay has been writing will be read only after the promotion", "segments", len(spared))
 	}
-	return unchecked(cmp.Or(s.hurry(ctx, due, time.Time{}), ctx.Err()))
+	began := time.Now()
+	if err := s.hurry(ctx, due, time.Time{}); err != nil || others == 0 {
+		return unchecked(cmp.Or(err, ctx.Err()))
+	}
+	return unchecked(cmp.Or(s.glanceAtOthers(ctx, began, spared, others), ctx.Err()))
+}
+
+// glanceAtOthers reads for a while the parts that have not been read since a time, since a disk can change a page and leave no trace.
+func (s *scrubber) glanceAtOthers(ctx context.Context, since time.Time, spared map[wal.Page]bool, limit time.Duration) error {
+	until := time.Now().Add(limit)
+	for _, database := range append([]uint32{0}, s.files.Databases()...) {
+		if s.hasPutOff(database) || time.Now().After(until) {
+			continue
+		}
+		for files := range slices.Chunk(s.files.ListOf(database), glanceFiles) {
+			parts := s.survey(ctx, files, spared)
+			s.mu.Lock()
+			parts = slices.DeleteFunc(parts, func(p part) bool { return s.read[p.Page].when.After(since) })
+			s.mu.Unlock()
+			if err := s.hurry(ctx, parts, until); err != nil || time.Now().After(until) {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // changedFiles returns those that may differ from their last reading or measurement: the shared ones, those of every large
@@ -117,6 +144,7 @@ func (s *scrubber) spareBusy(changed []wal.File) (files []wal.File, spared map[w
 		segments []wal.Page
 	}
 	var busy []busyFile
+	vouched := s.takeDoubts()
 	for _, file := range changed {
 		pages, _, err := s.files.Pages(file)
 		if err != nil || !file.IsRelation() || pages < s.leastPages(file) {
@@ -125,7 +153,7 @@ func (s *scrubber) spareBusy(changed []wal.File) (files []wal.File, spared map[w
 		}
 		b := busyFile{File: file, pages: pages}
 		for at := (wal.Page{File: file}); at.Block < pages; at.Block += wal.SegmentPages {
-			if s.onlyBusy(at, pages) {
+			if vouched[at] && s.onlyBusy(at, pages) {
 				b.segments = append(b.segments, at)
 			}
 		}

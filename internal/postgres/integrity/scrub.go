@@ -48,11 +48,14 @@ type scrubber struct {
 	promoted time.Time
 	// resumes is when the routine turns go on after that.
 	resumes time.Time
+	// openers is nil until the server runs.
+	openers  *server.Openers
+	vouchers map[wal.Page]voucher
 }
 
 // newScrubber returns one that takes the place of its Checker's last.
 func newScrubber(x *extents, changes *server.Changes) *scrubber {
-	s := &scrubber{c: x.c, files: x.files, extents: x, changes: changes, inherited: map[wal.File]uint32{}, read: map[wal.Page]reading{}}
+	s := &scrubber{c: x.c, files: x.files, extents: x, changes: changes, inherited: map[wal.File]uint32{}, read: map[wal.Page]reading{}, vouchers: map[wal.Page]voucher{}}
 	for file, extent := range x.least {
 		s.inherited[file] = extent.Pages
 	}
@@ -65,6 +68,11 @@ func newScrubber(x *extents, changes *server.Changes) *scrubber {
 func (s *scrubber) run(ctx context.Context, process *server.Process) {
 	c := s.c
 	defer s.recent.attach(c, process)()
+	openers := s.files.NewOpeners(process)
+	defer openers.Close()
+	s.mu.Lock()
+	s.openers = openers
+	s.mu.Unlock()
 	if c.opts.Replica.Await(ctx, Snapshot.judgeable) != nil {
 		return
 	}
@@ -125,6 +133,7 @@ type turn struct {
 func (s *scrubber) takeTurn(ctx context.Context, list *shortlist, glances bool) (next turn, err error) {
 	began := time.Now()
 	files, all := list.take(s.files.List, s.recent.files(), s.extents.settledAt())
+	s.watchLarge(files)
 	parts := s.survey(ctx, files, nil)
 	if all {
 		s.forgetOthers(parts)
@@ -145,6 +154,9 @@ func (s *scrubber) takeTurn(ctx context.Context, list *shortlist, glances bool) 
 	left, err := s.inspect(ctx, due, inspection{readers: 1, until: until})
 	if glances && err == nil && left == 0 {
 		_, err = s.inspect(ctx, unchanged, inspection{readers: 1, until: until})
+	}
+	if ctx.Err() == nil {
+		s.vouch(parts)
 	}
 	took := time.Since(began)
 	rest := scrubRest * took

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -49,6 +50,8 @@ type Files struct {
 	// segmentPages is how many pages of a relation one file holds.
 	segmentPages uint32
 	checksums    bool
+	// reading is shared by whoever has a running server's segment or visibility map open, so that Openers can wait for them.
+	reading sync.RWMutex
 }
 
 // ErrPageSize is for the data of a server that was built with another size than PageSize.
@@ -292,6 +295,8 @@ func (f *Files) Touched(page wal.Page) time.Time {
 
 // Read fills as much of buffer as it can with whole pages, from one on and within one segment. It returns none at the file's end.
 func (f *Files) Read(from wal.Page, buffer []byte) ([]byte, error) {
+	f.reading.RLock()
+	defer f.reading.RUnlock()
 	segment, err := f.open(from)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil

@@ -27,6 +27,8 @@ type VisibilityMap struct {
 // As in the server, a page of the map that fails its check says nothing.
 func (f *Files) VisibilityMap(table wal.File, run wal.Run) VisibilityMap {
 	m := VisibilityMap{first: run.From - run.From%wal.MappedPages}
+	f.reading.RLock()
+	defer f.reading.RUnlock()
 	file, err := f.openName(f.Name(wal.Page{File: table}) + mapFork)
 	if err != nil {
 		return m

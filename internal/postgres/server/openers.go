@@ -1,0 +1,330 @@
+package server
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
+)
+
+const (
+	// maxWatched bounds the files that are watched, since a user has only so many watches.
+	maxWatched = 2048
+	// maxHolders is how many of the server's processes, oldest first, are asked what they have open. The others count as strangers.
+	maxHolders = 64
+	// askingRest is how many times as long as that took the next asking waits.
+	askingRest = 50
+)
+
+// Openers tells whether anything but a server may have written some of its segments. The kernel does not say who writes a file, but it
+// tells of each opening and closing, by any name, and a mapping keeps its file open. So each of those must be matched by one of the server's own.
+// What can't be matched counts as a stranger's, and so does a backend that comes and goes between two askings.
+type Openers struct {
+	files   *Files
+	process *Process
+	stop    context.CancelFunc
+	hearing sync.WaitGroup
+
+	mu sync.Mutex
+	// events is nil until a segment is watched, and once deaf.
+	events *os.File
+	// deaf says that events were lost, or that the watch has been closed.
+	deaf     bool
+	buffer   []byte
+	segments map[wal.Page]bool
+	byName   map[string]*watchedFile
+	byWatch  map[int]*watchedFile
+}
+
+type inode struct{ device, number uint64 }
+
+// holder is a descriptor, open for writing, of one of the server's processes.
+type holder struct {
+	pid int
+	fd  string
+}
+
+type watchedFile struct {
+	name string
+	inode
+	// open counts the openings less the closings, and closed the closings after writing less the holders that have gone.
+	open, closed int
+	holders      map[holder]bool
+	// doubted is the last time at which a stranger may have written it, unless one has it open.
+	doubted time.Time
+}
+
+// surplus is how many more openings there are than the server accounts for.
+func (w *watchedFile) surplus() int { return w.open + max(w.closed, 0) - len(w.holders) }
+
+// NewOpeners takes an inotify instance only once it has a segment to watch. The caller must call Close.
+func (f *Files) NewOpeners(process *Process) *Openers {
+	return &Openers{files: f, process: process, segments: map[wal.Page]bool{}, byName: map[string]*watchedFile{}, byWatch: map[int]*watchedFile{}}
+}
+
+// Watch adds segments, as far as it can.
+func (o *Openers) Watch(segments []wal.Page) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.deaf || len(segments) == 0 {
+		return
+	}
+	if o.events == nil {
+		fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+		if err != nil {
+			return
+		}
+		ctx, stop := context.WithCancel(context.Background())
+		events := os.NewFile(uintptr(fd), "inotify")
+		o.events, o.stop, o.buffer = events, stop, make([]byte, 16<<10)
+		o.hearing.Go(func() { o.listen(ctx, events) })
+	}
+	for _, segment := range segments {
+		o.segments[segment] = true
+	}
+}
+
+// Doubts returns, for watched segments, the time since which only the server has written them and their visibility maps.
+// It leaves out any for which there is none.
+func (o *Openers) Doubts() map[wal.Page]time.Time {
+	// None of the guard's own openings may be under way.
+	o.files.reading.Lock()
+	defer o.files.reading.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.events == nil || o.deaf {
+		return nil
+	}
+	o.drain()
+	found := map[wal.Page][]*watchedFile{}
+	for segment := range o.segments {
+		main, err := o.watch(o.files.Name(segment))
+		if errors.Is(err, fs.ErrNotExist) {
+			delete(o.segments, segment)
+		} else if err == nil {
+			switch bits, err := o.watch(o.files.Name(wal.Page{File: segment.File}) + mapFork); {
+			case err == nil:
+				found[segment] = []*watchedFile{main, bits}
+			case errors.Is(err, fs.ErrNotExist):
+				found[segment] = []*watchedFile{main}
+			}
+		}
+	}
+	o.match()
+	doubts := map[wal.Page]time.Time{}
+	for segment, files := range found {
+		for _, w := range files {
+			if o.deaf || w.surplus() != 0 {
+				delete(doubts, segment)
+				break
+			} else if w.doubted.After(doubts[segment]) {
+				doubts[segment] = w.doubted
+			}
+		}
+	}
+	return doubts
+}
+
+var errNotWatchable = errors.New("the file can't be vouched for")
+
+// watch makes sure that a name's present file is watched.
+func (o *Openers) watch(name string) (*watchedFile, error) {
+	path := filepath.Join(o.files.root, name)
+	var info unix.Stat_t
+	if err := unix.Lstat(path, &info); err != nil {
+		return nil, err
+	}
+	// A file can be cut by its name, with no opening, and the server's next write beyond the cut leaves a hole.
+	if info.Mode&unix.S_IFMT != unix.S_IFREG || info.Nlink != 1 || info.Blocks*512 != info.Size && o.hasHole(name, info.Size) {
+		return nil, errNotWatchable
+	}
+	now := inode{info.Dev, info.Ino}
+	if w := o.byName[name]; w != nil && w.inode == now {
+		return w, nil
+	} else if len(o.byWatch) >= maxWatched {
+		return nil, errNotWatchable
+	}
+	var watch int
+	err := o.control(func(events int) (err error) {
+		// The kernel merges equal events that follow each other. The directory's come between the file's, so that each can be counted.
+		const uses = unix.IN_OPEN | unix.IN_CLOSE | unix.IN_DONT_FOLLOW
+		if _, err = unix.InotifyAddWatch(events, filepath.Dir(path), uses); err == nil {
+			watch, err = unix.InotifyAddWatch(events, path, uses|unix.IN_ATTRIB|unix.IN_MOVE_SELF)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, errNotWatchable
+	}
+	w := &watchedFile{name: name, inode: now, doubted: time.Now()}
+	if known := o.byWatch[watch]; known != nil {
+		delete(o.byName, known.name)
+		w.open, w.closed, w.holders = known.open, known.closed, known.holders
+	}
+	o.byName[name], o.byWatch[watch] = w, w
+	return w, nil
+}
+
+func (o *Openers) hasHole(name string, size int64) bool {
+	file, err := o.files.openName(name)
+	if err != nil {
+		return true
+	}
+	defer file.Close()
+	hole, err := file.Seek(0, unix.SEEK_HOLE)
+	return err != nil || hole < size
+}
+
+func (o *Openers) control(use func(events int) error) (err error) {
+	raw, _ := o.events.SyscallConn() // it is not nil
+	closed := raw.Control(func(events uintptr) { err = use(int(events)) })
+	return errors.Join(closed, err)
+}
+
+// listen asks the server soon after each opening, while its process still has the file open.
+func (o *Openers) listen(ctx context.Context, events *os.File) {
+	var next time.Time
+	raw, _ := events.SyscallConn() // it is not nil
+	_ = raw.Read(func(uintptr) bool {
+		for unmatched := true; unmatched && sched.Rest(ctx, gatherFor); {
+			o.mu.Lock()
+			if o.drain(); o.unmatched() && time.Now().After(next) {
+				began := time.Now()
+				o.match()
+				next, unmatched = time.Now().Add(askingRest*time.Since(began)), false
+			} else {
+				unmatched = o.unmatched()
+			}
+			o.mu.Unlock()
+		}
+		return false
+	}) // it fails once closed
+}
+
+func (o *Openers) unmatched() bool {
+	for _, w := range o.byWatch {
+		if w.closed != 0 || w.surplus() != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// drain counts the events so far. It needs mu.
+func (o *Openers) drain() {
+	err := o.control(func(events int) error {
+		for {
+			n, err := unix.Read(events, o.buffer)
+			if err != nil {
+				return err
+			}
+			for rest, native := o.buffer[:n], binary.NativeEndian; len(rest) >= unix.SizeofInotifyEvent; {
+				o.note(int(int32(native.Uint32(rest))), native.Uint32(rest[4:]))
+				rest = rest[unix.SizeofInotifyEvent+int(native.Uint32(rest[12:])):]
+			}
+		}
+	})
+	o.deaf = o.deaf || !errors.Is(err, unix.EAGAIN)
+}
+
+func (o *Openers) note(watch int, mask uint32) {
+	switch w := o.byWatch[watch]; {
+	case mask&unix.IN_Q_OVERFLOW != 0:
+		o.deaf = true // a stranger may have opened any file, and keep it for good
+	case w == nil:
+	case mask&unix.IN_OPEN != 0:
+		w.open++
+	case mask&unix.IN_CLOSE_NOWRITE != 0:
+		w.open--
+	case mask&unix.IN_CLOSE_WRITE != 0:
+		w.open, w.closed = w.open-1, w.closed+1
+	case mask&unix.IN_IGNORED != 0:
+		if delete(o.byWatch, watch); o.byName[w.name] == w {
+			delete(o.byName, w.name)
+		}
+		fallthrough
+	default:
+		w.doubted = time.Now()
+	}
+}
+
+// match sets the events against what the server has open. It needs mu. An opening's event comes before its descriptor, and a closing's after.
+func (o *Openers) match() {
+	o.drain()
+	holders := o.holders()
+	for _, w := range o.byWatch {
+		for h := range w.holders {
+			if !holders[w.inode][h] {
+				w.closed--
+			}
+		}
+		if w.holders = holders[w.inode]; w.closed > 0 {
+			w.closed, w.doubted = 0, time.Now()
+		}
+	}
+	o.drain()
+	for _, w := range o.byWatch {
+		// The server had it open before it was watched.
+		if surplus := w.surplus(); surplus < 0 {
+			w.open, w.doubted = w.open-surplus, time.Now()
+		}
+		if w.surplus() == 0 {
+			w.closed = max(w.closed, 0)
+		}
+	}
+}
+
+func (o *Openers) holders() map[inode]map[holder]bool {
+	holders := map[inode]map[holder]bool{}
+	for _, w := range o.byWatch {
+		holders[w.inode] = map[holder]bool{}
+	}
+	pids := o.process.childIDs()
+	for _, pid := range pids[:min(len(pids), maxHolders)] {
+		dir, err := os.Open(fmt.Sprintf("/proc/%d/fd", pid))
+		if err != nil {
+			continue // it has ended, or else counts as a stranger
+		}
+		fds, _ := dir.Readdirnames(0) // as above
+		for _, fd := range fds {
+			var file, link unix.Stat_t
+			if unix.Fstatat(int(dir.Fd()), fd, &file, 0) != nil {
+				continue
+			}
+			// The link's mode is how the file was opened.
+			if of := holders[inode{file.Dev, file.Ino}]; of != nil && unix.Fstatat(int(dir.Fd()), fd, &link, unix.AT_SYMLINK_NOFOLLOW) == nil && link.Mode&unix.S_IWUSR != 0 {
+				of[holder{pid, fd}] = true
+			}
+		}
+		_ = dir.Close() // it was only read
+	}
+	return holders
+}
+
+// Close ends the watch for good, and may be called again. Like that of Changes, it does not wait for the kernel.
+func (o *Openers) Close() {
+	o.mu.Lock()
+	events := o.events
+	o.deaf = true
+	o.mu.Unlock()
+	if events == nil {
+		return
+	}
+	o.stop()
+	_ = events.SetReadDeadline(time.Unix(1, 0)) // it fails only once closed
+	o.hearing.Wait()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.events = nil
+	go events.Close()
+}

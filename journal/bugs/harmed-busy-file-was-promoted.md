@@ -1,0 +1,10 @@
+# A standby was promoted with a harmed page in a busy file
+
+To keep an outage from growing with the data, a promotion stopped reading large files that replay had been writing. A stranger's write to such a file then looked like the server's.
+With a page of a 312 MB table zeroed just before the primary died, a client counted 39,999 of 40,000 rows. Commit `de423988` found the page and served nobody.
+The same change had dropped the short reading of unchanged files, which finds harm that leaves no date on a small shard.
+
+A standby now counts the openings of its large files, and a promotion spares only those that nothing but the server has opened since they were last read.
+The short reading is back. See [the design](../postgres-promotion.md#who-has-had-the-file-open).
+
+The change's author named the gap. The wrong answer was found by a model that had not written the code, and `cases/fixed/harmed-busy-file-is-promoted` shows it. No release had the bug.
