@@ -49,14 +49,16 @@ func OpenStopped(home *server.Home) (adopt.Stopped, error) {
 
 // stoppedTail returns a stopped primary's own WAL, and where that ends.
 func stoppedTail(ctx context.Context, home *server.Home, v view) (*wal.Files, wal.LSN, error) {
-	tail, from := stoppedWAL(home, v), v.end
-	if v.log == nil {
-		var err error
-		if from, err = ownRedo(ctx, home, v); err != nil {
-			return nil, 0, err
-		}
+	tail, goOn := stoppedWAL(home, v), func([]byte) error { return ctx.Err() }
+	if v.log != nil {
+		end, err := v.log.WalkBeyond(tail, goOn)
+		return &tail, end, err
 	}
-	end, err := tail.Walk(from, func([]byte) error { return ctx.Err() })
+	from, err := ownRedo(ctx, home, v)
+	if err != nil {
+		return nil, 0, err
+	}
+	end, err := tail.Walk(from, goOn)
 	return &tail, end, err
 }
 

@@ -64,7 +64,7 @@ func (l *Log) Continues(records []byte) (bool, error) {
 	if err != nil || r.previous() < l.Start() {
 		return true, nil //nolint:nilerr // there is nothing to compare
 	}
-	if err = l.endsWith(r.previous()); errors.Is(err, ErrInvalid) {
+	if err = l.endsAt(r.previous(), l.End()); errors.Is(err, ErrInvalid) {
 		return false, nil
 	}
 	l.joined.Store(err == nil)

@@ -14,13 +14,19 @@ func TestRefillTellsARecycledRecordFromOneThatFollowsALongRecord(t *testing.T) {
 	// The same page two segments on, with its new header but still its old records.
 	recycled := slices.Clone(data[:PageSize])
 	binary.LittleEndian.PutUint64(recycled[pageAddressAt:], uint64(3*testStart))
+	// A timeline's first segment has copies of the page in which that timeline began. A torn write can give one its own header.
+	short, shortEnds := layOut([]int{100, 100, 100, PageSize - 3*128 - longPageHeader - recordHeader, 120})
+	copied := slices.Concat(short[:PageSize], short[:PageSize])
+	torn := slices.Concat(short, copied[len(short):])
 	for name, c := range map[string]struct {
 		start, from, want LSN
 		written           []byte
 	}{
-		"a long record on the way": {testStart, ends[0], ends[5], data},
-		"a long record in the log": {testStart, ends[2], ends[5], data},
-		"a recycled page":          {3 * testStart, ends[0] + 2*testStart, ends[0] + 2*testStart, recycled},
+		"a long record on the way":  {testStart, ends[0], ends[5], data},
+		"a long record in the log":  {testStart, ends[2], ends[5], data},
+		"a recycled page":           {3 * testStart, ends[0] + 2*testStart, ends[0] + 2*testStart, recycled},
+		"a torn copy after the log": {testStart, shortEnds[4], shortEnds[4], torn},
+		"a torn copy on the way":    {testStart, shortEnds[0], shortEnds[4], torn},
 	} {
 		files := Files{Dir: t.TempDir(), Size: testSize}
 		for at := 0; at < len(c.written); at += int(testSize) {

@@ -73,7 +73,7 @@ func (t *Tail) Commits(after LSN) ([]byte, error) {
 		return nil, nil
 	}
 	var data []byte
-	end, committed := after, after
+	end, committed, last := after, after, LSN(0)
 	for window := firstWindow; window <= lastWindow; window *= 4 {
 		n, err := t.files.readInto(&t.segment, t.buffer[len(data):window], after+LSN(len(data)))
 		if err != nil {
@@ -85,7 +85,10 @@ func (t *Tail) Commits(after LSN) ([]byte, error) {
 				err = ErrInvalid
 			}
 			if err == nil {
-				if end = r.end; r.commits() {
+				err = t.files.checkLink(r, end, last)
+			}
+			if err == nil {
+				if last, end = end, r.end; r.commits() {
 					committed = end
 				}
 			}

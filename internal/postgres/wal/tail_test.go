@@ -44,6 +44,22 @@ func TestTailGivesWholeRecordsUpToTheLastCommit(t *testing.T) {
 	}
 }
 
+// A timeline's first segment has copies of the page in which that timeline began, and the log may end in one.
+func TestTailGivesNoRecordFromACopyOfAnEarlierPage(t *testing.T) {
+	data, ends := layOut([]int{100, commitLength, PageSize})
+	files := Files{Dir: t.TempDir(), Size: testSize}
+	tail, err := OpenTail(files)
+	if err := errors.Join(err, os.WriteFile(files.Path(testStart), bytes.Repeat(data[:PageSize], 3), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	defer tail.Close()
+	for at, want := range map[LSN]LSN{ends[0]: ends[1] - ends[0], ends[0] + PageSize: 0, ends[0] + 2*PageSize: 0} {
+		if records, err := tail.Commits(at); err != nil || LSN(len(records)) != want {
+			t.Errorf("from %s it gave %d bytes, %v; want %d", at, len(records), err, want)
+		}
+	}
+}
+
 // The stream waits while a Tail reads, and brings much less than the last window at a time.
 func TestTailSearchesABulkLoadOnlyOnce(t *testing.T) {
 	data, ends := layOut(append(slices.Repeat([]int{lastWindow / 100}, 150), commitLength))
