@@ -100,7 +100,8 @@ func lastWords(path string, from int64) string {
 	}
 	tail, _ := io.ReadAll(io.NewSectionReader(file, max(from, size-logTail), logTail)) // what could be read will do
 	var words string
-	for _, line := range slices.Backward(strings.Split(string(tail), "\n")) {
+	// A power cut can leave zeros in the place of lines.
+	for _, line := range slices.Backward(strings.FieldsFunc(string(tail), func(r rune) bool { return r == '\n' || r == 0 })) {
 		var entry struct{ Level, Msg, Error string }
 		switch {
 		case json.Unmarshal([]byte(line), &entry) == nil:
