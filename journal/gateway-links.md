@@ -18,6 +18,9 @@ can afford ten surveys a second. Each client cost the gateway 84 kB, mostly in g
 None of the designs that were turned down was built, so those are arguments and not measurements. MySQL's gateway shares the queue, and keeps no
 spares: its clients' TLS goes through to the replica, so it has no handshake of its own to make early.
 
+A spare that a firewall had forgotten held its login for the whole 5 s of an attempt. It is now given up after a second in which the kernel got no acknowledgement.
+Warm links took the places of clients: with startup options of its own, each client cost five descriptors. They may now take a quarter in all. A model that had not written the code found both by reading it.
+
 ## A request waits for the port's word
 
 The protocol lets a request follow its attachment at once. The gateway still waits for the port's answer, which costs a round trip. If the

@@ -184,7 +184,9 @@ func (t *trial[L]) attempt(ctx context.Context, member *api.Member, q *queue) (r
 	defer cancel()
 	kept, isKept := t.finder.takeSpare(member)
 	conn, err := kept.raw, error(nil)
-	if !isKept {
+	if isKept {
+		defer t.finder.abortIfLost(member, kept, cancel)()
+	} else {
 		conn, err = t.finder.options.Dialer.DialContext(ctx, "tcp", member.GetDbAddr())
 	}
 	if err == nil {

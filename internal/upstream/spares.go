@@ -21,6 +21,8 @@ const (
 	restockEvery, sparesPerRound = time.Second, 256
 	// A replica that keeps no spare is asked again after a pause that doubles up to longestRestockPause.
 	longestRestockPause = time.Minute
+	// A spare is lost if the kernel is still sending its first bytes again after lostAfter.
+	lostAfter = time.Second
 )
 
 // Handshaker is for a gateway whose connections to replicas begin with a handshake of its own, before any client is named.
@@ -42,8 +44,10 @@ func (s spare) close() {
 	_ = s.raw.Close() // it may have been cut
 }
 
-// closed asks the kernel, since nothing reads a spare.
-func (s spare) closed() bool { return quick.New(s.raw).Stats().HungUp }
+// closed asks the kernel, since nothing reads a spare. One that was cut at this end takes no deadline.
+func (s spare) closed() bool {
+	return s.raw.SetDeadline(time.Time{}) != nil || quick.New(s.raw).Stats().HungUp
+}
 
 // stock has the spares of one replica, the newest last.
 type stock struct {
@@ -106,6 +110,16 @@ func (f *Finder) dropSpares(member *api.Member) {
 	if st := f.stocks[stockOf(member)]; st != nil {
 		st.trim(0)
 	}
+}
+
+// abortIfLost ends an attempt early on a spare that leads nowhere, since a new connection may get through.
+func (f *Finder) abortIfLost(member *api.Member, s spare, abort func()) (stop func() bool) {
+	return time.AfterFunc(lostAfter, func() {
+		if quick.New(s.raw).Stats().Repeats > 0 {
+			f.dropSpares(member)
+			abort()
+		}
+	}).Stop
 }
 
 // trim closes all but so many spares, and those that the replica has closed.

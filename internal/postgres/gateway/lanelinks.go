@@ -179,12 +179,12 @@ func (n *lane) warm(ctx context.Context, member *api.Member) {
 				s = sessionIn(newest)
 			}
 		})
-		if s != nil && n.gateway.places.takeFile(false) {
+		if giveBack, taken := n.gateway.places.takeWarmFile(); taken {
 			began := time.Now()
-			if s.holdWarm(ctx, member) && time.Since(began) > tendEvery {
+			if s != nil && s.holdWarm(ctx, member) && time.Since(began) > tendEvery {
 				pause = retryPause
 			}
-			n.gateway.places.returnFile()
+			giveBack()
 		}
 		if !sched.Rest(ctx, pause) {
 			return

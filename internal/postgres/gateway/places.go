@@ -15,7 +15,10 @@ const (
 	// vacatedFor is how long a shard can claim such a place.
 	vacatedFor = time.Minute
 	// A shard is amid a storm of logins for stormLasts after stormSize of them have waited at once.
-	stormSize, stormLasts = 8, time.Second
+	// One that goes on for longer than longestStorm is the shard's ordinary load.
+	stormSize, stormLasts, longestStorm = 8, time.Second, 30 * time.Second
+	// Warm links may take 1/warmShare of the descriptors. They only save time, and there are several for each set of startup options.
+	warmShare = 4
 )
 
 // places counts a gateway's sessions against its limits. It is safe for concurrent use.
@@ -26,16 +29,20 @@ type places struct {
 	mu sync.Mutex
 	// pooled counts those of the sessions that have no connection of their own to a replica.
 	sessions, pooled int
-	// links counts the descriptors that pooled sessions share.
-	links int
+	// links counts the descriptors that pooled sessions share, of which some are warm.
+	links, warm int
 	// draining refuses new sessions.
 	draining bool
 	// waiting counts, by shard, the sessions that have no replica yet.
 	waiting map[string]int
 	vacated map[string]vacancies
-	// stormed has when a replica last took a login in a storm.
-	stormed map[string]time.Time
+	storms  map[string]storm
 }
+
+// storm has when a replica took the first and the last login of a shard's latest.
+type storm struct{ first, last time.Time }
+
+func (s storm) over() bool { return time.Since(s.last) >= stormLasts }
 
 // vacancies are the places that a shard's sessions have left since some time, less those that it has filled again.
 type vacancies struct {
@@ -44,7 +51,7 @@ type vacancies struct {
 }
 
 func newPlaces(most, files int) *places {
-	return &places{most: most, files: files, waiting: map[string]int{}, vacated: map[string]vacancies{}, stormed: map[string]time.Time{}}
+	return &places{most: most, files: files, waiting: map[string]int{}, vacated: map[string]vacancies{}, storms: map[string]storm{}}
 }
 
 // limit is how many sessions there may be now. One that is not pooled has two descriptors. The caller holds mu.
@@ -80,7 +87,11 @@ func (p *places) placed(shard string, taken bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if taken && p.waiting[shard] >= stormSize {
-		p.stormed[shard] = time.Now()
+		s := p.storms[shard]
+		if s.over() {
+			s.first = time.Now()
+		}
+		p.storms[shard] = storm{s.first, time.Now()}
 	}
 	if p.waiting[shard]--; p.waiting[shard] == 0 {
 		delete(p.waiting, shard)
@@ -93,7 +104,8 @@ func (p *places) placed(shard string, taken bool) {
 func (p *places) inStorm(shard string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return time.Since(p.stormed[shard]) < stormLasts
+	s := p.storms[shard]
+	return !s.over() && time.Since(s.first) < longestStorm
 }
 
 // pool notes that a session has given up its connection to a replica.
@@ -109,7 +121,7 @@ func (p *places) takeFile(needed bool) bool {
 	defer p.mu.Unlock()
 	// The sessions may have taken all their share, so links always get a little besides.
 	const leastLinks = 16
-	if !needed && 2*p.sessions-p.pooled+p.links >= p.files && p.links >= p.files/leastLinks {
+	if !needed && p.filesInUse() >= p.files && p.links-p.warm >= p.files/leastLinks {
 		return false
 	}
 	p.links++
@@ -121,6 +133,24 @@ func (p *places) returnFile() {
 	defer p.mu.Unlock()
 	p.links--
 }
+
+// takeWarmFile is takeFile for a warm link.
+func (p *places) takeWarmFile() (giveBack func(), taken bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.warm >= p.files/warmShare || p.filesInUse() >= p.files {
+		return nil, false
+	}
+	p.links, p.warm = p.links+1, p.warm+1
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.links, p.warm = p.links-1, p.warm-1
+	}, true
+}
+
+// filesInUse is for a caller that holds mu.
+func (p *places) filesInUse() int { return 2*p.sessions - p.pooled + p.links }
 
 // leave ends a session, and is told whether a replica had taken it, and whether it was pooled.
 func (p *places) leave(shard string, taken, pooled bool) {

@@ -43,3 +43,42 @@ func TestAPooledSessionCountsAsOneDescriptor(t *testing.T) {
 		t.Errorf("100 descriptors took %d pooled sessions, the last of which needed two for its login", got)
 	}
 }
+
+func TestSteadyLoginsDoNotStopSurveysForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPlaces(100, 1000)
+		for range stormSize {
+			must(t, p.enter("s1"))
+		}
+		stormsAfter := func(lasting time.Duration) bool {
+			for began := time.Now(); time.Since(began) < lasting; time.Sleep(stormLasts / 2) {
+				p.placed("s1", true)
+				p.leave("s1", true, false)
+				must(t, p.enter("s1"))
+			}
+			return p.inStorm("s1")
+		}
+		if early, late := stormsAfter(longestStorm/2), stormsAfter(longestStorm); !early || late {
+			t.Errorf("it is a storm at first: %v, and still much later: %v", early, late)
+		}
+		if time.Sleep(stormLasts); !stormsAfter(stormLasts) {
+			t.Error("the next storm is none")
+		}
+	})
+}
+
+func TestWarmLinksLeaveRoomForSessions(t *testing.T) {
+	p := newPlaces(1000, 400)
+	// Each has its own startup options, and so its own link, and asks for a warm one to each of three replicas.
+	got := fill(p, "s1", func() {
+		p.placed("s1", true)
+		p.pool()
+		p.takeFile(true)
+		for range 3 {
+			p.takeWarmFile()
+		}
+	})
+	if got != 150 {
+		t.Errorf("400 descriptors took %d sessions", got)
+	}
+}

@@ -183,8 +183,12 @@ func (s *Session) ready(step step, body []byte, more bool) error {
 	if l.renaming = step.purpose != ownRename && s.rename(body[0]); l.renaming {
 		return nil
 	}
-	if bytes.Equal(body, []byte("I")) && l.pipeline.Answered(l.readies) && l.pipeline.Doubtful == 0 {
-		return s.finish(more)
+	if bytes.Equal(body, []byte("I")) && l.pipeline.Answered(l.readies) {
+		if l.pipeline.Doubtful == 0 {
+			return s.finish(more)
+		}
+		// Only its next command ends the doubt that a failed COPY has left, and that may never come.
+		s.kind.pool.pin(l.backend)
 	}
 	l.kept = true
 	l.toClient = s.appendReady(s.report(l.toClient, l.reported), body[0])
