@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -23,13 +24,22 @@ import (
 const sequencesPatience = time.Second
 
 // accountQuery gives a row if the server would let a role log in to a database, given the password. The second column stands for
-// all that a backend keeps from its login. The names are in hex, so that no client's text becomes SQL.
+// all that a backend keeps from its login, and for the rights to what that asks for. The texts are in hex, so that no client's becomes SQL.
 const accountQuery = server.Briefly + `select rolpassword, concat(r.oid, ' ', d.oid, ' ', rolsuper, ' ', (
 		select sha256(textsend(string_agg(setconfig::text, ' ' order by setdatabase, setrole))) from pg_db_role_setting
 		where setrole in (0, r.oid) and setdatabase in (0, d.oid)
-	), ' ', (select sum(roleid::int8) from pg_auth_members where member = r.oid and exists (
-		select from pg_db_role_setting, unnest(setconfig) given where setrole in (0, r.oid) and given like 'role=%%'))), d.oid, rolsuper
-	from pg_authid r, pg_database d
+	), ' ', case when position('role' in asked) > 0 or exists (
+		select from pg_db_role_setting, unnest(setconfig) given where setrole in (0, r.oid) and setdatabase in (0, d.oid) and given like 'role=%%'
+	) then (
+		select sha256(textsend(string_agg(oid || rolname, ' ' order by oid))) from pg_authid
+		where pg_has_role(r.oid, oid, case when current_setting('server_version_num')::int < 160000 then 'member' else 'set' end)
+			and (position(textsend(lower(rolname)) in asked) > 0 or rolname ~ '[^ -~]' or exists (
+				select from pg_db_role_setting where setrole in (0, r.oid) and 'role=' || rolname = any (setconfig)))
+	) end, ' ', (
+		select string_agg(parname, ' ' order by parname) from pg_parameter_acl
+		where position(textsend(parname) in asked) > 0 and has_parameter_privilege(r.oid, parname, 'set')
+	)), d.oid, rolsuper
+	from pg_authid r, pg_database d, decode('%x', 'hex') asked
 	where rolname = convert_from('\x%x', current_setting('server_encoding'))::name
 		and datname = convert_from('\x%x', current_setting('server_encoding'))::name
 		and rolcanlogin and coalesce(rolvaliduntil > clock_timestamp(), true) and rolpassword is not null
@@ -48,7 +58,7 @@ func (m moves) Account(ctx context.Context, client port.Client) (*port.Account, 
 		const leftOver = 16
 		config.Size = max(config.Size, leftOver)
 	}
-	query := fmt.Sprintf(accountQuery, user, database)
+	query := fmt.Sprintf(accountQuery, askedSettings(client.Parameters), user, database)
 	row, err := e.access.AskForLogin(e.judging(ctx, client), query)
 	if err != nil && client.Attached {
 		return nil, err
@@ -68,6 +78,25 @@ func (m moves) Account(ctx context.Context, client port.Client) (*port.Account, 
 		}
 		return err
 	}}, ctx.Err()
+}
+
+// askedSettings returns a text that has the name of each setting and role that a login asks for, in lower case.
+func askedSettings(parameters map[string]string) string {
+	var words []string
+	for name, value := range parameters {
+		switch name = strings.ToLower(name); name {
+		case "user", "database", "application_name":
+		case "options":
+			value = strings.ReplaceAll(value, `\`, "")
+			words = append(words, value, strings.ReplaceAll(value, "-", "_"))
+		case "role":
+			words = append(words, name, value)
+		default:
+			words = append(words, name)
+		}
+	}
+	slices.Sort(words)
+	return strings.ToLower(strings.Join(words, " "))
 }
 
 // isOperatorsTool reports whether a superuser's client must get in while the pool is full.

@@ -85,6 +85,25 @@ func (g *Gate) coverWAL(ctx context.Context, answer Answer) error {
 	return g.awaitCommit(ctx, min(drawn, log.Drawn))
 }
 
+// LogChanges waits until the log has each commit that the server may show, and that may have changed a catalog. It needs no quorum.
+// If ctx has ended, it fails only if it would have to wait.
+func (g *Gate) LogChanges(ctx context.Context) error {
+	log, seen := g.now()
+	if !log.Led {
+		return nil // a standby's server shows only what the log has
+	}
+	goal := everything
+	if seen.draws != nil {
+		if _, err := seen.draws.Last(ctx, log.End, log.Drawing); err != nil {
+			return err
+		}
+		if goal = seen.draws.Changed(); goal <= log.End {
+			return nil
+		}
+	}
+	return g.bringIn(ctx, goal)
+}
+
 // bringToQuorum is bringIn and then awaitCommit. While no flush is needed, its caller wakes only once.
 func (g *Gate) bringToQuorum(ctx context.Context, goal wal.LSN) error {
 	var committed bool

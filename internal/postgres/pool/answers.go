@@ -202,7 +202,7 @@ func (s *Session) finish(more bool) error {
 	if s.ask() {
 		return nil
 	}
-	l.kept, l.asked, l.portals, s.canceled = l.pinned || l.holding, false, nil, false
+	l.kept, l.asked, l.portals, s.canceled = l.pinned || l.holding || !s.charge(), false, nil, false
 	s.turn, l.mixed = g.all.turns.Add(1), false
 	l.turn = s.turn
 	l.toClient = s.appendReady(s.report(l.toClient, l.reported), 'I')

@@ -44,6 +44,8 @@ type backend struct {
 	doubted, drew bool
 	// planned says that functions may have kept plans, whose literals were read under the settings of that time.
 	planned bool
+	// folded says that a plan may have the value of one of its session's settings.
+	folded bool
 
 	// These buffers serve each session in turn.
 	toServer, toClient, gathered []byte

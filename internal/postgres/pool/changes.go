@@ -13,7 +13,8 @@ const recentChanges = 256
 
 // Changes counts the commits in a replica's log that change a database's catalog. The zero value is ready, and is safe for concurrent use.
 type Changes struct {
-	count atomic.Uint64
+	// wide counts those that are not just to relations.
+	count, wide atomic.Uint64
 
 	mu     sync.Mutex
 	recent [recentChanges]change
@@ -31,6 +32,9 @@ func (c *Changes) Note(transaction uint32, end uint64, relations []uint32) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.recent[c.count.Load()%recentChanges], c.end = change{transaction, relations}, end
+	if relations == nil {
+		c.wide.Add(1)
+	}
 	c.count.Add(1)
 }
 
@@ -42,11 +46,26 @@ union all select 'pending', id, '' from (select case when pid is null then '0' e
 	where locktype = 'transactionid' and not pg_is_in_recovery()) held (id) where id = any ('{%s}');
 `
 
-// lastingQuery gives a row unless each of some relations is temporary or gone. It takes a small part of the time of codeQuery.
-const lastingQuery = `select 'lasting', '', '' from pg_class where oid = any ('{%s}') and relpersistence <> 't' limit 1`
+// lastingQuery takes some changed relations and a code's horizon. It says "lasting" if a row that codeQuery goes by may be newer than that.
+// TRUNCATE, ANALYZE and plain temporary tables make no such row. A table's type is renamed with it. It takes a small part of the time of codeQuery.
+const lastingQuery = `with touched as (select oid, relname, reltype from pg_class where oid = any ('{%[1]s}') and relpersistence <> 't')
+select 'touched', relname::text, '' from touched
+union all select 'lasting', '', '' where age('%[2]d'::xid) not between 0 and 1000000000 or exists (select from (
+	select xmin from pg_type where oid = any (array(select reltype from touched))
+	union all select xmin from pg_type where typdefaultbin is not null
+	union all select xmin from pg_trigger where tgrelid = any ('{%[1]s}')
+	union all select xmin from pg_policy where polrelid = any ('{%[1]s}')
+	union all select xmin from pg_attrdef where adrelid = any (array(select oid from touched))
+	union all select xmin from pg_constraint where conrelid = any (array(select oid from touched) || 0::oid)
+	union all select xmin from pg_index where indrelid = any (array(select oid from touched))
+	union all select xmin from pg_inherits where inhrelid = any ('{%[1]s}')
+	union all select xmin from pg_depend where refclassid = 'pg_proc'::regclass
+	union all select xmin from pg_operator where oid >= 16384
+	union all select xmin from pg_cast where oid >= 16384
+) written (id) where age(id) between 0 and age('%[2]d'::xid))`
 
 // beginReading returns a query that brings some code up to date, and the reader for its rows. With no code, a standby must also have
-// replayed up to floor. With inFull it reads all of the code, even if only temporary relations may have changed.
+// replayed up to floor. With inFull it reads all of the code, even if only relations have changed.
 func (c *Changes) beginReading(known *code, floor uint64, inFull bool) (*codeReader, string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -55,6 +74,7 @@ func (c *Changes) beginReading(known *code, floor uint64, inFull bool) (*codeRea
 		since, floor = known.count, 0
 	}
 	reader := newCodeReader(count)
+	reader.wide = c.wide.Load()
 	inFull = inFull || known == nil || count-since > recentChanges
 	var ids, relations []string
 	for n := count; n > max(since, count-min(count, recentChanges)); n-- {
@@ -71,5 +91,5 @@ func (c *Changes) beginReading(known *code, floor uint64, inFull bool) (*codeRea
 		return reader, query + codeQuery
 	}
 	reader.known = known
-	return reader, query + fmt.Sprintf(lastingQuery, strings.Join(relations, ","))
+	return reader, query + fmt.Sprintf(lastingQuery, strings.Join(relations, ","), known.horizon)
 }

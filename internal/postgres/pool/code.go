@@ -1,6 +1,9 @@
 package pool
 
 import (
+	"maps"
+	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -13,7 +16,8 @@ const maxCode = 64 << 20
 // codeQuery lists what may run when a request has a name, in rows of a kind, that name and a text. The empty name is in every request.
 // It takes no lock on a table.
 //
-//   - opaque may do anything. Among the server's own functions, that is each volatile one that is not known to be safe.
+//   - opaque may do anything. So may builtin, which is each volatile function of the server's that is not known to be safe.
+//   - immutable is a function that the planner may run, and horizon has the oldest transaction whose work may be missing.
 //   - source has SQL or PL/pgSQL, library the file of a function in C, and setting a function's SET clause.
 //   - uses has another name, which this one can reach: by a trigger, a view, a default, a policy, a cascade, a partition and so on.
 const codeQuery = `with unsafe as (
@@ -35,7 +39,11 @@ const codeQuery = `with unsafe as (
 	union all select tableoid, oid, proname, concat(prosqlbody, proargdefaults) from pg_proc where oid >= 16384
 	union all select tableoid, oid, '', typdefaultbin::text from pg_type where typdefaultbin is not null and oid >= 16384
 )
-select 'opaque', proname::text, '' from unsafe
+select 'builtin', proname::text, '' from unsafe
+union all select 'horizon', '', pg_snapshot_xmin(pg_current_snapshot())::xid::text
+union all select 'immutable', proname, '' from pg_proc where oid >= 16384 and provolatile = 'i' and probin is null
+union all select 'uses', '` + anyDDL + `', proname from pg_event_trigger join pg_proc p on p.oid = evtfoid
+union all select 'uses', 'truncate', relname from pg_trigger join pg_class c on c.oid = tgrelid where tgtype & 32 <> 0
 union all select case when lanname in ('sql', 'plpgsql') then 'source' when lanname = 'c' then 'library' else 'opaque' end, proname,
 		case when lanname = 'c' then probin else prosrc end
 	from pg_proc p join pg_language l on l.oid = prolang where p.oid >= 16384 and (lanname <> 'c' or provolatile <> 'i')
@@ -63,6 +71,9 @@ type code struct {
 	// count is that of the Changes which it shows. With pending it may lack some, and serves only the transaction that read it.
 	count   uint64
 	pending bool
+	// wide is how many of those changes were not just to relations. All transactions before horizon had ended when it was read in full.
+	wide    uint64
+	horizon uint32
 	names   map[string]effect
 	// everywhere is the effect of any request, and worst that of all the database's own names together.
 	everywhere, worst effect
@@ -91,7 +102,9 @@ type codeReader struct {
 	code
 	// users has, for each name, those that can reach it.
 	users map[string][]string
-	size  int
+	// immutable has the names of the functions that are marked so.
+	immutable []string
+	size      int
 	// before has, for each commit's transaction, the count of the changes before it.
 	before map[string]uint64
 	// known is set if the query asks only whether that code still holds. outdated then says that it does not.
@@ -108,7 +121,9 @@ func (r *codeReader) row(kind, name, text string) {
 		r.raise("", effect{traits: pins})
 		return
 	}
-	name = strings.ToLower(name)
+	if name = strings.ToLower(name); name == "set_config" && kind != "builtin" {
+		name = ownSetConfig
+	}
 	uses := func(other string) {
 		if users := r.users[other]; len(users) == 0 || users[len(users)-1] != name {
 			r.users[other] = append(users, name)
@@ -126,6 +141,13 @@ func (r *codeReader) row(kind, name, text string) {
 		}
 	case "lasting":
 		r.outdated = true
+	case "touched": // it may have lost what made it costly
+		r.outdated = r.outdated || r.known.names[name].has(pins|changes)
+	case "horizon":
+		id, _ := strconv.ParseUint(text, 10, 32) // with 0, every change has the code read in full
+		r.horizon = uint32(id)
+	case "immutable":
+		r.immutable = append(r.immutable, name)
 	case "source":
 		r.worst.add(r.raise(name, scan(text, true, uses)))
 	case "uses":
@@ -140,10 +162,12 @@ func (r *codeReader) row(kind, name, text string) {
 		if !sessionstate.Forgetful(text) {
 			r.worst.add(r.raise(name, effect{traits: pins}))
 		}
-	default:
+	case "builtin":
 		if _, known := builtinTraits(name); !known {
 			r.raise(name, effect{traits: pins})
 		}
+	default:
+		r.worst.add(r.raise(name, effect{traits: pins}))
 	}
 }
 
@@ -163,15 +187,29 @@ func (r *codeReader) finish() *code {
 		same.count, same.pending = r.count, r.pending
 		return &same
 	}
-	var work []string
 	for name := range r.users {
 		if t, known := builtinTraits(name); known {
 			r.raise(name, effect{traits: t})
 		}
 	}
-	for name := range r.names {
-		work = append(work, name)
+	r.spread(slices.Collect(maps.Keys(r.names)))
+	folded := slices.DeleteFunc(r.immutable, func(name string) bool { return !r.names[name].has(consults) })
+	for _, name := range folded {
+		r.worst.add(r.raise(name, effect{traits: folds}))
 	}
+	r.spread(folded)
+	for name, e := range r.names {
+		// Outside ASCII, a name's bytes depend on the client's encoding, so it may be in any request.
+		if name == "" || strings.ContainsFunc(name, func(c rune) bool { return c >= utf8.RuneSelf }) {
+			r.everywhere.add(e)
+		}
+	}
+	r.worst.add(r.everywhere)
+	return new(r.code)
+}
+
+// spread gives the effects of some names to all that can reach them.
+func (r *codeReader) spread(work []string) {
 	for len(work) > 0 {
 		name := work[len(work)-1]
 		work = work[:len(work)-1]
@@ -182,12 +220,4 @@ func (r *codeReader) finish() *code {
 			}
 		}
 	}
-	for name, e := range r.names {
-		// Outside ASCII, a name's bytes depend on the client's encoding, so it may be in any request.
-		if name == "" || strings.ContainsFunc(name, func(c rune) bool { return c >= utf8.RuneSelf }) {
-			r.everywhere.add(e)
-		}
-	}
-	r.worst.add(r.everywhere)
-	return new(r.code)
 }

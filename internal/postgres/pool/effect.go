@@ -27,7 +27,13 @@ const (
 	resets
 	// begins says that it has a BEGIN.
 	begins
+	// consults says that it may read a setting or the role, and folds that it may do so in an IMMUTABLE function, whose value stays in a plan.
+	consults
+	folds
 )
+
+// A scanner shows these to its visitor as names: for a command that may fire an event trigger, and for a function of the database's own.
+const anyDDL, ownSetConfig = "(ddl)", "(set_config)"
 
 const (
 	// maxCustom bounds the custom settings that a session may have and be pooled.
@@ -71,6 +77,8 @@ func builtinTraits(name string) (t traits, known bool) {
 		return changes, true
 	case "nextval", "setval", "insert", "update", "delete", "merge", "copy", "truncate":
 		return draws, true
+	case "current_setting", "show", "pg_settings", "pg_show_all_settings", "current_user", "current_role", "user":
+		return consults, true
 	case "pg_prepared_statements", "pg_prepared_statement":
 		return listsStatements, true
 	case "pg_backend_pid", "set_config", "table_to_xml", "table_to_xml_and_xmlschema", "schema_to_xml", "schema_to_xml_and_xmlschema",
@@ -109,6 +117,7 @@ func (s *scanner) read(l lexer, inCode bool, depth int) {
 		switch t.text {
 		case "set_config":
 			s.setConfig(l, inCode)
+			s.visit(ownSetConfig)
 			continue
 		case "update":
 			updates = true
@@ -117,8 +126,10 @@ func (s *scanner) read(l lexer, inCode bool, depth int) {
 				s.traits |= changes | varies
 			}
 		case "into":
-			if !inCode && !last.is("insert") && !last.is("merge") {
-				s.traits |= changes // it may make a temporary table
+			// It may make a temporary table. In PL/pgSQL it fills a variable.
+			if !last.is("insert") && !last.is("merge") && (!inCode || namesTable(l.peek())) {
+				s.traits |= changes
+				s.visit(anyDDL)
 			}
 		case "hold":
 			if last.is("with") {
@@ -137,6 +148,11 @@ func (s *scanner) read(l lexer, inCode bool, depth int) {
 		}
 		s.visit(t.text)
 	}
+}
+
+// namesTable reports whether a word after INTO shows that a temporary table may follow.
+func namesTable(t token) bool {
+	return slices.ContainsFunc([]string{"temp", "temporary", "local", "global", "table", "pg_temp"}, t.is)
 }
 
 // command takes the first word of a command, and a lexer for the rest.
@@ -168,6 +184,9 @@ func (s *scanner) command(first string, l lexer, inCode bool, depth int) {
 		}
 	case "create", "alter":
 		s.traits |= changes | varies | spoils
+		s.visit(anyDDL)
+	case "drop", "comment", "grant", "revoke", "import", "refresh", "reindex", "security":
+		s.visit(anyDDL)
 	case "load":
 		s.traits |= pins
 	case "do":

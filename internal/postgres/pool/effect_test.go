@@ -81,3 +81,26 @@ func TestAWrongSettingOfAPoolIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSumOfIdleSessionsStatementsIsBounded(t *testing.T) {
+	pools := New()
+	defer pools.Close()
+	begin := func(size int) *Session {
+		s := pools.newSession(Login{}, Client{Key: NewCancelKey()})
+		s.state.size = size
+		return s
+	}
+	var fitting []*Session
+	for range maxPrepared / maxStatements {
+		if fitting = append(fitting, begin(maxStatements)); !fitting[len(fitting)-1].charge() {
+			t.Fatalf("session %d does not fit", len(fitting))
+		}
+	}
+	large, small := begin(maxStatements), begin(pgwire.MaxState)
+	if large.charge() || !small.charge() || !fitting[0].charge() {
+		t.Error("past the bound, it is not just the new large session that keeps its backend")
+	}
+	if fitting[0].Close(); !large.charge() {
+		t.Error("a session that has gone still counts")
+	}
+}

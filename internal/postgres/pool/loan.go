@@ -48,6 +48,10 @@ type loan struct {
 	survey *survey
 	// queryFailed says that it has, and judged that the transaction has been judged by code that was read after it.
 	queryFailed, judged bool
+	// hearing says that the transaction has ended, and waits for news of the catalog. heard says that it has done that, or need not.
+	hearing, heard bool
+	// wide is that count of the Changes when the transaction began.
+	wide uint64
 	// outdated says that the code must be read in full.
 	outdated      bool
 	failedQueries int

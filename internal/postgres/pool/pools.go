@@ -49,6 +49,9 @@ type Login struct {
 type Pools struct {
 	// Changes must be told of each commit that changes a catalog.
 	Changes Changes
+	// AwaitChanges may be set before any session begins. It returns once Changes has been told of all that the server shows.
+	// If its context has ended, it fails only if it would have to wait.
+	AwaitChanges func(context.Context) error
 	// ShowHolders may be set before any session begins. It is told of each change in who has kept a backend for a quarter of a second.
 	ShowHolders func([]Holder)
 	// showing guards shown, and is held while that is being told.
@@ -59,6 +62,10 @@ type Pools struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	turns   atomic.Uint64
+	// hurried is a context that has ended.
+	hurried context.Context
+	// prepared is the sum of the sessions' charged bytes.
+	prepared atomic.Int64
 
 	// mu guards all pools, their kinds and their queues.
 	mu      sync.Mutex
@@ -74,6 +81,9 @@ type Pools struct {
 func New() *Pools {
 	p := &Pools{pools: map[[2]string]*pool{}, sessions: map[CancelKey]*Session{}}
 	p.life, p.stop = context.WithCancel(context.Background())
+	hurried, end := context.WithCancel(p.life)
+	end()
+	p.hurried = hurried
 	return p
 }
 

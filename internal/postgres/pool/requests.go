@@ -99,7 +99,7 @@ func (s *Session) next() (moved bool, _ error) {
 	default:
 		return true, s.borrow()
 	}
-	if l.reader != nil || l.survey != nil || l.loading || l.renaming {
+	if l.reader != nil || l.survey != nil || l.hearing || l.loading || l.renaming {
 		return false, nil
 	}
 	if l.resetting && (l.terminated || size > len(s.input) || len(l.unproven)+size > keptBuffer) {

@@ -32,8 +32,8 @@ func (s *Session) reset() {
 	}
 	_, hasUnnamed := l.statements[""]
 	unlike := l.varied || thorough && !slices.Equal(parsing(l.settings), parsing(s.state.settings))
-	if unlike && l.planned {
-		commands, l.planned = append(commands, "discard plans"), false
+	if unlike && l.planned || l.folded {
+		commands, l.planned, l.folded = append(commands, "discard plans"), false, false
 	}
 	if delete(l.statements, ""); unlike && len(l.statements) > 0 {
 		commands = append(commands, "deallocate all")

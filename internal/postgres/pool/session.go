@@ -62,6 +62,8 @@ type Session struct {
 	server Server
 	logEnd uint64
 	state  state
+	// charged is how many bytes of its prepared statements count towards maxPrepared.
+	charged int
 	// turn numbers the session's last transaction. A backend with the same has had no other since, nor has the session had another backend.
 	turn uint64
 
@@ -136,6 +138,7 @@ func (s *Session) Close() {
 	} else if s.waiter != nil {
 		g.withdraw(s.waiter)
 	}
+	g.all.prepared.Add(int64(-s.charged))
 	g.all.mu.Lock()
 	defer g.all.mu.Unlock()
 	if g.all.sessions[s.client.Key] == s {
@@ -224,7 +227,7 @@ func (s *Session) borrowed(b *backend, err error) error {
 	if err != nil {
 		return s.refuse(err)
 	}
-	s.loan = &loan{backend: b, code: s.kind.pool.code.Load()}
+	s.loan = &loan{backend: b, code: s.kind.pool.code.Load(), wide: s.kind.pool.all.Changes.wide.Load()}
 	s.client.Pump.Lend(b.socket)
 	if s.client.Uses(b.pid); b.turn != s.turn || b.turn == 0 {
 		s.reset()

@@ -15,6 +15,9 @@ import (
 // maxStatements bounds the bytes of a session's prepared statements that the port keeps. A session with more is pinned.
 const maxStatements = 8 << 20
 
+// maxPrepared bounds their sum, over the sessions that have no backend, and have more than a gateway would keep.
+const maxPrepared = 256 << 20
+
 type setting struct{ name, value string }
 
 // statement is one that a client has sent.

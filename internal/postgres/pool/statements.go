@@ -163,6 +163,22 @@ func (s *Session) keep(st *statement) {
 	s.loan.statements[st.name] = st.identity()
 }
 
+// charge counts the session's prepared statements towards maxPrepared, and reports whether they fit. If not, it must keep its backend,
+// so that max_connections bounds them.
+func (s *Session) charge() (fits bool) {
+	size, sum := s.state.size, &s.kind.pool.all.prepared
+	if size <= pgwire.MaxState {
+		size = 0
+	}
+	more := size - s.charged
+	if s.charged = size; more == 0 || sum.Add(int64(more)) <= maxPrepared || more < 0 {
+		return true
+	}
+	sum.Add(int64(-size))
+	s.charged = 0
+	return false
+}
+
 // forget notes that neither the session nor its backend has a statement any longer.
 func (s *Session) forget(name string) {
 	s.state.drop(name)

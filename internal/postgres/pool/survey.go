@@ -84,6 +84,13 @@ func (s *Session) ask() bool {
 	l, g := s.loan, s.kind.pool
 	var query string
 	if !l.pinned && !l.judged && !l.effect.has(pins) && len(l.ran)+l.ranBytes > 0 {
+		if !l.heard && s.awaitChanges() {
+			return true
+		}
+		// A function may have been made, run and dropped since the code was last read.
+		if wide := g.all.Changes.wide.Load(); wide > l.wide && (l.code == nil || wide > l.code.wide+1) {
+			l.effect.traits |= changes | spoils
+		}
 		if c := g.current(); c == nil {
 			l.reader, query = g.all.Changes.beginReading(g.code.Load(), s.logEnd, l.outdated)
 		} else if c != l.code {
@@ -93,7 +100,7 @@ func (s *Session) ask() bool {
 	l.pinned = l.pinned || l.effect.has(pins) || hidesQuotes(l.reported)
 	l.spoiled, l.varied = l.spoiled || l.effect.has(spoils), l.varied || l.effect.has(varies)
 	l.doubted, l.drew = l.doubted || l.effect.has(changes|runsCode), l.drew || l.effect.has(draws)
-	l.planned = l.planned || l.effect.has(runsCode)
+	l.planned, l.folded = l.planned || l.effect.has(runsCode), l.folded || l.effect.has(folds)
 	known := effect{custom: s.state.custom}
 	switch unknown := known.add(effect{custom: l.effect.custom}); {
 	case l.reader != nil:
@@ -101,7 +108,7 @@ func (s *Session) ask() bool {
 		if !l.mixed {
 			l.effect = effect{}
 		}
-		l.ran, l.ranBytes, l.judged = nil, 0, false
+		l.ran, l.ranBytes, l.judged, l.heard, l.wide = nil, 0, false, false, g.all.Changes.wide.Load()
 		return false
 	default:
 		l.pinned, l.judged, l.doubted = known.has(pins), true, true
@@ -109,6 +116,28 @@ func (s *Session) ask() bool {
 	}
 	delete(l.statements, "")
 	l.send(ownQuery, nil, 'Q', query, "\x00")
+	return true
+}
+
+// awaitChanges reports whether the server may show code that Changes has not been told of, as it does when a commit does not wait there.
+// If so, it begins to wait for that news. A Sync then follows, whose answer ends the wait between two of the server's messages.
+func (s *Session) awaitChanges() (waits bool) {
+	l, all, pump := s.loan, s.kind.pool.all, s.client.Pump
+	if l.heard = true; all.AwaitChanges == nil || all.AwaitChanges(all.hurried) == nil {
+		return false
+	}
+	l.hearing = true
+	pump.Go(func() {
+		err := all.AwaitChanges(pump.Context())
+		pump.Step(func() error {
+			if s.loan != l {
+				return nil
+			}
+			l.pinned = l.pinned || err != nil
+			l.send(ownQuery, nil, 'S')
+			return s.advance()
+		})
+	})
 	return true
 }
 
@@ -127,6 +156,8 @@ func (s *Session) endQuery() {
 	l, reader, found := s.loan, s.loan.reader, s.loan.survey
 	failed := l.queryFailed
 	switch l.reader, l.survey, l.queryFailed = nil, nil, false; {
+	case l.hearing:
+		l.hearing = false
 	case failed:
 		// A late cancel or a short statement_timeout may have ended it.
 		l.failedQueries++

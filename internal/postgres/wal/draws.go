@@ -26,7 +26,9 @@ type Draws struct {
 	// missed says that drawing has not seen every record. Because of that, commits may be incomplete up to unsure.
 	missed bool
 	unsure LSN
-	window [usualLook]byte
+	// changed is the end of the last commit that is long enough to have changed a catalog.
+	changed LSN
+	window  [usualLook]byte
 }
 
 // NewDraws takes buffers that have been checked.
@@ -81,6 +83,13 @@ func (d *Draws) Commits() (commits Commits, unsure LSN) {
 	return d.commits, d.unsure
 }
 
+// Changed returns a boundary past each commit that Last has passed, and that may have changed a catalog.
+func (d *Draws) Changed() LSN {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return max(d.changed, d.unsure)
+}
+
 // look scans at most limit bytes, and reports whether that leaves no finished record before end.
 func (d *Draws) look(ctx context.Context, end, limit LSN) (done bool, err error) {
 	from := d.scanned &^ (PageSize - 1)
@@ -112,6 +121,10 @@ func (d *Draws) look(ctx context.Context, end, limit LSN) (done bool, err error)
 		}
 		if d.scanned = r.end; d.missed && r.commits() {
 			d.unsure = r.end
+		}
+		prepared := r.header[recordManagerAt] == xactManager && r.header[recordInfoAt]&xactOperation == commitPreparedInfo
+		if (r.commits() || prepared) && r.length() >= shortestInvalidating {
+			d.changed = r.end
 		}
 		d.drawn, d.commits = d.drawing.take(&r, cursor{size: size, data: window[at-from : placed], at: at}, d.drawn, d.commits)
 	}
