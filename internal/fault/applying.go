@@ -7,6 +7,9 @@ import (
 	"cellmend/internal/shard"
 )
 
+// Switchover and Failover are the causes of the terms that an operator orders.
+const Switchover, Failover = "switchover", "failover"
+
 // stillApplying reports whether a primary's term has opened, and its database takes no writes only because it has yet to recover or to
 // apply the log that it inherited. A new shard's is left to start in its own time, since no client waits for that.
 func stillApplying(primary *api.Status) bool {
@@ -20,6 +23,10 @@ func (s relief) readySooner() []string {
 	end := s.primary().GetPosition().GetIndex()
 	// A second term change would be no quicker than a backlog of a few tenths of a second.
 	if !stillApplying(s.primary()) || s.primary().GetAppliedIndex() >= end || s.TermAge < s.Timing.RoundTrip {
+		return nil
+	}
+	// The primary that an operator has just deposed has applied everything, and would get the term back.
+	if cause := s.Record.GetCause(); cause == Switchover || cause == Failover {
 		return nil
 	}
 	acknowledges := func(id string) bool {

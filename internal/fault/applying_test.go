@@ -22,6 +22,8 @@ func TestAPrimaryThatIsStillApplyingGivesWayOnlyToAMemberThatHasAppliedAll(t *te
 		{"the shard is new", "", func(s *fault.Shard) { s.Answers["p"].HasClientData = false }},
 		{"that member is drained", "", func(s *fault.Shard) { s.Leaving = []string{"f"} }},
 		{"it is held", "", func(s *fault.Shard) { s.Held = []string{"f"} }},
+		{"an operator has ordered the failover", "", func(s *fault.Shard) { s.Record.Cause = "failover" }},
+		{"or a switchover", "", func(s *fault.Shard) { s.Record.Cause = "switchover" }},
 		{"the term has just begun", "", func(s *fault.Shard) { s.TermAge = 0 }},
 	} {
 		s := healthy()

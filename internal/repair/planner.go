@@ -50,7 +50,7 @@ func (p Planner) Elect() *Plan { return p.plan(command("", fault.Elect), false, 
 
 // Switchover plans a move to a member, or to the best other one if to is empty.
 func (p Planner) Switchover(to string) *Plan {
-	plan := p.plan(command("switchover", fault.Depose, strings.Fields(to)...), true, p.presentTeam())
+	plan := p.plan(command(fault.Switchover, fault.Depose, strings.Fields(to)...), true, p.presentTeam())
 	plan.ordered = true
 	return plan
 }
@@ -61,7 +61,7 @@ func (p Planner) Failover() *Plan {
 	if p.Answers[p.Record.GetPrimary()].GetLeading() {
 		remedy = fault.Depose
 	}
-	return p.plan(command("failover", remedy), false, p.presentTeam())
+	return p.plan(command(fault.Failover, remedy), false, p.presentTeam())
 }
 
 func (p Planner) presentTeam() *Team {
