@@ -64,6 +64,9 @@ func retire(ctx context.Context, op *operation, job *upkeep.Job, name string, at
 		if err := checkSpare(ctx, op, name); err != nil {
 			return nil, fmt.Errorf("refused: %w. A retirement can't be undone, so nothing was changed: see `cellmend status --if-lost %s`, or add --force", err, name)
 		}
+		if err := job.Reserve(ctx, host); err != nil {
+			return nil, fmt.Errorf("%w. Its key has not ended: run this again, or add --force", err)
+		}
 	}
 	if atOnce {
 		if err := op.RetireHost(ctx, cell, name, true); err != nil {

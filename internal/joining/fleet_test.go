@@ -22,6 +22,7 @@ import (
 	"cellmend/internal/lab/labtest"
 	"cellmend/internal/pki"
 	"cellmend/internal/plan"
+	"cellmend/internal/roster"
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
 	"cellmend/internal/store/etcd"
@@ -170,7 +171,7 @@ func (f *fleet) opens(creds *pki.Credentials) (names []string) {
 
 func TestOnRealProcesses(t *testing.T) {
 	programs := labtest.Programs(t)
-	for name, test := range map[string]func(*fleet){"Tokens": tokens, "Retirement": retirement, "Publication": publication, "Renewal": renewal} {
+	for name, test := range map[string]func(*fleet){"Tokens": tokens, "Retirement": retirement, "Publication": publication, "Renewal": renewal, "TwoAtOnce": twoAtOnce} {
 		t.Run(name, func(t *testing.T) { test(up(t, programs)) })
 	}
 }
@@ -308,6 +309,21 @@ func retirement(f *fleet) {
 	f.refused(err, "has been retired")
 	if successor := must(f.join(f.run("token", "create"), f.TempDir(), 1)); successor.Name == joined.Name {
 		f.Error("a machine with an empty disk took the old name")
+	}
+}
+
+// Every shard can do without either host, and none without both.
+func twoAtOnce(f *fleet) {
+	f.awaitHealthy()
+	var commands sync.WaitGroup
+	hosts, errs := []string{"b-host1", "c-host1"}, make([]error, 2)
+	for i, host := range hosts {
+		commands.Go(func() { _, errs[i] = f.try("", "retire", host, "--at-once", "--timeout", "5s") })
+	}
+	commands.Wait()
+	known := must(roster.Load(f.Context(), f.ConfigPath(), pki.Operator)).Roster
+	if roster.Find(known, hosts[0]).GetRetired() == roster.Find(known, hosts[1]).GetRetired() {
+		f.Errorf("just one should have been retired: %v", errs)
 	}
 }
 

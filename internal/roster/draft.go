@@ -69,7 +69,11 @@ func NewDraft(ctx context.Context, path, operator string) (*Draft, error) {
 	// A host may have joined or been retired since an agent answered, and that is not this file's doing.
 	known = slices.DeleteFunc(known, func(name string) bool { return Find(now.Roster, name) != nil })
 	parts := slices.DeleteFunc(d.Config.Parts(), func(name string) bool { return Find(now.Roster, name) != nil })
-	d.Added, d.Dropped = without(parts, known), without(known, parts)
+	// A new agent that runs already knows of the new parts, which the others have yet to hear of.
+	shared := slices.DeleteFunc(slices.Clone(parts), func(name string) bool {
+		return slices.ContainsFunc(answers, func(a *api.RosterAnswer) bool { return !slices.Contains(a.GetParts(), name) })
+	})
+	d.Added, d.Dropped = without(parts, shared), without(known, parts)
 	d.Signed, err = link.creds.Sign(p)
 	return d, err
 }

@@ -41,6 +41,15 @@ func (j *Job) RetireHost(ctx context.Context, fleet *api.Placement, host *api.Pl
 	return j.removeHost(ctx, fleet, lost, func() error { return nil })
 }
 
+// Reserve drains a host that is about to be lost, and does not wait for its primaries to leave. Drains are checked and stored
+// in one step, so of two hosts that a shard needs one of, only the first can be reserved.
+func (j *Job) Reserve(ctx context.Context, host *api.PlacedHost) error {
+	if !host.GetAlive() || host.GetDrained() {
+		return nil
+	}
+	return j.drain(ctx, host, &api.HoldRequest{Reason: removalReason, MachinesStay: true})
+}
+
 func (j *Job) awaitStop(ctx context.Context, host string) (*api.Placement, error) {
 	return j.awaitFleet(ctx, func(fleet *api.Placement) error {
 		if FindHost(fleet, host).GetAlive() {
@@ -57,10 +66,8 @@ func (j *Job) removeHost(ctx context.Context, fleet *api.Placement, host *api.Pl
 		if err := refuseUnstarted(fleet, name); err != nil {
 			return nil, err
 		}
-		if !host.GetDrained() {
-			if err := j.drain(ctx, host, &api.HoldRequest{Reason: removalReason, MachinesStay: true}); err != nil {
-				return nil, err
-			}
+		if err := j.Reserve(ctx, host); err != nil {
+			return nil, err
 		}
 		if err := j.awaitDrain(ctx, name); err != nil {
 			return nil, err
