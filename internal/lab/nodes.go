@@ -88,6 +88,7 @@ func (s *supervisor) serversOf(replicas []*part) (pids []int) {
 // killLodgers kills replicas that share a node. Their servers stop before their guards do, so that neither sees the other die.
 func (s *supervisor) killLodgers(lodgers []*part) error {
 	servers, seats := s.serversOf(lodgers), map[*part]node.Seat{}
+	listed := ticksSinceBoot()
 	for _, p := range lodgers {
 		seats[p], _ = s.seat(p)
 	}
@@ -98,7 +99,7 @@ func (s *supervisor) killLodgers(lodgers []*part) error {
 		}
 		return seats[p].Kill(p.files.LaunchFile(p.Name))
 	})
-	return errors.Join(stopped, killAll(servers...), each(lodgers, func(p *part) error {
+	return errors.Join(stopped, killListed(listed, servers), each(lodgers, func(p *part) error {
 		for began := time.Now(); s.runOf(p) == int64(seats[p].Began); time.Sleep(2 * time.Millisecond) {
 			if time.Since(began) > dyingGrace {
 				return daemon.Kill(p.files, p.Name)
