@@ -14,7 +14,7 @@ import (
 const maxCode = 64 << 20
 
 // codeQuery lists what may run when a request has a name, in rows of a kind, that name and a text. The empty name is in every request.
-// It takes no lock on a table.
+// It takes no lock on a table. It lists names in full, since a new backend is slow to compile patterns (journal/bugs/pool-code-patterns.md).
 //
 //   - opaque may do anything. So may builtin, which is each volatile function of the server's that is not known to be safe.
 //   - immutable is a function that the planner may run, and horizon has the oldest transaction whose work may be missing.
@@ -22,10 +22,13 @@ const maxCode = 64 << 20
 //   - uses has another name, which this one can reach: by a trigger, a view, a default, a policy, a cascade, a partition and so on.
 const codeQuery = `with unsafe as (
 	select oid, proname, prosrc from pg_proc where oid < 16384 and provolatile = 'v' and not 'internal'::regtype = any (proargtypes)
-		and proname !~ '^(nextval|setval|random(_normal)?|array_(sample|shuffle)|clock_timestamp|timeofday|gen_random_uuid|uuidv.|current_query)$'
-		and proname !~ '^(lo_.*|loread|lowrite|txid_status|pg_(sleep.*|notify|(try_)?advisory_xact_.*|stat_.*|.*_size|current_.*|last_.*|is_.*))$'
-		and proname !~ '^pg_(xact_.*|lock_status|blocking_pids|prepared_xact|(cancel|terminate)_backend|ls_.*|read_.*|control_.*|partition_.*)$'
-		and proname !~ '^pg_(sequence_last_value|export_snapshot|logical_emit_message|notification_queue_usage|switch_wal|reload_conf)$'
+		and proname not in ('nextval', 'setval', 'random', 'random_normal', 'array_sample', 'array_shuffle', 'clock_timestamp', 'timeofday',
+			'gen_random_uuid', 'uuidv4', 'uuidv7', 'current_query', 'loread', 'lowrite', 'txid_status', 'pg_notify', 'pg_lock_status',
+			'pg_blocking_pids', 'pg_prepared_xact', 'pg_cancel_backend', 'pg_terminate_backend', 'pg_sequence_last_value',
+			'pg_export_snapshot', 'pg_logical_emit_message', 'pg_notification_queue_usage', 'pg_switch_wal', 'pg_reload_conf')
+		and not proname::text ^@ any (array['lo_', 'pg_sleep', 'pg_advisory_xact_', 'pg_try_advisory_xact_', 'pg_stat_', 'pg_current_',
+			'pg_last_', 'pg_is_', 'pg_xact_', 'pg_ls_', 'pg_read_', 'pg_control_', 'pg_partition_'])
+		and not (proname::text ^@ 'pg_' and right(proname, 5) = '_size')
 		and prorettype <> 'trigger'::regtype
 ), part (class, id, relation, tree) as (
 	select tableoid, oid, ev_class, ev_action::text || ev_qual::text from pg_rewrite where oid >= 16384
