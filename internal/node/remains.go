@@ -2,13 +2,10 @@ package node
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/pprof"
 	"strings"
-	"sync"
 	"time"
 )
 
@@ -23,44 +20,19 @@ const remainsReported = time.Second
 func (n *node) awaitRemains(r *run) {
 	began, reported := time.Now(), false
 	for pause := time.Millisecond; ; pause = min(2*pause, 200*time.Millisecond) {
-		left := n.census.goroutinesOf(r.name())
-		if left == "" {
-			if left = locksUnder(r.launch.Dir); left == "" {
+		var locks string
+		if !n.census.has(r.name()) {
+			if locks = locksUnder(r.launch.Dir); locks == "" {
 				return
 			}
 			runtime.GC() // This closes a file that was dropped.
 		}
 		if !reported && time.Since(began) > remainsReported {
 			reported = true
-			r.logf("this is left of the replica, which has been told to end:\n%s", left)
+			r.logf("this is left of the replica, which has been told to end:\n%s%s", stacksOf(r.name()), locks)
 		}
 		time.Sleep(pause)
 	}
-}
-
-// census lists the process's goroutines. Runs that end together share one listing.
-type census struct {
-	mu    sync.Mutex
-	taken time.Time
-	text  bytes.Buffer
-}
-
-// goroutinesOf returns the stacks of a replica's goroutines, from a listing that began after the call.
-func (c *census) goroutinesOf(name string) (stacks string) {
-	asked := time.Now()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !c.taken.After(asked) {
-		c.text, c.taken = bytes.Buffer{}, time.Now()
-		_ = pprof.Lookup("goroutine").WriteTo(&c.text, 1) // A buffer takes all.
-	}
-	label := fmt.Appendf(nil, "%q:%q", labelKey, name)
-	for stack := range bytes.SplitSeq(c.text.Bytes(), []byte("\n\n")) {
-		if bytes.Contains(stack, label) {
-			stacks += string(stack) + "\n"
-		}
-	}
-	return stacks
 }
 
 // locksUnder names the files of a replica on which this process holds a lock, apart from the replica's own lock.
