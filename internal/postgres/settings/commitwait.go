@@ -28,8 +28,13 @@ func commitWait(settings []string) string {
 // GatesCommits reports whether an operator's settings have commits wait in the guard.
 func GatesCommits(settings []string) bool { return commitWait(settings) == waitInGuard }
 
-// CheckCommitWait refuses any other value than the two. The server takes any text for a setting that it does not know.
+// CheckCommitWait refuses any other value than the two, and a misspelt name. The server takes any text for a setting that it does not know.
 func CheckCommitWait(settings []string) error {
+	for _, setting := range settings {
+		if name, _, _ := strings.Cut(strings.ToLower(setting), "="); strings.HasPrefix(name, "cellmend.commit") && name != CommitWaitSetting {
+			return fmt.Errorf("%s is not known: the setting for commits is %s", name, CommitWaitSetting)
+		}
+	}
 	if wait := commitWait(settings); wait != waitInServer && wait != waitInGuard {
 		return fmt.Errorf("%s must be %s or %s, not %q", CommitWaitSetting, waitInServer, waitInGuard, wait)
 	}
