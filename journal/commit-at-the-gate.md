@@ -65,8 +65,8 @@ A model found these while building and testing it, before or soon after it was f
 - A primary went on reading and syncing commits after the mode was turned off, so each was synced twice. It now stops with the last such session.
 
 In 25 real power cuts of all three machines, none of 5,817 acknowledged writes was lost, and no log was behind its witness.
-That was on PostgreSQL 15. **In a run on 18, the shard was not healthy two minutes after its seventh cut, and the cause is not known**, since the logs were not kept.
-Another run there recovered from 15 cuts before its time ran out, so neither got to count lost writes.
+That was on PostgreSQL 15. In a run on 18, the shard was not healthy two minutes after its seventh cut, and the logs were not kept.
+A longer run there stayed down after its 31st cut, because [a log had been continued from a copy of an earlier page](bugs/log-continued-from-a-copied-page.md). That is fixed, and is the likely cause of both.
 
 ## What stands in the way
 
