@@ -7,8 +7,11 @@ import (
 	"cellmend/internal/shard"
 )
 
-// Switchover and Failover are the causes of the terms that an operator orders.
-const Switchover, Failover = "switchover", "failover"
+// These are the causes of the terms that an operator orders.
+const (
+	Switchover = "switchover"
+	Failover   = "failover"
+)
 
 // stillApplying reports whether a primary's term has opened, and its database takes no writes only because it has yet to recover or to
 // apply the log that it inherited. A new shard's is left to start in its own time, since no client waits for that.
