@@ -47,7 +47,7 @@ func TestEachKindOfUnitReadsOnlyItsOwnSecrets(t *testing.T) {
 			t.Errorf("%s reads only %q", user, readable)
 		}
 		readable = slices.DeleteFunc(readable, func(name string) bool {
-			return strings.HasSuffix(name, ".crt") || slices.Contains([]string{"cellmend.yaml", "units", "certs/issued.pem", "certs/b-agent1.signer"}, name)
+			return strings.HasSuffix(name, ".crt") || slices.Contains([]string{"cellmend.yaml", "units", "certs/issued.pem"}, name)
 		})
 		if slices.Sort(readable); !slices.Equal(readable, secrets[user]) {
 			t.Errorf("%s reads the secrets %q", user, readable)
