@@ -58,7 +58,24 @@ PgBouncer was not set against plain PostgreSQL here, and 1.18 has no prepared st
 
 Each commit with invalidations made the pool read the code again. With one other client making 50 temporary tables a second, pooled reads fell
 to 117 and 280 a second. A commit that has changed only some relations now costs one short query, which asks whether any of them is lasting.
-That gave 4,085 and 5,935, on the overloaded machine of the table's last rows. A stream of lasting DDL, such as `TRUNCATE`, is still as slow as before.
+That gave 4,085 and 5,935, on the overloaded machine of the table's last rows.
+
+That left `TRUNCATE`, which changes a lasting relation. The short query now asks whether any row that the graph goes by is newer than the last full reading.
+Eight clients read over four backends for two seconds, on shared cores, while another truncated a table 9 to 35 times a second:
+
+| Version | Reads a second with no `TRUNCATE`, and with it, in three runs |
+| --- | --- |
+| Before | 744, 332; 1,324, 166; 6,321, 670 |
+| Now | 1,475, 898; 8,774, 8,361; 8,600, 4,010 |
+
+The machine's load fell during these runs, so only the two figures of a pair can be compared. Other lasting DDL still has the code read in full.
+
+## Code that the log does not have yet
+
+A commit that does not wait in the server is shown before the log has it, and [that leaked a role](bugs/pool-missed-routes-to-a-sessions-state.md).
+A thorough reset after each transaction would have doubled the server's time for a read, and would still have lost the session's own state. To wait for
+all WAL would have kept each backend for a sync. So a transaction's end uses the commit gate's scan of the WAL buffers, and waits only for a commit
+that is long enough to have invalidations. In the one pair of runs on a calm machine, inserts with commits in the guard were 3,030 a second before and 3,328 after.
 
 ## Prepared statements
 
@@ -95,6 +112,4 @@ backends warm for a primary's sessions.
 ## What is left
 
 - An unpooled client gets no warm backend. That needs a spare process for each startup packet, and a gateway that asks for it.
-- The port hears of new code from its log. A commit that does not wait for the relay can be seen a moment before that. A transaction which ends in
-  that moment is judged by the old code.
-- A session's prepared statements may take 8 MB at the port, and nothing bounds their sum.
+- The pool never reads a function that is made and dropped between two readings. A survey can't find the custom settings that such a one gave.

@@ -23,8 +23,9 @@ import (
 // before the promotion are given up. New ones wait at the server's entrance, which also has a way in for when that pass is stuck.
 const sequencesPatience = time.Second
 
-// accountQuery gives a row if the server would let a role log in to a database, given the password. The second column stands for
-// all that a backend keeps from its login, and for the rights to what that asks for. The texts are in hex, so that no client's becomes SQL.
+// accountQuery gives a row if the server would let a role log in to a database, given the password, and no trigger would judge that.
+// The second column stands for all that a backend keeps from its login, and for the rights to what that asks for.
+// The texts are in hex, so that no client's becomes SQL.
 const accountQuery = server.Briefly + `select rolpassword, concat(r.oid, ' ', d.oid, ' ', rolsuper, ' ', (
 		select sha256(textsend(string_agg(setconfig::text, ' ' order by setdatabase, setrole))) from pg_db_role_setting
 		where setrole in (0, r.oid) and setdatabase in (0, d.oid)
@@ -44,7 +45,7 @@ const accountQuery = server.Briefly + `select rolpassword, concat(r.oid, ' ', d.
 		and datname = convert_from('\x%x', current_setting('server_encoding'))::name
 		and rolcanlogin and coalesce(rolvaliduntil > clock_timestamp(), true) and rolpassword is not null
 		and datallowconn and datconnlimit >= -1 and (rolsuper or rolconnlimit <> 0 and datconnlimit <> 0)
-		and has_database_privilege(r.oid, d.oid, 'connect')`
+		and has_database_privilege(r.oid, d.oid, 'connect') and to_jsonb(d) ->> 'dathasloginevt' is distinct from 'true'`
 
 func (m moves) Account(ctx context.Context, client port.Client) (*port.Account, error) {
 	e := m.e

@@ -31,6 +31,8 @@ func TestNoRouteThroughTheCatalogHidesStateFromAPool(t *testing.T) {
 			"comment on table plain is 'x'", "drop event trigger e", tenant, "7", "undefined"},
 		{"a function with a name of the server's", `create function set_config(text, int, bool) returns bool return chosen(1)`,
 			"select set_config('work_mem', 777, true)", "drop function set_config(text, int, bool)", tenant, "7", "undefined"},
+		{"an extension's function", "reset role; create extension pg_trgm", "select set_limit(0.7)", "",
+			"select show_limit()", "0.7", "0.3"},
 		{"a new trigger", "create trigger x before insert on plain for each row execute function choose()",
 			"insert into plain values (1)", "", tenant, "7", "undefined"},
 		{"a new default", "alter table emptied add w bool; alter table emptied alter w set default pg_try_advisory_lock(7)",
@@ -51,6 +53,7 @@ func TestNoRouteThroughTheCatalogHidesStateFromAPool(t *testing.T) {
 		if got := outcome(t, other, c.ask); got != c.others {
 			t.Errorf("after %s, another session has %q", c.name, got)
 		}
+		query(t, own, "set lock_timeout = '1h'") // so that it is surveyed again
 		if got := outcome(t, own, c.ask); got != c.own {
 			t.Errorf("after %s, the session has %q", c.name, got)
 		}
@@ -139,5 +142,19 @@ func TestCodeThatIsShownBeforeItIsLoggedHidesNothingFromAPool(t *testing.T) {
 			t.Fatalf("in round %d, the view, the other session and the first have the roles %s", n, got)
 		}
 		must(t, errors.Join(own.Close(t.Context()), other.Close(t.Context())))
+	}
+}
+
+func TestALoginTriggerJudgesEachPooledRolesLogin(t *testing.T) {
+	t.Parallel()
+	a, _, admin, _ := newPooledPair(t)
+	if query(t, admin, "select current_setting('server_version_num')::int < 170000") == "t" {
+		t.Skip("this server has no login triggers")
+	}
+	query(t, a.pooled(""), "select 1")
+	query(t, admin, `create function refuse() returns event_trigger language plpgsql as $$ begin
+		if session_user = 'app' then raise insufficient_privilege; end if; end $$; create event trigger e on login execute function refuse()`)
+	if _, err := a.dialPooled(""); firstOr(nil, err) != "42501" {
+		t.Errorf("a login that the trigger refuses gave %v", err)
 	}
 }

@@ -60,7 +60,7 @@ func (e *effect) add(other effect) (grown bool) {
 	for _, name := range other.custom {
 		switch {
 		case slices.Contains(e.custom, name):
-		case len(e.custom) == maxCustom:
+		case len(e.custom) >= maxCustom:
 			e.traits |= pins
 		default:
 			e.custom = append(slices.Clip(e.custom), name)
@@ -73,7 +73,7 @@ func (e *effect) add(other effect) (grown bool) {
 func builtinTraits(name string) (t traits, known bool) {
 	switch name {
 	case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared",
-		"pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all":
+		"pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all", "set_limit": // the last is pg_trgm's
 		return changes, true
 	case "nextval", "setval", "insert", "update", "delete", "merge", "copy", "truncate":
 		return draws, true

@@ -48,12 +48,16 @@ func (v *survey) row(kind, name, value string) {
 	switch kind {
 	case "setting", "fraction":
 		v.settings = append(v.settings, setting{name, value})
+		if strings.Contains(name, ".") { // a library's, which is a custom one on a backend that has not loaded that
+			v.define(strings.ToLower(name))
+		}
 		v.pins = v.pins || v.size > maxSettings || kind == "fraction" && len(strings.TrimLeft(strings.Replace(value, ".", "", 1), "-0")) > exactDigits
 	case "custom":
-		v.settings, v.custom = with(v.settings, name, value), append(v.custom, name)
+		v.settings = with(v.settings, name, value)
+		v.define(name)
 		v.pins = v.pins || v.size > maxSettings
 	case "listed": // a library's, which is among the other settings if the session has changed it
-		v.custom = append(v.custom, name)
+		v.define(name)
 	case "role":
 		v.role, v.user = name, value
 	case "statement":
@@ -64,6 +68,14 @@ func (v *survey) row(kind, name, value string) {
 		v.spoiled = true
 	default: // that includes a setting which its role can't give again, and a superuser under a role which can't see them all
 		v.holds = true
+	}
+}
+
+func (v *survey) define(name string) {
+	if !plainName(name) {
+		v.pins = true
+	} else if !slices.Contains(v.custom, name) {
+		v.custom = append(v.custom, name)
 	}
 }
 
