@@ -12,8 +12,8 @@ import (
 const (
 	// watchedPages are 4 MiB. A smaller file costs less to read than to watch.
 	watchedPages = 512
-	// A segment that is doubted again is read in a hurry at most once in each vouchEvery, since a standby's short sessions all look like strangers.
-	vouchEvery = time.Minute
+	// Only the doubts of one vouchSpell in each vouchEvery call for a hurried reading, since a standby's short sessions all look like strangers.
+	vouchSpell, vouchEvery = 15 * time.Second, time.Minute
 )
 
 // voucher is what is known of one segment.
@@ -21,8 +21,8 @@ type voucher struct {
 	// doubted is as server.Openers last gave it, and checked says that the segment has been checked since.
 	doubted time.Time
 	checked bool
-	// hurried is the last doubt that called for a hurried reading.
-	hurried time.Time
+	// hurried is the last doubt that called for a hurried reading, and spell the first of its spell.
+	hurried, spell time.Time
 }
 
 func (s *scrubber) watcher() *server.Openers {
@@ -62,7 +62,10 @@ func (s *scrubber) takeDoubts() map[wal.Page]bool {
 	for segment, doubted := range doubts {
 		v := s.vouchers[segment]
 		if doubted.After(v.doubted) {
-			if v.doubted, v.checked = doubted, false; doubted.Sub(v.hurried) >= vouchEvery {
+			if v.doubted, v.checked = doubted, false; doubted.Sub(v.spell) >= vouchEvery {
+				v.spell = doubted
+			}
+			if doubted.Sub(v.spell) < vouchSpell {
 				v.hurried = doubted
 			}
 			s.vouchers[segment] = v

@@ -22,8 +22,8 @@ const (
 	maxWatched = 2048
 	// maxHolders is how many of the server's processes, oldest first, are asked what they have open. The others count as strangers.
 	maxHolders = 64
-	// askingRest is how many times as long as that took the next asking waits.
-	askingRest = 50
+	// Each asking earns a rest of askingRest times as long as it took, of which askingBurst may have been taken beforehand.
+	askingRest, askingBurst = 50, 5 * time.Second
 )
 
 // Openers tells whether anything but a server may have written some of its segments. The kernel does not say who writes a file, but it
@@ -196,19 +196,38 @@ func (o *Openers) listen(ctx context.Context, events *os.File) {
 	var next time.Time
 	raw, _ := events.SyscallConn() // it is not nil
 	_ = raw.Read(func(uintptr) bool {
-		for unmatched := true; unmatched && sched.Rest(ctx, gatherFor); {
-			o.mu.Lock()
-			if o.drain(); o.unmatched() && time.Now().After(next) {
-				began := time.Now()
-				o.match()
-				next, unmatched = time.Now().Add(askingRest*time.Since(began)), false
-			} else {
-				unmatched = o.unmatched()
+		for sched.Rest(ctx, gatherFor) && o.hearsUnmatched() {
+			if began := time.Now(); began.After(next) {
+				if earliest := began.Add(-askingBurst); next.Before(earliest) {
+					next = earliest
+				}
+				next = next.Add(askingRest * o.matchOthers())
+				break
 			}
-			o.mu.Unlock()
 		}
 		return false
 	}) // it fails once closed
+}
+
+func (o *Openers) hearsUnmatched() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.drain()
+	return o.unmatched()
+}
+
+// matchOthers returns how long the asking took. None is needed if the opening was the guard's own.
+func (o *Openers) matchOthers() time.Duration {
+	o.files.reading.Lock()
+	defer o.files.reading.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.drain(); !o.unmatched() {
+		return 0
+	}
+	began := time.Now()
+	o.match()
+	return time.Since(began)
 }
 
 func (o *Openers) unmatched() bool {
