@@ -30,7 +30,7 @@ func (c sessionCount) CountSessions() *api.Sessions {
 		return cmp.Or(cmp.Compare(b.GetWaiting(), a.GetWaiting()), cmp.Compare(b.GetBorrows(), a.GetBorrows()))
 	})
 	counted.Pools = counted.GetPools()[:min(len(counted.GetPools()), mostPoolsReported)]
-	if process := (gatedReplica{c.e}).Process(); process != nil {
+	if process := gatedReplica(c).Process(); process != nil {
 		counted.Limit = uint32(process.MaxConnections())
 	}
 	return counted

@@ -7,7 +7,7 @@ func TestAMisspeltChoiceOfWhereCommitsWaitIsRefused(t *testing.T) {
 		"cellmend.commit_wait=guard":  false,
 		"Cellmend.Commit_Wait=Server": false,
 		"commit_delay=10":             false,
-		"cellmend.commit_wait=gaurd":  true,
+		"cellmend.commit_wait=guards": true,
 		"cellmend.commit_wait=":       true,
 		"cellmend.commit_wiat=guard":  true,
 		"cellmend.commitwait=guard":   true,
