@@ -57,6 +57,7 @@ shared one with the standbys. The case is made for eight quiet ones, so these sh
 
 No pooled client lost its connection in the first row's runs. In the last run with no pool, the shard was overloaded before the kill. That run is also the only one
 in which surveys waited for a storm of logins to end, and its cause was not traced.
+A later run with that pause took 23.3 s at no steal, and `de423988` took 42.6 s just after it, at 5%. The pause is therefore not enough to give 44 s.
 
 A lane first opened up to 32 links as soon as sessions waited. After a failover, their handshakes and the pool's new backends slowed the very backlog that they were for.
 It now adds links only while its queue does not shrink. With 500 clients, the first write took 0.98 and 0.94 s before that change, and 0.72, 0.74 and 0.81 s after it,
