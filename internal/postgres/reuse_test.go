@@ -243,7 +243,7 @@ func TestRewindSpoilsNoClonedDatabase(t *testing.T) {
 	b.lead(2)
 	replicate(b, c)
 	b.cloneAndEmpty()
-	must(t, a.do(func() error { return a.engine.Cut(parted) }))
+	a.cutForRewind(parted)
 	replicate(b, a)
 	a.hasWholeClone(b)
 }

@@ -101,7 +101,7 @@ func testSuspendedPrimaryThatIsNotChosen(t *testing.T, mode testMode) {
 	must(t, err)
 	parted := b.state().End.Index
 	b.lead(4)
-	must(t, a.do(func() error { return a.engine.Cut(parted) }))
+	a.cutForRewind(parted)
 	replicate(b, a)
 	query(t, b.connect(), "insert into t values ('later')")
 	a.shows("kept later")
