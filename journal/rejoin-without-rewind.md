@@ -48,7 +48,8 @@ A tail of over 64 MB, or a look that takes over 2 s, is left to the rewind too.
 
 `pg_rewind` fetches each page that was changed since the last checkpoint before the fork, so the replay before it only made the control file say "shut down".
 The guard now writes that itself, with the end of `pg_wal` as the minimum recovery point. It does so only if that WAL is of one timeline, and has no later checkpoint
-and no truncation. Otherwise the server replays first, as before.
+and no truncation. Otherwise the server replays first, as before. It also does if the tail is long or
+[shortens a file](bugs/dropped-table-in-a-tail-costs-a-copy.md), since it is then not killed at the cut.
 
 The files are then synced once. They used to be synced again as they were measured, and a third time by [the server's start](quick-starts.md).
 Those that the rewind left alone are synced too, since the server that crashed may have left writes in them.

@@ -72,8 +72,12 @@ func (r runner) shedTail(at wal.LSN) (resume func()) {
 	if v := e.look(); at >= v.replayLimit || v.Data != sound || v.Led {
 		return func() {}
 	}
-	resume = r.interrupt()
-	if err := e.rebuilder.Shed(e.life, at); err != nil {
+	err := e.rebuilder.MayInterrupt(at)
+	if resume = func() {}; err == nil {
+		resume = r.interrupt()
+		err = e.rebuilder.Shed(e.life, at)
+	}
+	if err != nil {
 		e.opts.Log.Info("the tail that is cut takes a rewind", "why", err)
 		return resume
 	}

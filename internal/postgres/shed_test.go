@@ -122,3 +122,27 @@ func (tail lostTail) test(t *testing.T) {
 		t.Errorf("it has the rows %q", rows)
 	}
 }
+
+func TestATailThatDropsAnOldTableCostsNoWholeCopy(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	a.run("create table cold as select 'cold' v", insert("kept"), "checkpoint")
+	b.hasReplayed(a)
+	a.storesExtents()
+	kept := a.keepsFiles()
+	stop()
+	b.catchUp(a)
+	parted := b.state().End.Index
+	a.apart("set synchronous_commit = local; drop table public.cold")
+	a.stop()
+	b.lead(2)
+	a.start()
+	a.onceOpen("its server has started", func() bool { return a.inside("select pg_is_in_recovery()") == "t" })
+	must(t, a.do(func() error { return a.engine.Cut(parted) }))
+	replicate(b, a)
+	b.run(insert("later"))
+	a.shows("kept later")
+	if rows := a.inside("select v from public.cold"); rows != "cold" || !kept() {
+		t.Errorf("the table has %q, and the data was rewound in place: %v", rows, kept())
+	}
+}

@@ -32,20 +32,36 @@ type tail struct {
 func (r *Rebuilder) readTail(at wal.LSN) (*tail, error) {
 	v := r.opts.Replica.Snapshot()
 	t := &tail{at: at, end: v.ReplayLimit, log: v.Log, files: wal.Files{Dir: r.serverWAL(), Size: v.Log.Size, Timeline: v.TimelineAt(at)}}
-	if t.end-at > longestShed || v.TimelineAt(t.end) != t.files.Timeline {
-		return nil, errors.New("it is long, or begins a timeline")
+	return t, walkTail(v, at, func(records []byte, at wal.LSN) error { return t.traces.Note(v.Log.Size, records, at) })
+}
+
+func walkTail(v Snapshot, at wal.LSN, visit func(records []byte, at wal.LSN) error) error {
+	if v.ReplayLimit-at > longestShed || v.TimelineAt(v.ReplayLimit) != v.TimelineAt(at) {
+		return errors.New("it is long, or begins a timeline")
 	}
-	for at < t.end {
-		records, err := v.Log.Records(at, t.end, readBytes)
+	for at < v.ReplayLimit {
+		records, err := v.Log.Records(at, v.ReplayLimit, readBytes)
 		if err == nil {
-			err = t.traces.Note(v.Log.Size, records, at)
+			err = visit(records, at)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 		at += wal.LSN(len(records))
 	}
-	return t, nil
+	return nil
+}
+
+// MayInterrupt fails if the server should go on running while the tail after a boundary is cut. Its files are checked at each start,
+// and one that the tail has shortened would then pass for damaged, which costs a whole copy.
+func (r *Rebuilder) MayInterrupt(at wal.LSN) error {
+	v := r.opts.Replica.Snapshot()
+	return walkTail(v, at, func(records []byte, at wal.LSN) error {
+		if v.Log.Size.Shortens(records, at) {
+			return errors.New("it drops or truncates a file")
+		}
+		return nil
+	})
 }
 
 // Shed takes the tail after a boundary out of the stopped server's data, or says why that takes a rewind. The log must still have the tail, since the

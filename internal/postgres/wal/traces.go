@@ -79,6 +79,17 @@ func (r *record) traceable(c cursor) bool {
 	return false
 }
 
+// Shortens reports whether whole records, which begin at the boundary at, drop or truncate a relation, or a database or a prepared transaction's file.
+func (s SegmentSize) Shortens(records []byte, at LSN) (found bool) {
+	s.each(records, at, func(r *record, c cursor, _ fields) {
+		if r.header[recordManagerAt] == xactManager {
+			r.ending(c).dropped(func(File) { found = true })
+		}
+		found = found || r.is(storageManager, truncateInfo) || r.header[recordManagerAt] == databaseManager
+	})
+	return found
+}
+
 // PlainEnd returns where the records after a checkpoint end. It fails if they include another checkpoint, or cut a relation short.
 func (f Files) PlainEnd(checkpoint LSN, step func() error) (LSN, error) {
 	at := checkpoint
