@@ -67,6 +67,29 @@ With nodes on, one run each of `chaos.yaml`, `postgres-chaos.yaml`, `mysql-chaos
 
 A packed lab was a host with its replicas inside, and is now a host with one node. In one run each of `stampede.yaml --packed --shards 300`, on overloaded cores, the last shard wrote after 6.8 s before, and after 8.6 s now.
 
+## On 32 cores
+
+With nodes, pools and gated commits all on, a fleet repaired far more slowly. So we ran them apart, in `drills/postgres-fleet.yaml --size one-machine` cut to 22 s, with its store left up.
+Each row is one run, in one of two sittings, and the times are medians in ms. No run had gated commits alone.
+
+| | Wrong setting | Standby killed | Primary killed |
+| --- | --- | --- | --- |
+| before: pools | 258 | 1,296 | 676 |
+| before: pools and gated commits | 83 | 646 | 436 |
+| before: nodes of 32, under heavy steal | 93 | 778 | 922 |
+| before: nodes, with at least four processors each | 27 | 308 | 334 |
+| before: all three | 68 | 683 | 520 |
+| before: all three, with at least four processors a node | 96 | 949 | 650 |
+| after: the defaults | 32 | 248 | 360 |
+| after: pools | 54 | 375 | 384 |
+| after: nodes | 26 | 303 | 294 |
+| after: all three | 82 | 516 | 494 |
+
+The main cause was [a slow query of the pool's](bugs/pool-code-patterns.md). All three together are still well behind the defaults, and we have not traced all of that.
+
+One part is the end of a killed replica in its node, which was noticed after 104 to 173 ms, against 20 alone. The node lists its goroutines at least once in that time.
+It now reads the binary profile, which took 13 to 30 ms for 2,000 goroutines, where the text took 38 to 48. The fleet's runs are too few to show a gain from that.
+
 ## The default
 
 Nodes stay off. Their saving in memory is sure, and that in processor time is likely. But a node's end costs seconds where one replica's costs a third of one, and on a full machine it came near P1's limit with only eight replicas.

@@ -13,3 +13,5 @@ It now lists names and prefixes. The rows are the same on PostgreSQL 15 and 18. 
 | lists | 15; 11; 14; 18 | 7; 5; 8; 8 |
 
 Our first guess was that a node's one or two processors were held up. Giving each node four did not help.
+
+In a fleet of 200 pooled shards on 32 cores, the servers had taken 16.6 cores while settings were being repaired, and now take 4.5. [The entry on nodes](../nodes.md#on-32-cores) has the repairs' times.
