@@ -61,6 +61,14 @@ A second name, a hole, another file in its place, a lost event or a missing watc
 | Watch the files alone. | The kernel merges equal events, so a stranger's opening could hide behind the guard's. |
 | Watch both, on standbys with large files. | Chosen. |
 
+| Outage on the disk, ms, on two crowded cores | `de423988` | With the watch |
+| --- | --- | --- |
+| 64 MB, medians of three kills | 1,013; 919; 825 | 1,060; 720; 485 |
+| 1,200 MB, each kill | 2,782; 1,969; 1,870; 2,215; 1,952; 1,848 | 1,115; 819; 1,441; 673; 1,558; 1,156 |
+
+In each run at 1,200 MB the slowest step for files took 0.7 to 1 s, probably because a segment had yet to be vouched for. A first version took 1,787 to 2,649 ms there.
+The guard's own openings used up its turns to ask the server, and it hurried only one reading in a minute.
+
 Three kinds of harm to a large, busy file still leave no sign, where a full reading found them: what a disk does below the file system, a write by a process
 that has had the file open since before it was watched, and a cut by name that replay fills with zeros before the file is next measured.
 
