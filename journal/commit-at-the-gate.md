@@ -67,6 +67,7 @@ A model found these while building and testing it, before or soon after it was f
 In 25 real power cuts of all three machines, none of 5,817 acknowledged writes was lost, and no log was behind its witness.
 That was on PostgreSQL 15. In a run on 18, the shard was not healthy two minutes after its seventh cut, and the logs were not kept.
 A longer run there stayed down after its 31st cut, because [a log had been continued from a copy of an earlier page](bugs/log-continued-from-a-copied-page.md). That is fixed, and is the likely cause of both.
+Two later runs stopped with no writes. In the one whose logs were kept, a slow cut had let a member move to a spare host that the writers did not know. The case now has no spare host.
 
 ## What stands in the way
 
