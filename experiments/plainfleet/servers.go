@@ -45,12 +45,11 @@ func (f fleet) asPostgres(script string) error {
 	return nil
 }
 
-// seedScript makes the data that each primary begins with. It takes the address to listen on.
+// seedScript makes the data that each primary begins with.
 const seedScript = `initdb -N -k -D seed -A scram-sha-256 --pwfile <(echo plain); cd seed
 openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=plain -keyout server.key -out server.crt
 printf 'hostssl all all all scram-sha-256\nhostssl replication all all scram-sha-256\n' > pg_hba.conf
 cat >> postgresql.conf <<END
-listen_addresses='%s'
 unix_socket_directories=''
 ssl=on
 shared_buffers=16MB
@@ -64,7 +63,7 @@ func (f fleet) up() error {
 	if err := exec.Command("install", "-d", "-o", "postgres", f.dir).Run(); err != nil {
 		return err
 	}
-	err := f.asPostgres(fmt.Sprintf(seedScript, f.machines[f.me]))
+	err := f.asPostgres(seedScript)
 	for member := primary; member < clients && err == nil; member++ {
 		var starts errgroup.Group
 		starts.SetLimit(4)
@@ -85,7 +84,7 @@ func (f fleet) start(shard, member int) error {
 		// The primary is on another machine, which may not have started it yet.
 		fill = fmt.Sprintf("for try in $(seq 60); do pg_basebackup -N -R -c fast -D %s -d '%s' && break; sleep 1; done", data, f.source(shard, member))
 	}
-	return f.asPostgres(fmt.Sprintf("%s; pg_ctl -D %s -l %[2]s.log -o '-p %d' start", fill, data, f.port(shard, member)))
+	return f.asPostgres(fmt.Sprintf("%s; pg_ctl -D %s -l %[2]s.log -o '-h %s -p %d' start", fill, data, f.machines[f.me], f.port(shard, member)))
 }
 
 func (f fleet) down() error {
