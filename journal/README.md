@@ -14,6 +14,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Refusing peers older than 0.3](protocol-level.md)
 - [A shard's origin](origin.md)
 - [A replica whose token is lost](lost-tokens.md)
+- [A term change's syncs](term-change-syncs.md)
 - [Should a write wait for every follower?](excused-followers.md)
 - [One scheduler for real processes and for the simulation](scheduler.md)
 - [The transport](transport.md)

@@ -1,0 +1,39 @@
+# A term change's syncs
+
+## The problem
+
+3,000 deferred failovers took 19 s on a disk and 3.7 s on a tmpfs. An outside study, by a model, counted 13 syncs of promises for each: every member saved the fence and then the record, each into two files.
+Slow syncs then drew up to 27 probes of the disk.
+
+## The options
+
+| Option | Syncs before the first write | Verdict |
+| --- | --- | --- |
+| Keep the record only in memory | 6 | The host reads the replica's file before it lets a token kill, so it must see the record. |
+| **Write the record with no sync** | 6 | Chosen. A killed process keeps it, and only a power cut takes it back. |
+| Also keep one copy of the token | 4 | An emptied data disk or a lost promise directory could then lower the token. Not built. |
+| One journal for a machine's promises | shared | Not built, since it needs a new format and a process that all replicas depend on. |
+
+Only a record that moves the primary and changes nothing else goes unsynced. The list names the fields that may differ, so a new field makes the record synced.
+[The protocol](../docs/protocol.md#5-the-term-change) has the argument.
+
+## What the file needed
+
+A promise file has two halves that are written in turn. After an unsynced write, the next would have gone over the only durable half, so it now goes over the unsynced one.
+A new process can't know which half is durable, so it syncs the file as it opens it. That also closes an old gap, in which a writer was killed between its write and its sync. In return, the directory is synced only for a file that has been written once.
+
+The first version let a new file's only half count as unsynced, and a power cut could then corrupt it. `TestNotesNeverCostASlotItsLastStoredValue` found that at once. It also fails without either of the two rules above.
+
+## What it gains
+
+`drills/stampede.yaml --size one-machine` ran on ext4 and 32 cores, with the builds in turn. The times are ms from the store's return until a shard takes writes.
+`c7829000` also has the work of `de423988`, which did not touch these syncs.
+
+| Build | Median | Slowest | Needless failovers |
+| --- | --- | --- | --- |
+| `8501e6a8` | 4,813; 7,210; 8,147 | 18,460; 19,391; 22,120 | 0; 0; 57 |
+| `c7829000` | 3,466; 3,652; 3,094 | 6,205; 4,921; 6,004 | none |
+
+The goal of 2,000 is missed, and is below what the release took on a tmpfs. What remains has not been profiled, and the syncs were not counted again. Packed replicas have since moved into [nodes](nodes.md), which these runs do not cover.
+
+The mutant `unsynced-fence` leaves the token unsynced too. The simulation finds it breaking P2 in 416 of 1,500 seeds.
