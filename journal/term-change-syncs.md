@@ -1,5 +1,7 @@
 # A term change's syncs
 
+**This change was built, cut the stampede from 19 s to 6, and was taken out again.** [The last section](#why-it-is-not-in-the-product) says why. `experiments/record/unsynced.patch` has it.
+
 ## The problem
 
 3,000 deferred failovers took 19 s on a disk and 3.7 s on a tmpfs. An outside study, by a model, counted 13 syncs of promises for each: every member saved the fence and then the record, each into two files.
@@ -10,12 +12,12 @@ Slow syncs then drew up to 27 probes of the disk.
 | Option | Syncs before the first write | Verdict |
 | --- | --- | --- |
 | Keep the record only in memory | 6 | The host reads the replica's file before it lets a token kill, so it must see the record. |
-| **Write the record with no sync** | 6 | Chosen. A killed process keeps it, and only a power cut takes it back. |
+| **Write the record with no sync** | 6 | Built. A killed process keeps it, and only a power cut takes it back. |
 | Also keep one copy of the token | 4 | An emptied data disk or a lost promise directory could then lower the token. Not built. |
 | One journal for a machine's promises | shared | Not built, since it needs a new format and a process that all replicas depend on. |
 
 Only a record that moves the primary and changes nothing else goes unsynced. The list names the fields that may differ, so a new field makes the record synced.
-[The protocol](../docs/protocol.md#5-the-term-change) has the argument.
+To forget such a record is to have missed its announcement. The patch adds that argument to the protocol.
 
 ## What the file needed
 
@@ -37,3 +39,16 @@ The first version let a new file's only half count as unsynced, and a power cut 
 The goal of 2,000 is missed, and is below what the release took on a tmpfs. What remains has not been profiled, and the syncs were not counted again. Packed replicas have since moved into [nodes](nodes.md), which these runs do not cover.
 
 The mutant `unsynced-fence` leaves the token unsynced too. The simulation finds it breaking P2 in 416 of 1,500 seeds.
+
+## Why it is not in the product
+
+Three tests of the simulation fail with it, and pass without it. We had run the guard's tests and 600 seeds, but not these, and found them only at the gate.
+
+| Test | How it fails | With only the sync at opening |
+| --- | --- | --- |
+| `TestShrunkCounterexamples/quicker-member-keeps-clients-out.json` | The term goes round a member with a slow disk and one with a closed port, for 30 s. | passes |
+| `TestADiskThatAllMembersShareMovesNoPrimary/3` | One primary of 20 is moved for being slow. | fails |
+| `TestDeferredFailoversCostFewRequests` | A failover takes 35.8 requests, where 35 are allowed and the product takes 34.8. | fails, at 35.6 |
+
+The first may be because the record's sync was also a measurement of the disk. The other two fail on a change that only shifts the timing of a start, so the product probably passes them narrowly.
+None is traced. The planner's choice on slow disks and a failover's requests must be mended before this can go in.
