@@ -143,8 +143,17 @@ func (a *attempt) setAbandonedAside() error {
 	if record := a.change.GetRecord(); len(record.GetForks()) == 0 || record.GetPrimary() == a.id {
 		return api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "the record does not show that the data of %s may be abandoned", a.id)
 	}
+	// Until the next run has stored its boot id, an order that was meant for the last one is still accepted.
+	run := a.change.GetBootId()
+	if run != 0 && run == a.abandonedBy {
+		return nil
+	}
 	a.opts.Log.Warn("keeping data that the promoted site lacks", "replica", a.id, "data", a.opts.Layout.Retired())
-	return keepData(a.copies(a.id).Data, a.opts.Layout, a.id, abandonedMark+a.stamp())
+	if err := keepData(a.copies(a.id).Data, a.opts.Layout, a.id, abandonedMark+a.stamp()); err != nil {
+		return err
+	}
+	a.abandonedBy = run
+	return nil
 }
 
 // readdress moves a replica that is about to start to the host's present address, with the ports that it has.

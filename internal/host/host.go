@@ -120,6 +120,8 @@ type seat struct {
 	accepted *api.Promise
 	// started is the token of the latest start.
 	started *api.Token
+	// abandonedBy is the boot id of the last run whose data was set aside as abandoned, or 0.
+	abandonedBy uint64
 }
 
 // busyTimeout bounds the wait for another change to the same replica.

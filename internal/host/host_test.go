@@ -366,3 +366,24 @@ func TestReplicasStartInParallelAndEachOnce(t *testing.T) {
 	})
 	m.expect("start", "start", "start")
 }
+
+func TestOneRunsAbandonedDataIsSetAsideOnce(t *testing.T) {
+	m := newMachine(t)
+	forked := record(4, "p", "f")
+	forked.Forks = []*api.Fork{{Term: 4}}
+	// The second order comes before the new run has stored its boot id, so it is still aimed at the old run.
+	for seq, name := range []string{"abandoned", "new"} {
+		m.world.Do(m.process, func() {
+			slot, _, _ := disk.OpenSlot(m.disk.Mount(m.process), m.layout.DataDir("r1")+"/"+name)
+			m.check(slot.Store([]byte(name)))
+			m.promise(nil, 7)
+		})
+		order := change(4, uint64(seq+1), forked)
+		order.BootId = 7
+		m.check(m.call(&api.StartRequest{Change: order, Kill: true, SetAside: true}, new(api.Process)))
+	}
+	kept := slices.DeleteFunc(m.disk.Paths(), func(path string) bool { return !strings.HasPrefix(path, "/data/retired/") })
+	if len(kept) != 1 || !strings.HasSuffix(kept[0], "/abandoned") {
+		t.Errorf("the host has kept %q", kept)
+	}
+}
