@@ -154,6 +154,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 ## Measurements
 
 - [Where the main job's time goes](where-the-time-goes.md)
+- [The full fleet, with quicker promotions, pools and gated commits](full-size-with-pools.md)
 - [Version 0.2's figures](figures-0.2.md)
 - [The figures of 0.4](figures-0.4.md)
 - [Measuring version 0.2](measuring-0.2.md)

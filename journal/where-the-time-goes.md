@@ -1,6 +1,6 @@
 # Where the main job's time goes
 
-`cellmend drill --timetable` makes these tables, and [the manual](../docs/drills.md#where-the-time-goes) says how to read them.
+`cellmend drill --timetable` makes these tables, and [the manual](../docs/drills.md#where-the-time-goes) says how to read them. [A later entry](full-size-with-pools.md#where-the-time-goes) has the same tables for `08e77f45` on 32 machines.
 
 ## `8501e6a8` on 32 machines
 
