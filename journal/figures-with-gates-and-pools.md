@@ -1,7 +1,7 @@
 # Figures with gated commits and pools
 
 These runs set `3b89355d` against the release, `8501e6a8`, on idle virtual machines of 32 AMD EPYC cores, with PostgreSQL 15.
-**By default a write takes 14 to 28% less CPU than the release's median run, and a killed primary's outage is a fifth shorter.** The goals for both are still missed, and a pool makes most repairs slower.
+**By default a write takes 14 to 27% less CPU than the release's median run, and a killed primary's outage is a sixth shorter.** The goals for both are still missed, and a pool makes most repairs slower.
 
 `3b89355d` did not sync a failover's record, which `00aaa082` has since undone. That should matter little on a tmpfs, and not at all to a steady write.
 No run is left out. Semicolons separate runs, and times are in ms unless a unit is given.
