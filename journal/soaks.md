@@ -2,7 +2,21 @@
 
 Each run of `.ci/soak` has its result here, the latest first.
 
-## 10 January 2027
+## 10 January 2027, with pools, gated commits, nodes, joining and heavy shards
+
+Every part but `plain`, which the gate had just run, ran at `3b89355d`. It had 28 of 32 cores, with repeats of single tests on the other four. It took 33 minutes, and three of 1,849 jobs failed:
+
+| Job | Steal | What became of it |
+| --- | --- | --- |
+| `TestASiteTakesOverAndTheLostWritesCanBeRead` | 0% | [A bug](bugs/abandoned-data-set-aside-twice.md), which is fixed. That fix has not been soaked. |
+| `paused-agent-releases-a-later-hold` | 0% | Its release had not taken effect within the 0.6 s that its set-up allows. Commands now first ask an agent for the configuration, which may be why. It then passed once, and is listed. |
+| `TestAStandbyThatLosesWhatFollowedItsCheckpointCannotLead`, under the race detector | 12% | A standby whose file had just been cut short was promoted. Side by side on crowded cores, it failed 1 of 60 times, and 6 of 48 on `de423988`, so these changes did not bring it. It is not traced, and is listed. |
+
+[The unsynced record](term-change-syncs.md) was in that build, and was taken out afterwards.
+
+Beside the soak, `cases/slow/power-cuts postgres 25` lost none of 5,432 acknowledged writes on PostgreSQL 15, and none of 4,594 with gated commits on 18.
+
+## 10 January 2027, with the lean path's first steps
 
 The cases ran at `f3cce429`, and the other parts at `5ad5c105`. The two ran side by side on one machine of 32 cores, at first beside other checks too, so it was not quiet. The steal was under 3% for every failure.
 The cases took 14 minutes, and the rest 31. Of 1,770 jobs, six failed:
