@@ -279,7 +279,11 @@ type Sighting struct {
 	// It does not answer, and its shard still has a place for it, though that may be outside the cohort.
 	Wanted bool `protobuf:"varint,42,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	// From a primary that has answered twice in its term.
-	WriteRate     *WriteRate `protobuf:"bytes,43,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
+	WriteRate *WriteRate `protobuf:"bytes,43,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
+	// The thousandths of a processor that it takes, if its host has measured that.
+	Millicores *uint32 `protobuf:"varint,44,opt,name=millicores,proto3,oneof" json:"millicores,omitempty"`
+	// As in its Registration.
+	Pinned        bool `protobuf:"varint,45,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +379,20 @@ func (x *Sighting) GetWriteRate() *WriteRate {
 		return x.WriteRate
 	}
 	return nil
+}
+
+func (x *Sighting) GetMillicores() uint32 {
+	if x != nil && x.Millicores != nil {
+		return *x.Millicores
+	}
+	return 0
+}
+
+func (x *Sighting) GetPinned() bool {
+	if x != nil {
+		return x.Pinned
+	}
+	return false
 }
 
 // WriteRate is how fast a primary's log grew between two of its recent answers.
@@ -1063,7 +1081,7 @@ const file_agent_proto_rawDesc = "" +
 	"\x05agent\x18\v \x01(\tR\x05agent\x12\x12\n" +
 	"\x04cell\x18\f \x01(\tR\x04cell\x12-\n" +
 	"\x04copy\x18\x1f \x01(\v2\x19.cellmend.v1.CopyProgressR\x04copy\x12&\n" +
-	"\x0fevidence_age_ms\x18  \x01(\rR\revidenceAgeMs\"\xb1\x02\n" +
+	"\x0fevidence_age_ms\x18  \x01(\rR\revidenceAgeMs\"\xfd\x02\n" +
 	"\bSighting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12+\n" +
@@ -1074,7 +1092,12 @@ const file_agent_proto_rawDesc = "" +
 	"\x06second\x18) \x01(\bR\x06second\x12\x16\n" +
 	"\x06wanted\x18* \x01(\bR\x06wanted\x125\n" +
 	"\n" +
-	"write_rate\x18+ \x01(\v2\x16.cellmend.v1.WriteRateR\twriteRate\"@\n" +
+	"write_rate\x18+ \x01(\v2\x16.cellmend.v1.WriteRateR\twriteRate\x12#\n" +
+	"\n" +
+	"millicores\x18, \x01(\rH\x00R\n" +
+	"millicores\x88\x01\x01\x12\x16\n" +
+	"\x06pinned\x18- \x01(\bR\x06pinnedB\r\n" +
+	"\v_millicores\"@\n" +
 	"\tWriteRate\x12\x1d\n" +
 	"\n" +
 	"per_second\x18\x01 \x01(\x02R\tperSecond\x12\x14\n" +
@@ -1221,6 +1244,7 @@ func file_agent_proto_init() {
 	file_machine_proto_init()
 	file_replica_proto_init()
 	file_shard_proto_init()
+	file_agent_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -65,6 +65,11 @@ func (m *Sighting) CloneVT() *Sighting {
 	r.Second = m.Second
 	r.Wanted = m.Wanted
 	r.WriteRate = m.WriteRate.CloneVT()
+	r.Pinned = m.Pinned
+	if rhs := m.Millicores; rhs != nil {
+		tmpVal := *rhs
+		r.Millicores = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -398,6 +403,12 @@ func (this *Sighting) EqualVT(that *Sighting) bool {
 		return false
 	}
 	if !this.WriteRate.EqualVT(that.WriteRate) {
+		return false
+	}
+	if p, q := this.Millicores, that.Millicores; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.Pinned != that.Pinned {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -941,6 +952,25 @@ func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Pinned {
+		i--
+		if m.Pinned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.Millicores != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Millicores))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.WriteRate != nil {
 		size, err := m.WriteRate.MarshalToSizedBufferVT(dAtA[:i])
@@ -1775,6 +1805,12 @@ func (m *Sighting) SizeVT() (n int) {
 	if m.WriteRate != nil {
 		l = m.WriteRate.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Millicores != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Millicores))
+	}
+	if m.Pinned {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2733,6 +2769,46 @@ func (m *Sighting) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Millicores", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Millicores = &v
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pinned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pinned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -243,6 +243,58 @@ func (Outlook) EnumDescriptor() ([]byte, []int) {
 	return file_console_proto_rawDescGZIP(), []int{3}
 }
 
+// Carrying says whether the hosts that survive a loss could carry its load.
+type Carrying int32
+
+const (
+	// Some host or replica that bears on it is not measured.
+	Carrying_CARRYING_UNKNOWN Carrying = 0
+	Carrying_CARRYING_ENOUGH  Carrying = 1
+	// Some host that would take on load would be full, or lack room on its disk.
+	Carrying_CARRYING_OVERLOADED Carrying = 2
+)
+
+// Enum value maps for Carrying.
+var (
+	Carrying_name = map[int32]string{
+		0: "CARRYING_UNKNOWN",
+		1: "CARRYING_ENOUGH",
+		2: "CARRYING_OVERLOADED",
+	}
+	Carrying_value = map[string]int32{
+		"CARRYING_UNKNOWN":    0,
+		"CARRYING_ENOUGH":     1,
+		"CARRYING_OVERLOADED": 2,
+	}
+)
+
+func (x Carrying) Enum() *Carrying {
+	p := new(Carrying)
+	*p = x
+	return p
+}
+
+func (x Carrying) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Carrying) Descriptor() protoreflect.EnumDescriptor {
+	return file_console_proto_enumTypes[4].Descriptor()
+}
+
+func (Carrying) Type() protoreflect.EnumType {
+	return &file_console_proto_enumTypes[4]
+}
+
+func (x Carrying) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Carrying.Descriptor instead.
+func (Carrying) EnumDescriptor() ([]byte, []int) {
+	return file_console_proto_rawDescGZIP(), []int{4}
+}
+
 // HelloRequest finds an agent that answers, and is answered with a Hello.
 type HelloRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -397,7 +449,11 @@ type Glance struct {
 	// Its last contact with its primary, or with its write quorum, is too old to show that the shard takes writes.
 	ContactOld bool `protobuf:"varint,52,opt,name=contact_old,json=contactOld,proto3" json:"contact_old,omitempty"`
 	// As in its Sighting.
-	WriteRate     *WriteRate `protobuf:"bytes,53,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
+	WriteRate  *WriteRate `protobuf:"bytes,53,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
+	Millicores *uint32    `protobuf:"varint,54,opt,name=millicores,proto3,oneof" json:"millicores,omitempty"`
+	Pinned     bool       `protobuf:"varint,55,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	// As in its Status.
+	DataBytes     uint64 `protobuf:"varint,56,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +605,27 @@ func (x *Glance) GetWriteRate() *WriteRate {
 		return x.WriteRate
 	}
 	return nil
+}
+
+func (x *Glance) GetMillicores() uint32 {
+	if x != nil && x.Millicores != nil {
+		return *x.Millicores
+	}
+	return 0
+}
+
+func (x *Glance) GetPinned() bool {
+	if x != nil {
+		return x.Pinned
+	}
+	return false
+}
+
+func (x *Glance) GetDataBytes() uint64 {
+	if x != nil {
+		return x.DataBytes
+	}
+	return 0
 }
 
 // FarLag is how far replicas at a far site are behind their primaries, as their Vitals have it.
@@ -1170,7 +1247,10 @@ type ShardLine struct {
 	// renewed, a failover needs every cell's store and all but one of its replicas.
 	Exposed bool `protobuf:"varint,6,opt,name=exposed,proto3" json:"exposed,omitempty"`
 	// Absent unless its primary was heard just now.
-	WriteRate     *WriteRate `protobuf:"bytes,7,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
+	WriteRate *WriteRate `protobuf:"bytes,7,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
+	// The size of its primary's data, and the thousandths of a processor that its primary takes. They are absent likewise.
+	DataBytes     *uint64 `protobuf:"varint,8,opt,name=data_bytes,json=dataBytes,proto3,oneof" json:"data_bytes,omitempty"`
+	Millicores    *uint32 `protobuf:"varint,9,opt,name=millicores,proto3,oneof" json:"millicores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1252,6 +1332,20 @@ func (x *ShardLine) GetWriteRate() *WriteRate {
 		return x.WriteRate
 	}
 	return nil
+}
+
+func (x *ShardLine) GetDataBytes() uint64 {
+	if x != nil && x.DataBytes != nil {
+		return *x.DataBytes
+	}
+	return 0
+}
+
+func (x *ShardLine) GetMillicores() uint32 {
+	if x != nil && x.Millicores != nil {
+		return *x.Millicores
+	}
+	return 0
 }
 
 // ShardCounts counts shards by health.
@@ -2154,8 +2248,10 @@ type Overview struct {
 	// By the newest word that any agent has of each.
 	Gateways          []*GatewayLine      `protobuf:"bytes,50,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	OldConfigurations []*OldConfiguration `protobuf:"bytes,60,rep,name=old_configurations,json=oldConfigurations,proto3" json:"old_configurations,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The few shards that take the most, the busiest first. None that takes no writes and next to no processor time is listed.
+	BusiestShards []*ShardLine `protobuf:"bytes,70,rep,name=busiest_shards,json=busiestShards,proto3" json:"busiest_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
@@ -2310,6 +2406,13 @@ func (x *Overview) GetGateways() []*GatewayLine {
 func (x *Overview) GetOldConfigurations() []*OldConfiguration {
 	if x != nil {
 		return x.OldConfigurations
+	}
+	return nil
+}
+
+func (x *Overview) GetBusiestShards() []*ShardLine {
+	if x != nil {
+		return x.BusiestShards
 	}
 	return nil
 }
@@ -2652,7 +2755,9 @@ type ReplicaLine struct {
 	Lag      uint64 `protobuf:"varint,5,opt,name=lag,proto3" json:"lag,omitempty"`
 	LagKnown bool   `protobuf:"varint,6,opt,name=lag_known,json=lagKnown,proto3" json:"lag_known,omitempty"`
 	// Present if it is at a far site.
-	FarLag        *FarLag `protobuf:"bytes,7,opt,name=far_lag,json=farLag,proto3" json:"far_lag,omitempty"`
+	FarLag *FarLag `protobuf:"bytes,7,opt,name=far_lag,json=farLag,proto3" json:"far_lag,omitempty"`
+	// As in its Sighting.
+	Pinned        bool `protobuf:"varint,8,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2734,6 +2839,13 @@ func (x *ReplicaLine) GetFarLag() *FarLag {
 		return x.FarLag
 	}
 	return nil
+}
+
+func (x *ReplicaLine) GetPinned() bool {
+	if x != nil {
+		return x.Pinned
+	}
+	return false
 }
 
 // LossRequest is answered with a Loss.
@@ -2851,6 +2963,9 @@ type Loss struct {
 	Unknown []*Casualty `protobuf:"bytes,8,rep,name=unknown,proto3" json:"unknown,omitempty"`
 	// Stores that might stop, for the same reason.
 	UnknownStores []*Casualty `protobuf:"bytes,9,rep,name=unknown_stores,json=unknownStores,proto3" json:"unknown_stores,omitempty"`
+	Carrying      Carrying    `protobuf:"varint,10,opt,name=carrying,proto3,enum=cellmend.v1.Carrying" json:"carrying,omitempty"`
+	// The measured hosts that would take on load, the busiest first.
+	Forecasts     []*Forecast `protobuf:"bytes,11,rep,name=forecasts,proto3" json:"forecasts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2948,6 +3063,91 @@ func (x *Loss) GetUnknownStores() []*Casualty {
 	return nil
 }
 
+func (x *Loss) GetCarrying() Carrying {
+	if x != nil {
+		return x.Carrying
+	}
+	return Carrying_CARRYING_UNKNOWN
+}
+
+func (x *Loss) GetForecasts() []*Forecast {
+	if x != nil {
+		return x.Forecasts
+	}
+	return nil
+}
+
+// Forecast estimates a surviving host's load, once it has taken its share of a lost place's primaries and replacements.
+type Forecast struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	// The shares of its processors that are in use now, and that would be wanted. The second can be over 100.
+	BusyPercent      uint32 `protobuf:"varint,2,opt,name=busy_percent,json=busyPercent,proto3" json:"busy_percent,omitempty"`
+	BusyAfterPercent uint32 `protobuf:"varint,3,opt,name=busy_after_percent,json=busyAfterPercent,proto3" json:"busy_after_percent,omitempty"`
+	// How much more its disk would have to hold than it has room for.
+	LacksBytes    uint64 `protobuf:"varint,4,opt,name=lacks_bytes,json=lacksBytes,proto3" json:"lacks_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forecast) Reset() {
+	*x = Forecast{}
+	mi := &file_console_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forecast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forecast) ProtoMessage() {}
+
+func (x *Forecast) ProtoReflect() protoreflect.Message {
+	mi := &file_console_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
+func (*Forecast) Descriptor() ([]byte, []int) {
+	return file_console_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Forecast) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *Forecast) GetBusyPercent() uint32 {
+	if x != nil {
+		return x.BusyPercent
+	}
+	return 0
+}
+
+func (x *Forecast) GetBusyAfterPercent() uint32 {
+	if x != nil {
+		return x.BusyAfterPercent
+	}
+	return 0
+}
+
+func (x *Forecast) GetLacksBytes() uint64 {
+	if x != nil {
+		return x.LacksBytes
+	}
+	return 0
+}
+
 // HistoryRequest is answered with a History. Empty fields match everything.
 type HistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2971,7 +3171,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_console_proto_msgTypes[30]
+	mi := &file_console_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3183,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[30]
+	mi := &file_console_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3196,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{30}
+	return file_console_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HistoryRequest) GetAbout() string {
@@ -3067,7 +3267,7 @@ type CellHistoryRequest struct {
 
 func (x *CellHistoryRequest) Reset() {
 	*x = CellHistoryRequest{}
-	mi := &file_console_proto_msgTypes[31]
+	mi := &file_console_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3279,7 @@ func (x *CellHistoryRequest) String() string {
 func (*CellHistoryRequest) ProtoMessage() {}
 
 func (x *CellHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[31]
+	mi := &file_console_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3292,7 @@ func (x *CellHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CellHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{31}
+	return file_console_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CellHistoryRequest) GetFleet() string {
@@ -3125,7 +3325,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_console_proto_msgTypes[32]
+	mi := &file_console_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3337,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[32]
+	mi := &file_console_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3350,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{32}
+	return file_console_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *History) GetRepairs() []*Repair {
@@ -3194,7 +3394,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_console_proto_msgTypes[33]
+	mi := &file_console_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3406,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[33]
+	mi := &file_console_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,7 +3419,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{33}
+	return file_console_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Asker) GetUser() string {
@@ -3251,7 +3451,7 @@ type SwitchoverRequest struct {
 
 func (x *SwitchoverRequest) Reset() {
 	*x = SwitchoverRequest{}
-	mi := &file_console_proto_msgTypes[34]
+	mi := &file_console_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3463,7 @@ func (x *SwitchoverRequest) String() string {
 func (*SwitchoverRequest) ProtoMessage() {}
 
 func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[34]
+	mi := &file_console_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3476,7 @@ func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchoverRequest.ProtoReflect.Descriptor instead.
 func (*SwitchoverRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{34}
+	return file_console_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SwitchoverRequest) GetAsker() *Asker {
@@ -3322,7 +3522,7 @@ type Waiver struct {
 
 func (x *Waiver) Reset() {
 	*x = Waiver{}
-	mi := &file_console_proto_msgTypes[35]
+	mi := &file_console_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3534,7 @@ func (x *Waiver) String() string {
 func (*Waiver) ProtoMessage() {}
 
 func (x *Waiver) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[35]
+	mi := &file_console_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3547,7 @@ func (x *Waiver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiver.ProtoReflect.Descriptor instead.
 func (*Waiver) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{35}
+	return file_console_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Waiver) GetTerm() uint64 {
@@ -3390,7 +3590,7 @@ type FailoverRequest struct {
 
 func (x *FailoverRequest) Reset() {
 	*x = FailoverRequest{}
-	mi := &file_console_proto_msgTypes[36]
+	mi := &file_console_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3402,7 +3602,7 @@ func (x *FailoverRequest) String() string {
 func (*FailoverRequest) ProtoMessage() {}
 
 func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[36]
+	mi := &file_console_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3415,7 +3615,7 @@ func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverRequest.ProtoReflect.Descriptor instead.
 func (*FailoverRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{36}
+	return file_console_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FailoverRequest) GetAsker() *Asker {
@@ -3450,7 +3650,7 @@ type ReplaceRequest struct {
 
 func (x *ReplaceRequest) Reset() {
 	*x = ReplaceRequest{}
-	mi := &file_console_proto_msgTypes[37]
+	mi := &file_console_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3462,7 +3662,7 @@ func (x *ReplaceRequest) String() string {
 func (*ReplaceRequest) ProtoMessage() {}
 
 func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[37]
+	mi := &file_console_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3475,7 +3675,7 @@ func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{37}
+	return file_console_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReplaceRequest) GetAsker() *Asker {
@@ -3514,7 +3714,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_console_proto_msgTypes[38]
+	mi := &file_console_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3526,7 +3726,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[38]
+	mi := &file_console_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3539,7 +3739,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{38}
+	return file_console_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HoldRequest) GetAsker() *Asker {
@@ -3617,7 +3817,7 @@ type ObeyRequest struct {
 
 func (x *ObeyRequest) Reset() {
 	*x = ObeyRequest{}
-	mi := &file_console_proto_msgTypes[39]
+	mi := &file_console_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3829,7 @@ func (x *ObeyRequest) String() string {
 func (*ObeyRequest) ProtoMessage() {}
 
 func (x *ObeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[39]
+	mi := &file_console_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3842,7 @@ func (x *ObeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObeyRequest.ProtoReflect.Descriptor instead.
 func (*ObeyRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{39}
+	return file_console_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ObeyRequest) GetFleet() string {
@@ -3670,7 +3870,7 @@ type HoldOverRequest struct {
 
 func (x *HoldOverRequest) Reset() {
 	*x = HoldOverRequest{}
-	mi := &file_console_proto_msgTypes[40]
+	mi := &file_console_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3682,7 +3882,7 @@ func (x *HoldOverRequest) String() string {
 func (*HoldOverRequest) ProtoMessage() {}
 
 func (x *HoldOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[40]
+	mi := &file_console_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3695,7 +3895,7 @@ func (x *HoldOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldOverRequest.ProtoReflect.Descriptor instead.
 func (*HoldOverRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{40}
+	return file_console_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HoldOverRequest) GetFleet() string {
@@ -3724,7 +3924,7 @@ type HoldOver struct {
 
 func (x *HoldOver) Reset() {
 	*x = HoldOver{}
-	mi := &file_console_proto_msgTypes[41]
+	mi := &file_console_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3736,7 +3936,7 @@ func (x *HoldOver) String() string {
 func (*HoldOver) ProtoMessage() {}
 
 func (x *HoldOver) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[41]
+	mi := &file_console_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3749,7 +3949,7 @@ func (x *HoldOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldOver.ProtoReflect.Descriptor instead.
 func (*HoldOver) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{41}
+	return file_console_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HoldOver) GetOver() bool {
@@ -3787,7 +3987,7 @@ type HoldOutcome struct {
 
 func (x *HoldOutcome) Reset() {
 	*x = HoldOutcome{}
-	mi := &file_console_proto_msgTypes[42]
+	mi := &file_console_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3799,7 +3999,7 @@ func (x *HoldOutcome) String() string {
 func (*HoldOutcome) ProtoMessage() {}
 
 func (x *HoldOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[42]
+	mi := &file_console_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3812,7 +4012,7 @@ func (x *HoldOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldOutcome.ProtoReflect.Descriptor instead.
 func (*HoldOutcome) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{42}
+	return file_console_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HoldOutcome) GetHold() *Hold {
@@ -3876,7 +4076,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_console_proto_msgTypes[43]
+	mi := &file_console_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3888,7 +4088,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[43]
+	mi := &file_console_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3901,7 +4101,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{43}
+	return file_console_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DrainRequest) GetScope() string {
@@ -3933,7 +4133,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_console_proto_msgTypes[44]
+	mi := &file_console_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3945,7 +4145,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[44]
+	mi := &file_console_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3958,7 +4158,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{44}
+	return file_console_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Drain) GetShards() []string {
@@ -4000,7 +4200,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_console_proto_msgTypes[45]
+	mi := &file_console_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4012,7 +4212,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[45]
+	mi := &file_console_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4025,7 +4225,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{45}
+	return file_console_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Notice) GetFleet() string {
@@ -4056,7 +4256,7 @@ type NoteRequest struct {
 
 func (x *NoteRequest) Reset() {
 	*x = NoteRequest{}
-	mi := &file_console_proto_msgTypes[46]
+	mi := &file_console_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4068,7 +4268,7 @@ func (x *NoteRequest) String() string {
 func (*NoteRequest) ProtoMessage() {}
 
 func (x *NoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[46]
+	mi := &file_console_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4081,7 +4281,7 @@ func (x *NoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteRequest.ProtoReflect.Descriptor instead.
 func (*NoteRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{46}
+	return file_console_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NoteRequest) GetAsker() *Asker {
@@ -4124,7 +4324,7 @@ const file_console_proto_rawDesc = "" +
 	"\x0fglobal_store_up\x18\x02 \x01(\bR\rglobalStoreUp\x12\"\n" +
 	"\rcell_store_up\x18\x03 \x01(\bR\vcellStoreUp\x12\x14\n" +
 	"\x05build\x18\x04 \x01(\tR\x05build\x12\x14\n" +
-	"\x05level\x18\x05 \x01(\rR\x05level\"\xe3\x04\n" +
+	"\x05level\x18\x05 \x01(\rR\x05level\"\xce\x05\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\tR\areplica\x12\x12\n" +
@@ -4144,7 +4344,14 @@ const file_console_proto_rawDesc = "" +
 	"\vcontact_old\x184 \x01(\bR\n" +
 	"contactOld\x125\n" +
 	"\n" +
-	"write_rate\x185 \x01(\v2\x16.cellmend.v1.WriteRateR\twriteRate\"\x88\x01\n" +
+	"write_rate\x185 \x01(\v2\x16.cellmend.v1.WriteRateR\twriteRate\x12#\n" +
+	"\n" +
+	"millicores\x186 \x01(\rH\x00R\n" +
+	"millicores\x88\x01\x01\x12\x16\n" +
+	"\x06pinned\x187 \x01(\bR\x06pinned\x12\x1d\n" +
+	"\n" +
+	"data_bytes\x188 \x01(\x04R\tdataBytesB\r\n" +
+	"\v_millicores\"\x88\x01\n" +
 	"\x06FarLag\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
@@ -4196,7 +4403,7 @@ const file_console_proto_rawDesc = "" +
 	"\bgateways\x18\x01 \x03(\v2\x18.cellmend.v1.GatewayNewsR\bgateways\"2\n" +
 	"\x0fOverviewRequest\x12\x1f\n" +
 	"\vwith_shards\x18\x01 \x01(\bR\n" +
-	"withShards\"\xe1\x01\n" +
+	"withShards\"\xc8\x02\n" +
 	"\tShardLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x06health\x18\x02 \x01(\x0e2\x13.cellmend.v1.HealthR\x06health\x12\x18\n" +
@@ -4205,7 +4412,14 @@ const file_console_proto_rawDesc = "" +
 	"\x05stale\x18\x05 \x01(\bR\x05stale\x12\x18\n" +
 	"\aexposed\x18\x06 \x01(\bR\aexposed\x125\n" +
 	"\n" +
-	"write_rate\x18\a \x01(\v2\x16.cellmend.v1.WriteRateR\twriteRate\"\x87\x01\n" +
+	"write_rate\x18\a \x01(\v2\x16.cellmend.v1.WriteRateR\twriteRate\x12\"\n" +
+	"\n" +
+	"data_bytes\x18\b \x01(\x04H\x00R\tdataBytes\x88\x01\x01\x12#\n" +
+	"\n" +
+	"millicores\x18\t \x01(\rH\x01R\n" +
+	"millicores\x88\x01\x01B\r\n" +
+	"\v_data_bytesB\r\n" +
+	"\v_millicores\"\x87\x01\n" +
 	"\vShardCounts\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12\x1a\n" +
@@ -4279,7 +4493,7 @@ const file_console_proto_rawDesc = "" +
 	"\x06remedy\x18\x02 \x01(\tR\x06remedy\x12\x12\n" +
 	"\x04lock\x18\x03 \x01(\tR\x04lock\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\tR\x04next\x12\x16\n" +
-	"\x06advice\x18\x05 \x01(\tR\x06advice\"\xa8\x06\n" +
+	"\x06advice\x18\x05 \x01(\tR\x06advice\"\xe7\x06\n" +
 	"\bOverview\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x14\n" +
 	"\x05agent\x18\x02 \x01(\tR\x05agent\x12\x1e\n" +
@@ -4299,7 +4513,8 @@ const file_console_proto_rawDesc = "" +
 	"\x10awaiting_restart\x18\x14 \x01(\rR\x0fawaitingRestart\x126\n" +
 	"\x17keeping_clients_waiting\x18\x15 \x03(\tR\x15keepingClientsWaiting\x124\n" +
 	"\bgateways\x182 \x03(\v2\x18.cellmend.v1.GatewayLineR\bgateways\x12L\n" +
-	"\x12old_configurations\x18< \x03(\v2\x1d.cellmend.v1.OldConfigurationR\x11oldConfigurations\"\xc9\x01\n" +
+	"\x12old_configurations\x18< \x03(\v2\x1d.cellmend.v1.OldConfigurationR\x11oldConfigurations\x12=\n" +
+	"\x0ebusiest_shards\x18F \x03(\v2\x16.cellmend.v1.ShardLineR\rbusiestShards\"\xc9\x01\n" +
 	"\vGatewayLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x12\n" +
@@ -4332,7 +4547,7 @@ const file_console_proto_rawDesc = "" +
 	"\aexposed\x18\r \x01(\bR\aexposed\x12\x16\n" +
 	"\x06outage\x18\x0e \x01(\tR\x06outage\x12%\n" +
 	"\x0eunlisted_cells\x18\x0f \x03(\tR\runlistedCells\x124\n" +
-	"\breplicas\x18\x10 \x03(\v2\x18.cellmend.v1.ReplicaLineR\breplicas\"\xc0\x01\n" +
+	"\breplicas\x18\x10 \x03(\v2\x18.cellmend.v1.ReplicaLineR\breplicas\"\xd8\x01\n" +
 	"\vReplicaLine\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x12\n" +
@@ -4340,12 +4555,13 @@ const file_console_proto_rawDesc = "" +
 	"\x04role\x18\x04 \x01(\tR\x04role\x12\x10\n" +
 	"\x03lag\x18\x05 \x01(\x04R\x03lag\x12\x1b\n" +
 	"\tlag_known\x18\x06 \x01(\bR\blagKnown\x12,\n" +
-	"\afar_lag\x18\a \x01(\v2\x13.cellmend.v1.FarLagR\x06farLag\"#\n" +
+	"\afar_lag\x18\a \x01(\v2\x13.cellmend.v1.FarLagR\x06farLag\x12\x16\n" +
+	"\x06pinned\x18\b \x01(\bR\x06pinned\"#\n" +
 	"\vLossRequest\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\"0\n" +
 	"\bCasualty\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
-	"\x03why\x18\x02 \x01(\tR\x03why\"\xd4\x02\n" +
+	"\x03why\x18\x02 \x01(\tR\x03why\"\xbc\x03\n" +
 	"\x04Loss\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x13\n" +
@@ -4356,7 +4572,16 @@ const file_console_proto_rawDesc = "" +
 	"\vstale_cells\x18\a \x03(\tR\n" +
 	"staleCells\x12/\n" +
 	"\aunknown\x18\b \x03(\v2\x15.cellmend.v1.CasualtyR\aunknown\x12<\n" +
-	"\x0eunknown_stores\x18\t \x03(\v2\x15.cellmend.v1.CasualtyR\runknownStores\"\xf3\x01\n" +
+	"\x0eunknown_stores\x18\t \x03(\v2\x15.cellmend.v1.CasualtyR\runknownStores\x121\n" +
+	"\bcarrying\x18\n" +
+	" \x01(\x0e2\x15.cellmend.v1.CarryingR\bcarrying\x123\n" +
+	"\tforecasts\x18\v \x03(\v2\x15.cellmend.v1.ForecastR\tforecasts\"\x90\x01\n" +
+	"\bForecast\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12!\n" +
+	"\fbusy_percent\x18\x02 \x01(\rR\vbusyPercent\x12,\n" +
+	"\x12busy_after_percent\x18\x03 \x01(\rR\x10busyAfterPercent\x12\x1f\n" +
+	"\vlacks_bytes\x18\x04 \x01(\x04R\n" +
+	"lacksBytes\"\xf3\x01\n" +
 	"\x0eHistoryRequest\x12\x14\n" +
 	"\x05about\x18\x01 \x01(\tR\x05about\x12\x14\n" +
 	"\x05fault\x18\x02 \x01(\tR\x05fault\x12\x0e\n" +
@@ -4463,7 +4688,11 @@ const file_console_proto_rawDesc = "" +
 	"\x0fOUTLOOK_UNKNOWN\x10\x00\x12\x0f\n" +
 	"\vOUTLOOK_ALL\x10\x01\x12\x10\n" +
 	"\fOUTLOOK_SOME\x10\x02\x12\x10\n" +
-	"\fOUTLOOK_NONE\x10\x03B\x0eZ\fcellmend/apib\x06proto3"
+	"\fOUTLOOK_NONE\x10\x03*N\n" +
+	"\bCarrying\x12\x14\n" +
+	"\x10CARRYING_UNKNOWN\x10\x00\x12\x13\n" +
+	"\x0fCARRYING_ENOUGH\x10\x01\x12\x17\n" +
+	"\x13CARRYING_OVERLOADED\x10\x02B\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_console_proto_rawDescOnce sync.Once
@@ -4477,160 +4706,165 @@ func file_console_proto_rawDescGZIP() []byte {
 	return file_console_proto_rawDescData
 }
 
-var file_console_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_console_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_console_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_console_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_console_proto_goTypes = []any{
 	(Condition)(0),             // 0: cellmend.v1.Condition
 	(Health)(0),                // 1: cellmend.v1.Health
 	(Reach)(0),                 // 2: cellmend.v1.Reach
 	(Outlook)(0),               // 3: cellmend.v1.Outlook
-	(*HelloRequest)(nil),       // 4: cellmend.v1.HelloRequest
-	(*Hello)(nil),              // 5: cellmend.v1.Hello
-	(*Glance)(nil),             // 6: cellmend.v1.Glance
-	(*FarLag)(nil),             // 7: cellmend.v1.FarLag
-	(*Digest)(nil),             // 8: cellmend.v1.Digest
-	(*StoreCut)(nil),           // 9: cellmend.v1.StoreCut
-	(*DigestRequest)(nil),      // 10: cellmend.v1.DigestRequest
-	(*PackedDigest)(nil),       // 11: cellmend.v1.PackedDigest
-	(*GatewayNews)(nil),        // 12: cellmend.v1.GatewayNews
-	(*StoredGateways)(nil),     // 13: cellmend.v1.StoredGateways
-	(*OverviewRequest)(nil),    // 14: cellmend.v1.OverviewRequest
-	(*ShardLine)(nil),          // 15: cellmend.v1.ShardLine
-	(*ShardCounts)(nil),        // 16: cellmend.v1.ShardCounts
-	(*AgentLine)(nil),          // 17: cellmend.v1.AgentLine
-	(*CellLine)(nil),           // 18: cellmend.v1.CellLine
-	(*StoreLine)(nil),          // 19: cellmend.v1.StoreLine
-	(*Failovers)(nil),          // 20: cellmend.v1.Failovers
-	(*BuildLine)(nil),          // 21: cellmend.v1.BuildLine
-	(*GroupLine)(nil),          // 22: cellmend.v1.GroupLine
-	(*GroupBackups)(nil),       // 23: cellmend.v1.GroupBackups
-	(*OpenFault)(nil),          // 24: cellmend.v1.OpenFault
-	(*Explanation)(nil),        // 25: cellmend.v1.Explanation
-	(*Overview)(nil),           // 26: cellmend.v1.Overview
-	(*GatewayLine)(nil),        // 27: cellmend.v1.GatewayLine
-	(*ShardRequest)(nil),       // 28: cellmend.v1.ShardRequest
-	(*ShardReport)(nil),        // 29: cellmend.v1.ShardReport
-	(*ReplicaLine)(nil),        // 30: cellmend.v1.ReplicaLine
-	(*LossRequest)(nil),        // 31: cellmend.v1.LossRequest
-	(*Casualty)(nil),           // 32: cellmend.v1.Casualty
-	(*Loss)(nil),               // 33: cellmend.v1.Loss
-	(*HistoryRequest)(nil),     // 34: cellmend.v1.HistoryRequest
-	(*CellHistoryRequest)(nil), // 35: cellmend.v1.CellHistoryRequest
-	(*History)(nil),            // 36: cellmend.v1.History
-	(*Asker)(nil),              // 37: cellmend.v1.Asker
-	(*SwitchoverRequest)(nil),  // 38: cellmend.v1.SwitchoverRequest
-	(*Waiver)(nil),             // 39: cellmend.v1.Waiver
-	(*FailoverRequest)(nil),    // 40: cellmend.v1.FailoverRequest
-	(*ReplaceRequest)(nil),     // 41: cellmend.v1.ReplaceRequest
-	(*HoldRequest)(nil),        // 42: cellmend.v1.HoldRequest
-	(*ObeyRequest)(nil),        // 43: cellmend.v1.ObeyRequest
-	(*HoldOverRequest)(nil),    // 44: cellmend.v1.HoldOverRequest
-	(*HoldOver)(nil),           // 45: cellmend.v1.HoldOver
-	(*HoldOutcome)(nil),        // 46: cellmend.v1.HoldOutcome
-	(*DrainRequest)(nil),       // 47: cellmend.v1.DrainRequest
-	(*Drain)(nil),              // 48: cellmend.v1.Drain
-	(*Notice)(nil),             // 49: cellmend.v1.Notice
-	(*NoteRequest)(nil),        // 50: cellmend.v1.NoteRequest
-	nil,                        // 51: cellmend.v1.Digest.StoreMembersEntry
-	(*Status)(nil),             // 52: cellmend.v1.Status
-	(*Declared)(nil),           // 53: cellmend.v1.Declared
-	(*Backups)(nil),            // 54: cellmend.v1.Backups
-	(*WriteRate)(nil),          // 55: cellmend.v1.WriteRate
-	(*StoreHealth)(nil),        // 56: cellmend.v1.StoreHealth
-	(*Fault)(nil),              // 57: cellmend.v1.Fault
-	(*Sighting)(nil),           // 58: cellmend.v1.Sighting
-	(*Host)(nil),               // 59: cellmend.v1.Host
-	(*Machine)(nil),            // 60: cellmend.v1.Machine
-	(*PartReport)(nil),         // 61: cellmend.v1.PartReport
-	(*Hold)(nil),               // 62: cellmend.v1.Hold
-	(*GatewayBeat)(nil),        // 63: cellmend.v1.GatewayBeat
-	(Mode)(0),                  // 64: cellmend.v1.Mode
-	(*Policy)(nil),             // 65: cellmend.v1.Policy
-	(*OldConfiguration)(nil),   // 66: cellmend.v1.OldConfiguration
-	(*Inspection)(nil),         // 67: cellmend.v1.Inspection
-	(*Repair)(nil),             // 68: cellmend.v1.Repair
-	(*Position)(nil),           // 69: cellmend.v1.Position
-	(*Member)(nil),             // 70: cellmend.v1.Member
-	(HoldKind)(0),              // 71: cellmend.v1.HoldKind
+	(Carrying)(0),              // 4: cellmend.v1.Carrying
+	(*HelloRequest)(nil),       // 5: cellmend.v1.HelloRequest
+	(*Hello)(nil),              // 6: cellmend.v1.Hello
+	(*Glance)(nil),             // 7: cellmend.v1.Glance
+	(*FarLag)(nil),             // 8: cellmend.v1.FarLag
+	(*Digest)(nil),             // 9: cellmend.v1.Digest
+	(*StoreCut)(nil),           // 10: cellmend.v1.StoreCut
+	(*DigestRequest)(nil),      // 11: cellmend.v1.DigestRequest
+	(*PackedDigest)(nil),       // 12: cellmend.v1.PackedDigest
+	(*GatewayNews)(nil),        // 13: cellmend.v1.GatewayNews
+	(*StoredGateways)(nil),     // 14: cellmend.v1.StoredGateways
+	(*OverviewRequest)(nil),    // 15: cellmend.v1.OverviewRequest
+	(*ShardLine)(nil),          // 16: cellmend.v1.ShardLine
+	(*ShardCounts)(nil),        // 17: cellmend.v1.ShardCounts
+	(*AgentLine)(nil),          // 18: cellmend.v1.AgentLine
+	(*CellLine)(nil),           // 19: cellmend.v1.CellLine
+	(*StoreLine)(nil),          // 20: cellmend.v1.StoreLine
+	(*Failovers)(nil),          // 21: cellmend.v1.Failovers
+	(*BuildLine)(nil),          // 22: cellmend.v1.BuildLine
+	(*GroupLine)(nil),          // 23: cellmend.v1.GroupLine
+	(*GroupBackups)(nil),       // 24: cellmend.v1.GroupBackups
+	(*OpenFault)(nil),          // 25: cellmend.v1.OpenFault
+	(*Explanation)(nil),        // 26: cellmend.v1.Explanation
+	(*Overview)(nil),           // 27: cellmend.v1.Overview
+	(*GatewayLine)(nil),        // 28: cellmend.v1.GatewayLine
+	(*ShardRequest)(nil),       // 29: cellmend.v1.ShardRequest
+	(*ShardReport)(nil),        // 30: cellmend.v1.ShardReport
+	(*ReplicaLine)(nil),        // 31: cellmend.v1.ReplicaLine
+	(*LossRequest)(nil),        // 32: cellmend.v1.LossRequest
+	(*Casualty)(nil),           // 33: cellmend.v1.Casualty
+	(*Loss)(nil),               // 34: cellmend.v1.Loss
+	(*Forecast)(nil),           // 35: cellmend.v1.Forecast
+	(*HistoryRequest)(nil),     // 36: cellmend.v1.HistoryRequest
+	(*CellHistoryRequest)(nil), // 37: cellmend.v1.CellHistoryRequest
+	(*History)(nil),            // 38: cellmend.v1.History
+	(*Asker)(nil),              // 39: cellmend.v1.Asker
+	(*SwitchoverRequest)(nil),  // 40: cellmend.v1.SwitchoverRequest
+	(*Waiver)(nil),             // 41: cellmend.v1.Waiver
+	(*FailoverRequest)(nil),    // 42: cellmend.v1.FailoverRequest
+	(*ReplaceRequest)(nil),     // 43: cellmend.v1.ReplaceRequest
+	(*HoldRequest)(nil),        // 44: cellmend.v1.HoldRequest
+	(*ObeyRequest)(nil),        // 45: cellmend.v1.ObeyRequest
+	(*HoldOverRequest)(nil),    // 46: cellmend.v1.HoldOverRequest
+	(*HoldOver)(nil),           // 47: cellmend.v1.HoldOver
+	(*HoldOutcome)(nil),        // 48: cellmend.v1.HoldOutcome
+	(*DrainRequest)(nil),       // 49: cellmend.v1.DrainRequest
+	(*Drain)(nil),              // 50: cellmend.v1.Drain
+	(*Notice)(nil),             // 51: cellmend.v1.Notice
+	(*NoteRequest)(nil),        // 52: cellmend.v1.NoteRequest
+	nil,                        // 53: cellmend.v1.Digest.StoreMembersEntry
+	(*Status)(nil),             // 54: cellmend.v1.Status
+	(*Declared)(nil),           // 55: cellmend.v1.Declared
+	(*Backups)(nil),            // 56: cellmend.v1.Backups
+	(*WriteRate)(nil),          // 57: cellmend.v1.WriteRate
+	(*StoreHealth)(nil),        // 58: cellmend.v1.StoreHealth
+	(*Fault)(nil),              // 59: cellmend.v1.Fault
+	(*Sighting)(nil),           // 60: cellmend.v1.Sighting
+	(*Host)(nil),               // 61: cellmend.v1.Host
+	(*Machine)(nil),            // 62: cellmend.v1.Machine
+	(*PartReport)(nil),         // 63: cellmend.v1.PartReport
+	(*Hold)(nil),               // 64: cellmend.v1.Hold
+	(*GatewayBeat)(nil),        // 65: cellmend.v1.GatewayBeat
+	(Mode)(0),                  // 66: cellmend.v1.Mode
+	(*Policy)(nil),             // 67: cellmend.v1.Policy
+	(*OldConfiguration)(nil),   // 68: cellmend.v1.OldConfiguration
+	(*Inspection)(nil),         // 69: cellmend.v1.Inspection
+	(*Repair)(nil),             // 70: cellmend.v1.Repair
+	(*Position)(nil),           // 71: cellmend.v1.Position
+	(*Member)(nil),             // 72: cellmend.v1.Member
+	(HoldKind)(0),              // 73: cellmend.v1.HoldKind
 }
 var file_console_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Glance.condition:type_name -> cellmend.v1.Condition
-	52, // 1: cellmend.v1.Glance.status:type_name -> cellmend.v1.Status
-	53, // 2: cellmend.v1.Glance.declared:type_name -> cellmend.v1.Declared
-	54, // 3: cellmend.v1.Glance.backups:type_name -> cellmend.v1.Backups
-	7,  // 4: cellmend.v1.Glance.far_lag:type_name -> cellmend.v1.FarLag
-	55, // 5: cellmend.v1.Glance.write_rate:type_name -> cellmend.v1.WriteRate
-	56, // 6: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
-	56, // 7: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
-	6,  // 8: cellmend.v1.Digest.replicas:type_name -> cellmend.v1.Glance
-	57, // 9: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
-	58, // 10: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
-	59, // 11: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
-	51, // 12: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
-	9,  // 13: cellmend.v1.Digest.store_cuts:type_name -> cellmend.v1.StoreCut
-	60, // 14: cellmend.v1.Digest.machines:type_name -> cellmend.v1.Machine
-	61, // 15: cellmend.v1.Digest.parts:type_name -> cellmend.v1.PartReport
-	62, // 16: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
-	12, // 17: cellmend.v1.PackedDigest.gateways:type_name -> cellmend.v1.GatewayNews
-	63, // 18: cellmend.v1.GatewayNews.beat:type_name -> cellmend.v1.GatewayBeat
-	12, // 19: cellmend.v1.StoredGateways.gateways:type_name -> cellmend.v1.GatewayNews
+	54, // 1: cellmend.v1.Glance.status:type_name -> cellmend.v1.Status
+	55, // 2: cellmend.v1.Glance.declared:type_name -> cellmend.v1.Declared
+	56, // 3: cellmend.v1.Glance.backups:type_name -> cellmend.v1.Backups
+	8,  // 4: cellmend.v1.Glance.far_lag:type_name -> cellmend.v1.FarLag
+	57, // 5: cellmend.v1.Glance.write_rate:type_name -> cellmend.v1.WriteRate
+	58, // 6: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
+	58, // 7: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
+	7,  // 8: cellmend.v1.Digest.replicas:type_name -> cellmend.v1.Glance
+	59, // 9: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
+	60, // 10: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
+	61, // 11: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
+	53, // 12: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
+	10, // 13: cellmend.v1.Digest.store_cuts:type_name -> cellmend.v1.StoreCut
+	62, // 14: cellmend.v1.Digest.machines:type_name -> cellmend.v1.Machine
+	63, // 15: cellmend.v1.Digest.parts:type_name -> cellmend.v1.PartReport
+	64, // 16: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
+	13, // 17: cellmend.v1.PackedDigest.gateways:type_name -> cellmend.v1.GatewayNews
+	65, // 18: cellmend.v1.GatewayNews.beat:type_name -> cellmend.v1.GatewayBeat
+	13, // 19: cellmend.v1.StoredGateways.gateways:type_name -> cellmend.v1.GatewayNews
 	1,  // 20: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
-	55, // 21: cellmend.v1.ShardLine.write_rate:type_name -> cellmend.v1.WriteRate
-	17, // 22: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
-	7,  // 23: cellmend.v1.CellLine.far_lag:type_name -> cellmend.v1.FarLag
-	60, // 24: cellmend.v1.CellLine.machines:type_name -> cellmend.v1.Machine
+	57, // 21: cellmend.v1.ShardLine.write_rate:type_name -> cellmend.v1.WriteRate
+	18, // 22: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
+	8,  // 23: cellmend.v1.CellLine.far_lag:type_name -> cellmend.v1.FarLag
+	62, // 24: cellmend.v1.CellLine.machines:type_name -> cellmend.v1.Machine
 	2,  // 25: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
 	3,  // 26: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
-	64, // 27: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
-	65, // 28: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
-	23, // 29: cellmend.v1.GroupLine.backups:type_name -> cellmend.v1.GroupBackups
-	57, // 30: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
-	25, // 31: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
-	16, // 32: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
-	18, // 33: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
-	19, // 34: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
-	22, // 35: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
-	24, // 36: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
-	62, // 37: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
-	15, // 38: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
-	20, // 39: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
-	21, // 40: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
-	27, // 41: cellmend.v1.Overview.gateways:type_name -> cellmend.v1.GatewayLine
-	66, // 42: cellmend.v1.Overview.old_configurations:type_name -> cellmend.v1.OldConfiguration
-	2,  // 43: cellmend.v1.GatewayLine.reach:type_name -> cellmend.v1.Reach
-	1,  // 44: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
-	67, // 45: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
-	24, // 46: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
-	62, // 47: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
-	56, // 48: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
-	6,  // 49: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
-	30, // 50: cellmend.v1.ShardReport.replicas:type_name -> cellmend.v1.ReplicaLine
-	7,  // 51: cellmend.v1.ReplicaLine.far_lag:type_name -> cellmend.v1.FarLag
-	32, // 52: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
-	32, // 53: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
-	32, // 54: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
-	32, // 55: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
-	34, // 56: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
-	68, // 57: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
-	37, // 58: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
-	69, // 59: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
-	70, // 60: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
-	37, // 61: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
-	39, // 62: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
-	37, // 63: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
-	37, // 64: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
-	71, // 65: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
-	62, // 66: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
-	62, // 67: cellmend.v1.HoldOverRequest.hold:type_name -> cellmend.v1.Hold
-	62, // 68: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
-	24, // 69: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
-	68, // 70: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
-	37, // 71: cellmend.v1.NoteRequest.asker:type_name -> cellmend.v1.Asker
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	66, // 27: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
+	67, // 28: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
+	24, // 29: cellmend.v1.GroupLine.backups:type_name -> cellmend.v1.GroupBackups
+	59, // 30: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
+	26, // 31: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
+	17, // 32: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
+	19, // 33: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
+	20, // 34: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
+	23, // 35: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
+	25, // 36: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
+	64, // 37: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
+	16, // 38: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
+	21, // 39: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
+	22, // 40: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
+	28, // 41: cellmend.v1.Overview.gateways:type_name -> cellmend.v1.GatewayLine
+	68, // 42: cellmend.v1.Overview.old_configurations:type_name -> cellmend.v1.OldConfiguration
+	16, // 43: cellmend.v1.Overview.busiest_shards:type_name -> cellmend.v1.ShardLine
+	2,  // 44: cellmend.v1.GatewayLine.reach:type_name -> cellmend.v1.Reach
+	1,  // 45: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
+	69, // 46: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
+	25, // 47: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
+	64, // 48: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
+	58, // 49: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
+	7,  // 50: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
+	31, // 51: cellmend.v1.ShardReport.replicas:type_name -> cellmend.v1.ReplicaLine
+	8,  // 52: cellmend.v1.ReplicaLine.far_lag:type_name -> cellmend.v1.FarLag
+	33, // 53: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
+	33, // 54: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
+	33, // 55: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
+	33, // 56: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
+	4,  // 57: cellmend.v1.Loss.carrying:type_name -> cellmend.v1.Carrying
+	35, // 58: cellmend.v1.Loss.forecasts:type_name -> cellmend.v1.Forecast
+	36, // 59: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
+	70, // 60: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
+	39, // 61: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
+	71, // 62: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
+	72, // 63: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
+	39, // 64: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
+	41, // 65: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
+	39, // 66: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
+	39, // 67: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
+	73, // 68: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
+	64, // 69: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
+	64, // 70: cellmend.v1.HoldOverRequest.hold:type_name -> cellmend.v1.Hold
+	64, // 71: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
+	25, // 72: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
+	70, // 73: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
+	39, // 74: cellmend.v1.NoteRequest.asker:type_name -> cellmend.v1.Asker
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_console_proto_init() }
@@ -4647,14 +4881,16 @@ func file_console_proto_init() {
 	file_roster_proto_init()
 	file_route_proto_init()
 	file_shard_proto_init()
-	file_console_proto_msgTypes[38].OneofWrappers = []any{}
+	file_console_proto_msgTypes[2].OneofWrappers = []any{}
+	file_console_proto_msgTypes[11].OneofWrappers = []any{}
+	file_console_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_console_proto_rawDesc), len(file_console_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   48,
+			NumEnums:      5,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

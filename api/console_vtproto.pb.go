@@ -80,6 +80,12 @@ func (m *Glance) CloneVT() *Glance {
 	r.Wanted = m.Wanted
 	r.ContactOld = m.ContactOld
 	r.WriteRate = m.WriteRate.CloneVT()
+	r.Pinned = m.Pinned
+	r.DataBytes = m.DataBytes
+	if rhs := m.Millicores; rhs != nil {
+		tmpVal := *rhs
+		r.Millicores = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -341,6 +347,14 @@ func (m *ShardLine) CloneVT() *ShardLine {
 	r.Stale = m.Stale
 	r.Exposed = m.Exposed
 	r.WriteRate = m.WriteRate.CloneVT()
+	if rhs := m.DataBytes; rhs != nil {
+		tmpVal := *rhs
+		r.DataBytes = &tmpVal
+	}
+	if rhs := m.Millicores; rhs != nil {
+		tmpVal := *rhs
+		r.Millicores = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -716,6 +730,13 @@ func (m *Overview) CloneVT() *Overview {
 		}
 		r.OldConfigurations = tmpContainer
 	}
+	if rhs := m.BusiestShards; rhs != nil {
+		tmpContainer := make([]*ShardLine, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.BusiestShards = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -848,6 +869,7 @@ func (m *ReplicaLine) CloneVT() *ReplicaLine {
 	r.Lag = m.Lag
 	r.LagKnown = m.LagKnown
 	r.FarLag = m.FarLag.CloneVT()
+	r.Pinned = m.Pinned
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -902,6 +924,7 @@ func (m *Loss) CloneVT() *Loss {
 	r.Scope = m.Scope
 	r.Replicas = m.Replicas
 	r.GoOn = m.GoOn
+	r.Carrying = m.Carrying
 	if rhs := m.FailOver; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -940,6 +963,13 @@ func (m *Loss) CloneVT() *Loss {
 		}
 		r.UnknownStores = tmpContainer
 	}
+	if rhs := m.Forecasts; rhs != nil {
+		tmpContainer := make([]*Forecast, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Forecasts = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -948,6 +978,26 @@ func (m *Loss) CloneVT() *Loss {
 }
 
 func (m *Loss) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Forecast) CloneVT() *Forecast {
+	if m == nil {
+		return (*Forecast)(nil)
+	}
+	r := new(Forecast)
+	r.Host = m.Host
+	r.BusyPercent = m.BusyPercent
+	r.BusyAfterPercent = m.BusyAfterPercent
+	r.LacksBytes = m.LacksBytes
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Forecast) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1446,6 +1496,15 @@ func (this *Glance) EqualVT(that *Glance) bool {
 	if !this.WriteRate.EqualVT(that.WriteRate) {
 		return false
 	}
+	if p, q := this.Millicores, that.Millicores; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.Pinned != that.Pinned {
+		return false
+	}
+	if this.DataBytes != that.DataBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1872,6 +1931,12 @@ func (this *ShardLine) EqualVT(that *ShardLine) bool {
 		return false
 	}
 	if !this.WriteRate.EqualVT(that.WriteRate) {
+		return false
+	}
+	if p, q := this.DataBytes, that.DataBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.Millicores, that.Millicores; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2519,6 +2584,23 @@ func (this *Overview) EqualVT(that *Overview) bool {
 			}
 		}
 	}
+	if len(this.BusiestShards) != len(that.BusiestShards) {
+		return false
+	}
+	for i, vx := range this.BusiestShards {
+		vy := that.BusiestShards[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ShardLine{}
+			}
+			if q == nil {
+				q = &ShardLine{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2753,6 +2835,9 @@ func (this *ReplicaLine) EqualVT(that *ReplicaLine) bool {
 	if !this.FarLag.EqualVT(that.FarLag) {
 		return false
 	}
+	if this.Pinned != that.Pinned {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2905,11 +2990,59 @@ func (this *Loss) EqualVT(that *Loss) bool {
 			}
 		}
 	}
+	if this.Carrying != that.Carrying {
+		return false
+	}
+	if len(this.Forecasts) != len(that.Forecasts) {
+		return false
+	}
+	for i, vx := range this.Forecasts {
+		vy := that.Forecasts[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Forecast{}
+			}
+			if q == nil {
+				q = &Forecast{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Loss) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Loss)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Forecast) EqualVT(that *Forecast) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Host != that.Host {
+		return false
+	}
+	if this.BusyPercent != that.BusyPercent {
+		return false
+	}
+	if this.BusyAfterPercent != that.BusyAfterPercent {
+		return false
+	}
+	if this.LacksBytes != that.LacksBytes {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Forecast) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Forecast)
 	if !ok {
 		return false
 	}
@@ -3610,6 +3743,32 @@ func (m *Glance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DataBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DataBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.Pinned {
+		i--
+		if m.Pinned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.Millicores != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Millicores))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.WriteRate != nil {
 		size, err := m.WriteRate.MarshalToSizedBufferVT(dAtA[:i])
@@ -4399,6 +4558,16 @@ func (m *ShardLine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Millicores != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Millicores))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.DataBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DataBytes))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.WriteRate != nil {
 		size, err := m.WriteRate.MarshalToSizedBufferVT(dAtA[:i])
@@ -5250,6 +5419,20 @@ func (m *Overview) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.BusiestShards) > 0 {
+		for iNdEx := len(m.BusiestShards) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.BusiestShards[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if len(m.OldConfigurations) > 0 {
 		for iNdEx := len(m.OldConfigurations) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.OldConfigurations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5776,6 +5959,16 @@ func (m *ReplicaLine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Pinned {
+		i--
+		if m.Pinned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.FarLag != nil {
 		size, err := m.FarLag.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5949,6 +6142,23 @@ func (m *Loss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Forecasts) > 0 {
+		for iNdEx := len(m.Forecasts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Forecasts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5a
+		}
+	}
+	if m.Carrying != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Carrying))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.UnknownStores) > 0 {
 		for iNdEx := len(m.UnknownStores) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.UnknownStores[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6029,6 +6239,61 @@ func (m *Loss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.Scope)
 		copy(dAtA[i:], m.Scope)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Scope)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Forecast) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Forecast) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Forecast) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LacksBytes))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.BusyAfterPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyAfterPercent))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.BusyPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyPercent))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Host) > 0 {
+		i -= len(m.Host)
+		copy(dAtA[i:], m.Host)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Host)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -7220,6 +7485,15 @@ func (m *Glance) SizeVT() (n int) {
 		l = m.WriteRate.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Millicores != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Millicores))
+	}
+	if m.Pinned {
+		n += 3
+	}
+	if m.DataBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DataBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7491,6 +7765,12 @@ func (m *ShardLine) SizeVT() (n int) {
 	if m.WriteRate != nil {
 		l = m.WriteRate.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DataBytes != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.DataBytes))
+	}
+	if m.Millicores != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Millicores))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7932,6 +8212,12 @@ func (m *Overview) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.BusiestShards) > 0 {
+		for _, e := range m.BusiestShards {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8106,6 +8392,9 @@ func (m *ReplicaLine) SizeVT() (n int) {
 		l = m.FarLag.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Pinned {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8193,6 +8482,38 @@ func (m *Loss) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Carrying != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Carrying))
+	}
+	if len(m.Forecasts) > 0 {
+		for _, e := range m.Forecasts {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Forecast) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Host)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BusyPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusyPercent))
+	}
+	if m.BusyAfterPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusyAfterPercent))
+	}
+	if m.LacksBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LacksBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9371,6 +9692,65 @@ func (m *Glance) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 54:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Millicores", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Millicores = &v
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pinned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pinned = bool(v != 0)
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataBytes", wireType)
+			}
+			m.DataBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DataBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11125,6 +11505,46 @@ func (m *ShardLine) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DataBytes = &v
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Millicores", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Millicores = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13839,6 +14259,40 @@ func (m *Overview) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusiestShards", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BusiestShards = append(m.BusiestShards, &ShardLine{})
+			if err := m.BusiestShards[len(m.BusiestShards)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14986,6 +15440,26 @@ func (m *ReplicaLine) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pinned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pinned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15505,6 +15979,199 @@ func (m *Loss) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Carrying", wireType)
+			}
+			m.Carrying = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Carrying |= Carrying(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forecasts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Forecasts = append(m.Forecasts, &Forecast{})
+			if err := m.Forecasts[len(m.Forecasts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Forecast) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Forecast: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Forecast: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Host", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Host = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusyPercent", wireType)
+			}
+			m.BusyPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BusyPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusyAfterPercent", wireType)
+			}
+			m.BusyAfterPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BusyAfterPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksBytes", wireType)
+			}
+			m.LacksBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LacksBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -511,7 +511,9 @@ type Registration struct {
 	// As in its shard's Spec.
 	NoAdoption bool `protobuf:"varint,8,opt,name=no_adoption,json=noAdoption,proto3" json:"no_adoption,omitempty"`
 	// A ReplicaPlacement. It is absent if 0.3 placed the replica, until an apply has endorsed that.
-	Placement     *Signed `protobuf:"bytes,20,opt,name=placement,proto3" json:"placement,omitempty"`
+	Placement *Signed `protobuf:"bytes,20,opt,name=placement,proto3" json:"placement,omitempty"`
+	// An operator chose its host, so a rebalance leaves it there.
+	Pinned        bool `protobuf:"varint,21,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,6 +609,13 @@ func (x *Registration) GetPlacement() *Signed {
 		return x.Placement
 	}
 	return nil
+}
+
+func (x *Registration) GetPinned() bool {
+	if x != nil {
+		return x.Pinned
+	}
+	return false
 }
 
 // ReplicaPlacement is the word of an agent or an operator that it has placed a replica on a host.
@@ -1349,7 +1358,7 @@ const file_fleet_proto_rawDesc = "" +
 	"noAdoption\x12I\n" +
 	"\x11retired_observers\x18Z \x03(\v2\x1c.cellmend.v1.RetiredObserverR\x10retiredObservers\x12\x1d\n" +
 	"\n" +
-	"proof_only\x18_ \x01(\bR\tproofOnly\"\xb3\x02\n" +
+	"proof_only\x18_ \x01(\bR\tproofOnly\"\xcb\x02\n" +
 	"\fRegistration\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x16\n" +
@@ -1362,7 +1371,8 @@ const file_fleet_proto_rawDesc = "" +
 	"generation\x12\x1f\n" +
 	"\vno_adoption\x18\b \x01(\bR\n" +
 	"noAdoption\x121\n" +
-	"\tplacement\x18\x14 \x01(\v2\x13.cellmend.v1.SignedR\tplacement\"\x96\x01\n" +
+	"\tplacement\x18\x14 \x01(\v2\x13.cellmend.v1.SignedR\tplacement\x12\x16\n" +
+	"\x06pinned\x18\x15 \x01(\bR\x06pinned\"\x96\x01\n" +
 	"\x10ReplicaPlacement\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x123\n" +
 	"\areplica\x18\x02 \x01(\v2\x19.cellmend.v1.RegistrationR\areplica\x12\x12\n" +

@@ -112,6 +112,7 @@ func (m *Registration) CloneVT() *Registration {
 	r.Generation = m.Generation
 	r.NoAdoption = m.NoAdoption
 	r.Placement = m.Placement.CloneVT()
+	r.Pinned = m.Pinned
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -496,6 +497,9 @@ func (this *Registration) EqualVT(that *Registration) bool {
 		return false
 	}
 	if !this.Placement.EqualVT(that.Placement) {
+		return false
+	}
+	if this.Pinned != that.Pinned {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1093,6 +1097,18 @@ func (m *Registration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Pinned {
+		i--
+		if m.Pinned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Placement != nil {
 		size, err := m.Placement.MarshalToSizedBufferVT(dAtA[:i])
@@ -1939,6 +1955,9 @@ func (m *Registration) SizeVT() (n int) {
 	if m.Placement != nil {
 		l = m.Placement.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Pinned {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3234,6 +3253,26 @@ func (m *Registration) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pinned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pinned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -82,8 +82,10 @@ func (MachineState) EnumDescriptor() ([]byte, []int) {
 
 // MachineUseRequest is an agent's question to a host of its cell, answered with a MachineUse after a wait.
 type MachineUseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WaitMs        uint32                 `protobuf:"varint,1,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	WaitMs uint32                 `protobuf:"varint,1,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// The number of the ReplicaCosts that the agent has, which are then left out.
+	CostsNumber   uint64 `protobuf:"varint,30,opt,name=costs_number,json=costsNumber,proto3" json:"costs_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (x *MachineUseRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *MachineUseRequest) GetCostsNumber() uint64 {
+	if x != nil {
+		return x.CostsNumber
+	}
+	return 0
+}
+
 // MachineUse holds a kernel's running totals. Only the difference between two means anything.
 type MachineUse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -138,7 +147,9 @@ type MachineUse struct {
 	ProcessorPressureNanos uint64 `protobuf:"varint,5,opt,name=processor_pressure_nanos,json=processorPressureNanos,proto3" json:"processor_pressure_nanos,omitempty"`
 	DiskPressureNanos      uint64 `protobuf:"varint,6,opt,name=disk_pressure_nanos,json=diskPressureNanos,proto3" json:"disk_pressure_nanos,omitempty"`
 	// How much longer than was asked this request's wait took. It is no total.
-	LateNanos     uint64 `protobuf:"varint,7,opt,name=late_nanos,json=lateNanos,proto3" json:"late_nanos,omitempty"`
+	LateNanos     uint64        `protobuf:"varint,7,opt,name=late_nanos,json=lateNanos,proto3" json:"late_nanos,omitempty"`
+	Capacity      *Capacity     `protobuf:"bytes,30,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Costs         *ReplicaCosts `protobuf:"bytes,31,opt,name=costs,proto3" json:"costs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +233,137 @@ func (x *MachineUse) GetLateNanos() uint64 {
 	return 0
 }
 
+func (x *MachineUse) GetCapacity() *Capacity {
+	if x != nil {
+		return x.Capacity
+	}
+	return nil
+}
+
+func (x *MachineUse) GetCosts() *ReplicaCosts {
+	if x != nil {
+		return x.Costs
+	}
+	return nil
+}
+
+// Capacity is what a host has to give to replicas.
+type Capacity struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Processors uint32                 `protobuf:"varint,1,opt,name=processors,proto3" json:"processors,omitempty"`
+	// These are of the file system that has its data directory.
+	DiskBytes     uint64 `protobuf:"varint,2,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	FreeBytes     uint64 `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Capacity) Reset() {
+	*x = Capacity{}
+	mi := &file_machine_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Capacity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Capacity) ProtoMessage() {}
+
+func (x *Capacity) ProtoReflect() protoreflect.Message {
+	mi := &file_machine_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Capacity.ProtoReflect.Descriptor instead.
+func (*Capacity) Descriptor() ([]byte, []int) {
+	return file_machine_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Capacity) GetProcessors() uint32 {
+	if x != nil {
+		return x.Processors
+	}
+	return 0
+}
+
+func (x *Capacity) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *Capacity) GetFreeBytes() uint64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+// ReplicaCosts is the processor time that each of a host's running replicas has lately taken, with its database.
+type ReplicaCosts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It differs for each measurement.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// Thousandths of a processor, by replica. One that has just started is left out.
+	Millicores    map[string]uint32 `protobuf:"bytes,2,rep,name=millicores,proto3" json:"millicores,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaCosts) Reset() {
+	*x = ReplicaCosts{}
+	mi := &file_machine_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaCosts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaCosts) ProtoMessage() {}
+
+func (x *ReplicaCosts) ProtoReflect() protoreflect.Message {
+	mi := &file_machine_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaCosts.ProtoReflect.Descriptor instead.
+func (*ReplicaCosts) Descriptor() ([]byte, []int) {
+	return file_machine_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReplicaCosts) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ReplicaCosts) GetMillicores() map[string]uint32 {
+	if x != nil {
+		return x.Millicores
+	}
+	return nil
+}
+
 // Machine is an agent's verdict on a machine of its cell, with the measurements that it rests on.
 type Machine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -238,14 +380,16 @@ type Machine struct {
 	Load     *MachineLoad  `protobuf:"bytes,7,opt,name=load,proto3" json:"load,omitempty"`
 	Replicas *ReplicaTally `protobuf:"bytes,8,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// A want of processors is taken for the cause of whatever is slow there. A move would take the load along, or the shortage may pass.
-	Starved       bool `protobuf:"varint,9,opt,name=starved,proto3" json:"starved,omitempty"`
+	Starved bool `protobuf:"varint,9,opt,name=starved,proto3" json:"starved,omitempty"`
+	// The hot replica that has long kept it full, while most machines have room. Its other primaries are to leave.
+	CrowdedBy     string `protobuf:"bytes,30,opt,name=crowded_by,json=crowdedBy,proto3" json:"crowded_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Machine) Reset() {
 	*x = Machine{}
-	mi := &file_machine_proto_msgTypes[2]
+	mi := &file_machine_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +401,7 @@ func (x *Machine) String() string {
 func (*Machine) ProtoMessage() {}
 
 func (x *Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_machine_proto_msgTypes[2]
+	mi := &file_machine_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +414,7 @@ func (x *Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Machine.ProtoReflect.Descriptor instead.
 func (*Machine) Descriptor() ([]byte, []int) {
-	return file_machine_proto_rawDescGZIP(), []int{2}
+	return file_machine_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Machine) GetHost() string {
@@ -336,6 +480,13 @@ func (x *Machine) GetStarved() bool {
 	return false
 }
 
+func (x *Machine) GetCrowdedBy() string {
+	if x != nil {
+		return x.CrowdedBy
+	}
+	return ""
+}
+
 // MachineLoad is a machine's use over about the last second.
 type MachineLoad struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
@@ -344,14 +495,16 @@ type MachineLoad struct {
 	ProcessorPressurePercent uint32                 `protobuf:"varint,3,opt,name=processor_pressure_percent,json=processorPressurePercent,proto3" json:"processor_pressure_percent,omitempty"`
 	DiskPressurePercent      uint32                 `protobuf:"varint,4,opt,name=disk_pressure_percent,json=diskPressurePercent,proto3" json:"disk_pressure_percent,omitempty"`
 	// How late its host's timer runs.
-	LateMs        uint32 `protobuf:"varint,5,opt,name=late_ms,json=lateMs,proto3" json:"late_ms,omitempty"`
+	LateMs uint32 `protobuf:"varint,5,opt,name=late_ms,json=lateMs,proto3" json:"late_ms,omitempty"`
+	// Absent if its host does not say.
+	Capacity      *Capacity `protobuf:"bytes,30,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MachineLoad) Reset() {
 	*x = MachineLoad{}
-	mi := &file_machine_proto_msgTypes[3]
+	mi := &file_machine_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +516,7 @@ func (x *MachineLoad) String() string {
 func (*MachineLoad) ProtoMessage() {}
 
 func (x *MachineLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_machine_proto_msgTypes[3]
+	mi := &file_machine_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +529,7 @@ func (x *MachineLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineLoad.ProtoReflect.Descriptor instead.
 func (*MachineLoad) Descriptor() ([]byte, []int) {
-	return file_machine_proto_rawDescGZIP(), []int{3}
+	return file_machine_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MachineLoad) GetIdlePercent() uint32 {
@@ -414,6 +567,13 @@ func (x *MachineLoad) GetLateMs() uint32 {
 	return 0
 }
 
+func (x *MachineLoad) GetCapacity() *Capacity {
+	if x != nil {
+		return x.Capacity
+	}
+	return nil
+}
+
 // ReplicaTally counts the replicas of one machine that answer one agent.
 type ReplicaTally struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -435,7 +595,7 @@ type ReplicaTally struct {
 
 func (x *ReplicaTally) Reset() {
 	*x = ReplicaTally{}
-	mi := &file_machine_proto_msgTypes[4]
+	mi := &file_machine_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +607,7 @@ func (x *ReplicaTally) String() string {
 func (*ReplicaTally) ProtoMessage() {}
 
 func (x *ReplicaTally) ProtoReflect() protoreflect.Message {
-	mi := &file_machine_proto_msgTypes[4]
+	mi := &file_machine_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +620,7 @@ func (x *ReplicaTally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaTally.ProtoReflect.Descriptor instead.
 func (*ReplicaTally) Descriptor() ([]byte, []int) {
-	return file_machine_proto_rawDescGZIP(), []int{4}
+	return file_machine_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaTally) GetAnswering() uint32 {
@@ -523,7 +683,7 @@ type MachinesRequest struct {
 
 func (x *MachinesRequest) Reset() {
 	*x = MachinesRequest{}
-	mi := &file_machine_proto_msgTypes[5]
+	mi := &file_machine_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +695,7 @@ func (x *MachinesRequest) String() string {
 func (*MachinesRequest) ProtoMessage() {}
 
 func (x *MachinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_machine_proto_msgTypes[5]
+	mi := &file_machine_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +708,7 @@ func (x *MachinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachinesRequest.ProtoReflect.Descriptor instead.
 func (*MachinesRequest) Descriptor() ([]byte, []int) {
-	return file_machine_proto_rawDescGZIP(), []int{5}
+	return file_machine_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MachinesRequest) GetWaitMs() uint32 {
@@ -568,7 +728,7 @@ type Machines struct {
 
 func (x *Machines) Reset() {
 	*x = Machines{}
-	mi := &file_machine_proto_msgTypes[6]
+	mi := &file_machine_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +740,7 @@ func (x *Machines) String() string {
 func (*Machines) ProtoMessage() {}
 
 func (x *Machines) ProtoReflect() protoreflect.Message {
-	mi := &file_machine_proto_msgTypes[6]
+	mi := &file_machine_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +753,7 @@ func (x *Machines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Machines.ProtoReflect.Descriptor instead.
 func (*Machines) Descriptor() ([]byte, []int) {
-	return file_machine_proto_rawDescGZIP(), []int{6}
+	return file_machine_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Machines) GetMachines() []*Machine {
@@ -607,9 +767,10 @@ var File_machine_proto protoreflect.FileDescriptor
 
 const file_machine_proto_rawDesc = "" +
 	"\n" +
-	"\rmachine.proto\x12\vcellmend.v1\",\n" +
+	"\rmachine.proto\x12\vcellmend.v1\"O\n" +
 	"\x11MachineUseRequest\x12\x17\n" +
-	"\await_ms\x18\x01 \x01(\rR\x06waitMs\"\xa1\x02\n" +
+	"\await_ms\x18\x01 \x01(\rR\x06waitMs\x12!\n" +
+	"\fcosts_number\x18\x1e \x01(\x04R\vcostsNumber\"\x85\x03\n" +
 	"\n" +
 	"MachineUse\x12\x1f\n" +
 	"\vclock_nanos\x18\x01 \x01(\x04R\n" +
@@ -621,7 +782,25 @@ const file_machine_proto_rawDesc = "" +
 	"\x18processor_pressure_nanos\x18\x05 \x01(\x04R\x16processorPressureNanos\x12.\n" +
 	"\x13disk_pressure_nanos\x18\x06 \x01(\x04R\x11diskPressureNanos\x12\x1d\n" +
 	"\n" +
-	"late_nanos\x18\a \x01(\x04R\tlateNanos\"\xbd\x02\n" +
+	"late_nanos\x18\a \x01(\x04R\tlateNanos\x121\n" +
+	"\bcapacity\x18\x1e \x01(\v2\x15.cellmend.v1.CapacityR\bcapacity\x12/\n" +
+	"\x05costs\x18\x1f \x01(\v2\x19.cellmend.v1.ReplicaCostsR\x05costs\"h\n" +
+	"\bCapacity\x12\x1e\n" +
+	"\n" +
+	"processors\x18\x01 \x01(\rR\n" +
+	"processors\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\x02 \x01(\x04R\tdiskBytes\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x03 \x01(\x04R\tfreeBytes\"\xb0\x01\n" +
+	"\fReplicaCosts\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12I\n" +
+	"\n" +
+	"millicores\x18\x02 \x03(\v2).cellmend.v1.ReplicaCosts.MillicoresEntryR\n" +
+	"millicores\x1a=\n" +
+	"\x0fMillicoresEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xdc\x02\n" +
 	"\aMachine\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12/\n" +
@@ -631,13 +810,16 @@ const file_machine_proto_rawDesc = "" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12,\n" +
 	"\x04load\x18\a \x01(\v2\x18.cellmend.v1.MachineLoadR\x04load\x125\n" +
 	"\breplicas\x18\b \x01(\v2\x19.cellmend.v1.ReplicaTallyR\breplicas\x12\x18\n" +
-	"\astarved\x18\t \x01(\bR\astarved\"\xe2\x01\n" +
+	"\astarved\x18\t \x01(\bR\astarved\x12\x1d\n" +
+	"\n" +
+	"crowded_by\x18\x1e \x01(\tR\tcrowdedBy\"\x95\x02\n" +
 	"\vMachineLoad\x12!\n" +
 	"\fidle_percent\x18\x01 \x01(\rR\vidlePercent\x12%\n" +
 	"\x0estolen_percent\x18\x02 \x01(\rR\rstolenPercent\x12<\n" +
 	"\x1aprocessor_pressure_percent\x18\x03 \x01(\rR\x18processorPressurePercent\x122\n" +
 	"\x15disk_pressure_percent\x18\x04 \x01(\rR\x13diskPressurePercent\x12\x17\n" +
-	"\alate_ms\x18\x05 \x01(\rR\x06lateMs\"\xe5\x01\n" +
+	"\alate_ms\x18\x05 \x01(\rR\x06lateMs\x121\n" +
+	"\bcapacity\x18\x1e \x01(\v2\x15.cellmend.v1.CapacityR\bcapacity\"\xe5\x01\n" +
 	"\fReplicaTally\x12\x1c\n" +
 	"\tanswering\x18\x01 \x01(\rR\tanswering\x12\x1c\n" +
 	"\tprimaries\x18\x02 \x01(\rR\tprimaries\x12%\n" +
@@ -672,27 +854,34 @@ func file_machine_proto_rawDescGZIP() []byte {
 }
 
 var file_machine_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_machine_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_machine_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_machine_proto_goTypes = []any{
 	(MachineState)(0),         // 0: cellmend.v1.MachineState
 	(*MachineUseRequest)(nil), // 1: cellmend.v1.MachineUseRequest
 	(*MachineUse)(nil),        // 2: cellmend.v1.MachineUse
-	(*Machine)(nil),           // 3: cellmend.v1.Machine
-	(*MachineLoad)(nil),       // 4: cellmend.v1.MachineLoad
-	(*ReplicaTally)(nil),      // 5: cellmend.v1.ReplicaTally
-	(*MachinesRequest)(nil),   // 6: cellmend.v1.MachinesRequest
-	(*Machines)(nil),          // 7: cellmend.v1.Machines
+	(*Capacity)(nil),          // 3: cellmend.v1.Capacity
+	(*ReplicaCosts)(nil),      // 4: cellmend.v1.ReplicaCosts
+	(*Machine)(nil),           // 5: cellmend.v1.Machine
+	(*MachineLoad)(nil),       // 6: cellmend.v1.MachineLoad
+	(*ReplicaTally)(nil),      // 7: cellmend.v1.ReplicaTally
+	(*MachinesRequest)(nil),   // 8: cellmend.v1.MachinesRequest
+	(*Machines)(nil),          // 9: cellmend.v1.Machines
+	nil,                       // 10: cellmend.v1.ReplicaCosts.MillicoresEntry
 }
 var file_machine_proto_depIdxs = []int32{
-	0, // 0: cellmend.v1.Machine.state:type_name -> cellmend.v1.MachineState
-	4, // 1: cellmend.v1.Machine.load:type_name -> cellmend.v1.MachineLoad
-	5, // 2: cellmend.v1.Machine.replicas:type_name -> cellmend.v1.ReplicaTally
-	3, // 3: cellmend.v1.Machines.machines:type_name -> cellmend.v1.Machine
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3,  // 0: cellmend.v1.MachineUse.capacity:type_name -> cellmend.v1.Capacity
+	4,  // 1: cellmend.v1.MachineUse.costs:type_name -> cellmend.v1.ReplicaCosts
+	10, // 2: cellmend.v1.ReplicaCosts.millicores:type_name -> cellmend.v1.ReplicaCosts.MillicoresEntry
+	0,  // 3: cellmend.v1.Machine.state:type_name -> cellmend.v1.MachineState
+	6,  // 4: cellmend.v1.Machine.load:type_name -> cellmend.v1.MachineLoad
+	7,  // 5: cellmend.v1.Machine.replicas:type_name -> cellmend.v1.ReplicaTally
+	3,  // 6: cellmend.v1.MachineLoad.capacity:type_name -> cellmend.v1.Capacity
+	5,  // 7: cellmend.v1.Machines.machines:type_name -> cellmend.v1.Machine
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_machine_proto_init() }
@@ -706,7 +895,7 @@ func file_machine_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_machine_proto_rawDesc), len(file_machine_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

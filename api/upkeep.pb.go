@@ -130,9 +130,11 @@ type PlacedShard struct {
 	Primary  string                 `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`
 	Replicas []*PlacedReplica       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The hold or mode that restrains its agents, in words. Empty if there is none.
-	Restraint     string `protobuf:"bytes,5,opt,name=restraint,proto3" json:"restraint,omitempty"`
-	Removed       bool   `protobuf:"varint,6,opt,name=removed,proto3" json:"removed,omitempty"`
-	Group         string `protobuf:"bytes,44,opt,name=group,proto3" json:"group,omitempty"`
+	Restraint string `protobuf:"bytes,5,opt,name=restraint,proto3" json:"restraint,omitempty"`
+	Removed   bool   `protobuf:"varint,6,opt,name=removed,proto3" json:"removed,omitempty"`
+	Group     string `protobuf:"bytes,44,opt,name=group,proto3" json:"group,omitempty"`
+	// How many ordinary primaries its own is worth, by measured load. Zero counts as one.
+	LeadWeight    uint32 `protobuf:"varint,50,opt,name=lead_weight,json=leadWeight,proto3" json:"lead_weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +218,13 @@ func (x *PlacedShard) GetGroup() string {
 	return ""
 }
 
+func (x *PlacedShard) GetLeadWeight() uint32 {
+	if x != nil {
+		return x.LeadWeight
+	}
+	return 0
+}
+
 // PlacedReplica is one replica in a Placement.
 type PlacedReplica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -237,7 +246,13 @@ type PlacedReplica struct {
 	// It is gone, and its shard has no place for it. It stays listed until its host returns.
 	Replaced bool `protobuf:"varint,10,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// Its shard has a restraint, but that is a hold on another of its replicas, so agents may change this one.
-	Unrestrained  bool `protobuf:"varint,11,opt,name=unrestrained,proto3" json:"unrestrained,omitempty"`
+	Unrestrained bool `protobuf:"varint,11,opt,name=unrestrained,proto3" json:"unrestrained,omitempty"`
+	// How many ordinary replicas it is worth, by measured load and size. Zero counts as one.
+	Weight uint32 `protobuf:"varint,50,opt,name=weight,proto3" json:"weight,omitempty"`
+	// What it weighs on its host, in ordinary primaries, whether or not it leads.
+	StandingWeight uint32 `protobuf:"varint,51,opt,name=standing_weight,json=standingWeight,proto3" json:"standing_weight,omitempty"`
+	// As in its Registration.
+	Pinned        bool `protobuf:"varint,52,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +364,27 @@ func (x *PlacedReplica) GetUnrestrained() bool {
 	return false
 }
 
+func (x *PlacedReplica) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *PlacedReplica) GetStandingWeight() uint32 {
+	if x != nil {
+		return x.StandingWeight
+	}
+	return 0
+}
+
+func (x *PlacedReplica) GetPinned() bool {
+	if x != nil {
+		return x.Pinned
+	}
+	return false
+}
+
 // PlacedHost is one host in a Placement.
 type PlacedHost struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -358,7 +394,9 @@ type PlacedHost struct {
 	// It, or its cell, is drained.
 	Drained bool `protobuf:"varint,4,opt,name=drained,proto3" json:"drained,omitempty"`
 	// The newest drain of the host itself, even if that has ended.
-	LastDrain     *Hold `protobuf:"bytes,5,opt,name=last_drain,json=lastDrain,proto3" json:"last_drain,omitempty"`
+	LastDrain *Hold `protobuf:"bytes,5,opt,name=last_drain,json=lastDrain,proto3" json:"last_drain,omitempty"`
+	// It is sick, or has little slack and less than most hosts have. Nothing is moved there by choice.
+	NoSlack       bool `protobuf:"varint,50,opt,name=no_slack,json=noSlack,proto3" json:"no_slack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +466,13 @@ func (x *PlacedHost) GetLastDrain() *Hold {
 	return nil
 }
 
+func (x *PlacedHost) GetNoSlack() bool {
+	if x != nil {
+		return x.NoSlack
+	}
+	return false
+}
+
 // MoveRequest is a ReplaceRequest that names the new replica's host.
 type MoveRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -435,7 +480,9 @@ type MoveRequest struct {
 	Shard   string                 `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	Replica string                 `protobuf:"bytes,3,opt,name=replica,proto3" json:"replica,omitempty"`
 	// Empty: the emptiest that may take it.
-	To            string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	To string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	// With to: the new replica is pinned there.
+	Pin           bool `protobuf:"varint,5,opt,name=pin,proto3" json:"pin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +543,13 @@ func (x *MoveRequest) GetTo() string {
 		return x.To
 	}
 	return ""
+}
+
+func (x *MoveRequest) GetPin() bool {
+	if x != nil {
+		return x.Pin
+	}
+	return false
 }
 
 // RestartRequest goes to an agent of the replica's cell, and is answered with a Repair.
@@ -693,7 +747,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\v2\x18.cellmend.v1.PlacedShardR\x06shards\x12-\n" +
 	"\x05hosts\x18\x02 \x03(\v2\x17.cellmend.v1.PlacedHostR\x05hosts\x12\x1f\n" +
 	"\vstale_cells\x18\x03 \x03(\tR\n" +
-	"staleCells\"\xee\x01\n" +
+	"staleCells\"\x8f\x02\n" +
 	"\vPlacedShard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x06health\x18\x02 \x01(\x0e2\x13.cellmend.v1.HealthR\x06health\x12\x18\n" +
@@ -701,7 +755,9 @@ const file_upkeep_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x1a.cellmend.v1.PlacedReplicaR\breplicas\x12\x1c\n" +
 	"\trestraint\x18\x05 \x01(\tR\trestraint\x12\x18\n" +
 	"\aremoved\x18\x06 \x01(\bR\aremoved\x12\x14\n" +
-	"\x05group\x18, \x01(\tR\x05group\"\xdb\x02\n" +
+	"\x05group\x18, \x01(\tR\x05group\x12\x1f\n" +
+	"\vlead_weight\x182 \x01(\rR\n" +
+	"leadWeight\"\xb4\x03\n" +
 	"\rPlacedReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x16\n" +
@@ -715,7 +771,10 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x05build\x18\t \x01(\tR\x05build\x12\x1a\n" +
 	"\breplaced\x18\n" +
 	" \x01(\bR\breplaced\x12\"\n" +
-	"\funrestrained\x18\v \x01(\bR\funrestrained\"\x96\x01\n" +
+	"\funrestrained\x18\v \x01(\bR\funrestrained\x12\x16\n" +
+	"\x06weight\x182 \x01(\rR\x06weight\x12'\n" +
+	"\x0fstanding_weight\x183 \x01(\rR\x0estandingWeight\x12\x16\n" +
+	"\x06pinned\x184 \x01(\bR\x06pinned\"\xb1\x01\n" +
 	"\n" +
 	"PlacedHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -723,12 +782,14 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x05alive\x18\x03 \x01(\bR\x05alive\x12\x18\n" +
 	"\adrained\x18\x04 \x01(\bR\adrained\x120\n" +
 	"\n" +
-	"last_drain\x18\x05 \x01(\v2\x11.cellmend.v1.HoldR\tlastDrain\"w\n" +
+	"last_drain\x18\x05 \x01(\v2\x11.cellmend.v1.HoldR\tlastDrain\x12\x19\n" +
+	"\bno_slack\x182 \x01(\bR\anoSlack\"\x89\x01\n" +
 	"\vMoveRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\tR\areplica\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\tR\x02to\"\x83\x01\n" +
+	"\x02to\x18\x04 \x01(\tR\x02to\x12\x10\n" +
+	"\x03pin\x18\x05 \x01(\bR\x03pin\"\x83\x01\n" +
 	"\x0eRestartRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x18\n" +

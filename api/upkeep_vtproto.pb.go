@@ -82,6 +82,7 @@ func (m *PlacedShard) CloneVT() *PlacedShard {
 	r.Restraint = m.Restraint
 	r.Removed = m.Removed
 	r.Group = m.Group
+	r.LeadWeight = m.LeadWeight
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*PlacedReplica, len(rhs))
 		for k, v := range rhs {
@@ -116,6 +117,9 @@ func (m *PlacedReplica) CloneVT() *PlacedReplica {
 	r.Build = m.Build
 	r.Replaced = m.Replaced
 	r.Unrestrained = m.Unrestrained
+	r.Weight = m.Weight
+	r.StandingWeight = m.StandingWeight
+	r.Pinned = m.Pinned
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -137,6 +141,7 @@ func (m *PlacedHost) CloneVT() *PlacedHost {
 	r.Alive = m.Alive
 	r.Drained = m.Drained
 	r.LastDrain = m.LastDrain.CloneVT()
+	r.NoSlack = m.NoSlack
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -157,6 +162,7 @@ func (m *MoveRequest) CloneVT() *MoveRequest {
 	r.Shard = m.Shard
 	r.Replica = m.Replica
 	r.To = m.To
+	r.Pin = m.Pin
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -341,6 +347,9 @@ func (this *PlacedShard) EqualVT(that *PlacedShard) bool {
 	if this.Group != that.Group {
 		return false
 	}
+	if this.LeadWeight != that.LeadWeight {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -390,6 +399,15 @@ func (this *PlacedReplica) EqualVT(that *PlacedReplica) bool {
 	if this.Unrestrained != that.Unrestrained {
 		return false
 	}
+	if this.Weight != that.Weight {
+		return false
+	}
+	if this.StandingWeight != that.StandingWeight {
+		return false
+	}
+	if this.Pinned != that.Pinned {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -421,6 +439,9 @@ func (this *PlacedHost) EqualVT(that *PlacedHost) bool {
 	if !this.LastDrain.EqualVT(that.LastDrain) {
 		return false
 	}
+	if this.NoSlack != that.NoSlack {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -447,6 +468,9 @@ func (this *MoveRequest) EqualVT(that *MoveRequest) bool {
 		return false
 	}
 	if this.To != that.To {
+		return false
+	}
+	if this.Pin != that.Pin {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -663,6 +687,13 @@ func (m *PlacedShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeadWeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeadWeight))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Group) > 0 {
 		i -= len(m.Group)
 		copy(dAtA[i:], m.Group)
@@ -752,6 +783,32 @@ func (m *PlacedReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Pinned {
+		i--
+		if m.Pinned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.StandingWeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandingWeight))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.Weight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Weight))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Unrestrained {
 		i--
@@ -887,6 +944,18 @@ func (m *PlacedHost) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NoSlack {
+		i--
+		if m.NoSlack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.LastDrain != nil {
 		size, err := m.LastDrain.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -963,6 +1032,16 @@ func (m *MoveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Pin {
+		i--
+		if m.Pin {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.To) > 0 {
 		i -= len(m.To)
@@ -1243,6 +1322,9 @@ func (m *PlacedShard) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LeadWeight != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeadWeight))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1290,6 +1372,15 @@ func (m *PlacedReplica) SizeVT() (n int) {
 	if m.Unrestrained {
 		n += 2
 	}
+	if m.Weight != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Weight))
+	}
+	if m.StandingWeight != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StandingWeight))
+	}
+	if m.Pinned {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1318,6 +1409,9 @@ func (m *PlacedHost) SizeVT() (n int) {
 		l = m.LastDrain.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NoSlack {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1343,6 +1437,9 @@ func (m *MoveRequest) SizeVT() (n int) {
 	l = len(m.To)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Pin {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1844,6 +1941,25 @@ func (m *PlacedShard) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Group = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadWeight", wireType)
+			}
+			m.LeadWeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeadWeight |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2167,6 +2283,64 @@ func (m *PlacedReplica) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unrestrained = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Weight", wireType)
+			}
+			m.Weight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Weight |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandingWeight", wireType)
+			}
+			m.StandingWeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StandingWeight |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pinned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pinned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2358,6 +2532,26 @@ func (m *PlacedHost) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoSlack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoSlack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2541,6 +2735,26 @@ func (m *MoveRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.To = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pin", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pin = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
