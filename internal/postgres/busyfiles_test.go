@@ -2,23 +2,31 @@ package postgres
 
 import (
 	"fmt"
+	"os"
 	"testing"
+	"time"
 
+	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/server"
 )
 
-// The large table has more pages than a promotion reads of the files that replay has been writing.
+// The large table has more pages than a promotion reads with no limit of time, of the files that replay has been writing.
 const smallPages, largePages = 100, 4500
 
-// newPairWithWideTable returns a way to zero one of the standby's pages, which the log won't write again.
-func newPairWithWideTable(t *testing.T, pages int) (a, b *node, stop, harm func()) {
+// newPairWithWideTable also returns the standby's file of it.
+func newPairWithWideTable(t *testing.T, pages int) (a, b *node, stop func(), file string) {
 	a, b, stop = newPair(t, "autovacuum=off")
-	file := b.path(a.run("create table wide (n int, v text) with (fillfactor = 10)",
+	file = b.path(a.run("create table wide (n int, v text) with (fillfactor = 10)",
 		fmt.Sprintf("insert into wide select 0, repeat('x', 700) from generate_series(1, %d)", pages), "select pg_relation_filepath('wide')"))
 	b.settle(a, a.connect())
 	b.storesExtents()
 	must(t, b.engine.files.VerifyAfterCopy(t.Context()))
-	return a, b, stop, func() { must(t, overwrite(file, 3*server.PageSize, make([]byte, server.PageSize))) }
+	return a, b, stop, file
+}
+
+// zeroAPage takes one of that table's which the log won't write again.
+func zeroAPage(t *testing.T, file string) {
+	must(t, overwrite(file, 3*server.PageSize, make([]byte, server.PageSize)))
 }
 
 // keepBusy has the standby replay a change to the table.
@@ -29,49 +37,72 @@ func keepBusy(a, b *node) {
 
 func TestAPromotionReadsALargeFileThatChangedWithNoCause(t *testing.T) {
 	t.Parallel()
-	_, b, stop, harm := newPairWithWideTable(t, largePages)
+	_, b, stop, file := newPairWithWideTable(t, largePages)
 	stop()
-	harm()
+	zeroAPage(t, file)
 	b.refusesToLead(2, "block 3 is invalid")
 }
 
 func TestAPromotionReadsASmallBusyFile(t *testing.T) {
 	t.Parallel()
-	a, b, stop, harm := newPairWithWideTable(t, smallPages)
+	a, b, stop, file := newPairWithWideTable(t, smallPages)
 	keepBusy(a, b)
 	stop()
-	harm()
+	zeroAPage(t, file)
 	b.refusesToLead(2, "block 3 is invalid")
 }
 
 func TestAPromotionReadsALargeBusyFileThatItsServerHasJustStartedOn(t *testing.T) {
 	t.Parallel()
-	a, b, stop, harm := newPairWithWideTable(t, largePages)
+	a, b, stop, file := newPairWithWideTable(t, largePages)
 	keepBusy(a, b)
 	stop()
 	b.stop()
-	harm()
+	zeroAPage(t, file)
 	b.start()
 	b.refusesToLead(2, "block 3 is invalid")
 }
 
 func TestAPromotionReadsALargeBusyFileThatAStrangerHasWritten(t *testing.T) {
 	t.Parallel()
-	a, b, stop, harm := newPairWithWideTable(t, largePages)
+	a, b, stop, file := newPairWithWideTable(t, largePages)
 	keepBusy(a, b)
 	stop()
-	harm()
+	zeroAPage(t, file)
+	b.refusesToLead(2, "block 3 is invalid")
+}
+
+// The watch hears nothing of a descriptor that is older than itself, as it hears nothing of a disk.
+func TestAPromotionReadsALargeBusyFileThatOnlyItsServerSeemsToHaveWritten(t *testing.T) {
+	t.Parallel()
+	a, b, stop, file := newPairWithWideTable(t, largePages)
+	stop()
+	b.stop()
+	held, err := os.OpenFile(file, os.O_WRONLY, 0)
+	must(t, err)
+	defer held.Close()
+	b.start()
+	stop = replicate(a, b)
+	// The server opens the file, and the guard then has the time to read it and vouch for it.
+	for range 3 {
+		keepBusy(a, b)
+		time.Sleep(3 * integrity.LookEvery)
+	}
+	keepBusy(a, b)
+	stop()
+	_, err = held.WriteAt(make([]byte, server.PageSize), 3*server.PageSize)
+	must(t, err)
 	b.refusesToLead(2, "block 3 is invalid")
 }
 
 func TestAPromotionFindsTheHarmedFileAmongMany(t *testing.T) {
 	t.Parallel()
-	a, b, stop, harm := newPairWithWideTable(t, smallPages)
+	a, b, stop, file := newPairWithWideTable(t, smallPages)
 	a.run("create database one strategy file_copy", "create database two strategy file_copy")
 	b.settle(a, a.connect())
 	b.storesExtents()
 	looks(t, b)
 	stop()
-	harm()
+	zeroAPage(t, file)
 	b.refusesToLead(2, "block 3 is invalid")
 }

@@ -2,13 +2,16 @@ package postgres
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/backupplan"
@@ -356,4 +359,26 @@ func TestAdoptedDataKnowsItsCommitLogFromItsFirstStart(t *testing.T) {
 	must(t, overwrite(n.path("pg_xact/0000"), 0, make([]byte, 512)))
 	n.start()
 	n.refusesToLead(1, "differs from the log")
+}
+
+// Two readings of a cut file differ if the server writes to it in between. Here they always do.
+func TestAStandbyWithAFlawThatKeepsChangingCannotLead(t *testing.T) {
+	t.Parallel()
+	_, b, stop, file := newPairWithWideTable(t, largePages)
+	stop()
+	zeroAPage(t, file)
+	harmed, err := os.OpenFile(file, os.O_WRONLY, 0)
+	must(t, err)
+	var harming sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	harming.Go(func() {
+		for n := uint64(1); ctx.Err() == nil; n++ {
+			_, _ = harmed.WriteAt(binary.LittleEndian.AppendUint64(nil, n), 3*server.PageSize+100) // the page is harmed either way
+			time.Sleep(100 * time.Microsecond)
+		}
+	})
+	b.refusesToLead(2, "the file base/5/"+filepath.Base(file))
+	cancel()
+	harming.Wait()
+	must(t, harmed.Close())
 }

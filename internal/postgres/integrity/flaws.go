@@ -61,11 +61,15 @@ func (s *scrubber) flawsOf(ctx context.Context, v view, p part, buffer *window) 
 	if !p.IsRelation() {
 		return s.flawsOfStatuses(v, p.File, buffer)
 	}
+	run := p.run()
+	// The server may have lengthened a cut file since the survey. Its length then seems right, so the new pages must be read.
 	if p.last {
-		flaws = s.flawsOfLength(v, p.File)
+		var pages uint32
+		pages, flaws = s.flawsOfLength(v, p.File)
+		run.To = max(run.To, pages)
 	}
-	bits := s.mapOf(p.File, p.run())
-	for at := p.Page; at.Block < p.run().To && ctx.Err() == nil; {
+	bits := s.mapOf(p.File, run)
+	for at := p.Page; at.Block < run.To && ctx.Err() == nil; {
 		expected, settled := s.expect(v, at)
 		pages, err := s.files.Read(at, buffer[:])
 		if err != nil {
@@ -154,23 +158,24 @@ func (s *scrubber) judge(v view, at wal.Page, page []byte, e expectation, bits s
 	return mismapped
 }
 
-// flawsOfLength relies on a server's lengthening a file before it has the page in a buffer.
-func (s *scrubber) flawsOfLength(v view, file wal.File) []flaw {
+// flawsOfLength also returns the length. It relies on a server's lengthening a file before it has the page in a buffer.
+func (s *scrubber) flawsOfLength(v view, file wal.File) (pages uint32, _ []flaw) {
 	settled := s.extents.reach(file)
 	s.recent.mu.RLock()
 	recent := s.recent.changes.Stamps(file).Reach(v.counts)
 	s.recent.mu.RUnlock()
 	if settled == 0 && recent == 0 {
-		return nil
+		return 0, nil // the server has had no cause to lengthen it
 	}
-	switch pages, missing, err := s.files.Pages(file); {
+	pages, missing, err := s.files.Pages(file)
+	switch {
 	case err != nil: // its reading meets that too
 	case missing && pages < recent: // the extents report one that the checkpoint had
-		return []flaw{{Page: wal.Page{File: file, Block: pages}, fault: gone, recent: true}}
+		return pages, []flaw{{Page: wal.Page{File: file, Block: pages}, fault: gone, recent: true}}
 	case !missing && pages < max(settled, recent):
-		return []flaw{{Page: wal.Page{File: file, Block: pages}, fault: cutOff, least: max(settled, recent), recent: pages < recent}}
+		return pages, []flaw{{Page: wal.Page{File: file, Block: pages}, fault: cutOff, least: max(settled, recent), recent: pages < recent}}
 	}
-	return nil
+	return pages, nil
 }
 
 func (s *scrubber) flawsOfStatuses(v view, file wal.File, buffer *window) (flaws []flaw, _ error) {

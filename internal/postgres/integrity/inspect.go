@@ -2,6 +2,7 @@ package integrity
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -16,8 +17,12 @@ import (
 	"cellmend/internal/sched"
 )
 
-// maxFlaws is about how many are followed up at once.
-const maxFlaws = 1 << 18
+const (
+	// maxFlaws is about how many are followed up at once.
+	maxFlaws = 1 << 18
+	// maxReadings is how often a part is read in a row, before its check is given up as failed.
+	maxReadings = 8
+)
 
 // inspection says how some parts are to be read.
 type inspection struct {
@@ -41,7 +46,7 @@ func (s *scrubber) inspect(ctx context.Context, parts []part, how inspection) (l
 		if err != nil {
 			return left + len(parts), err
 		}
-		lost, err := s.confirm(ctx, v, parts, found, how)
+		lost, err := s.confirm(ctx, v, parts[:len(found)], found, how)
 		for i, flaws := range found {
 			judged := len(flaws) == 0 || lost[parts[i].File]
 			if s.noteRead(parts[i], judged, len(flaws) > 0); !judged || parts[i].state == (partState{}) {
@@ -91,48 +96,59 @@ func (s *scrubber) readParts(ctx context.Context, parts []part, how inspection) 
 	return v, found[:min(int(begun.Load()), len(parts))], ctx.Err()
 }
 
-// confirm reads again each part that has a flaw with no excuse, and returns the files that it has added to the losses.
+// confirm reads again each part that has a flaw with no excuse, until that is gone, excused or found twice in a row. It returns the files
+// that it has added to the losses. A flaw that has only changed still counts: a server that writes to a cut file turns the cut into pages of zeros.
 func (s *scrubber) confirm(ctx context.Context, v view, parts []part, found [][]flaw, how inspection) (lost map[wal.File]bool, _ error) {
-	first := map[wal.Page]flaw{}
-	for _, f := range slices.Concat(found...) {
-		first[f.Page] = f
-	}
-	if err := s.excuse(ctx, v, first, how); err != nil || len(first) == 0 {
-		return nil, err
-	}
-	var suspects []part
-	for i, flaws := range found {
-		if slices.ContainsFunc(flaws, func(f flaw) bool { return first[f.Page] == f }) {
-			suspects = append(suspects, parts[i])
+	lost, how.until = map[wal.File]bool{}, time.Time{}
+	var earlier map[wal.Page]flaw
+	for readings := 1; ; readings++ {
+		flaws := map[wal.Page]flaw{}
+		for _, f := range slices.Concat(found...) {
+			flaws[f.Page] = f
 		}
-	}
-	// A primary writes some files with no buffer, and may have yet to log what it has done to them.
-	if v.primary && !sched.Rest(ctx, LookEvery) {
-		return nil, ctx.Err()
-	}
-	how.until = time.Time{}
-	v, found, err := s.readParts(ctx, suspects, how)
-	if err != nil {
-		return nil, err
-	}
-	again, steady := slices.Concat(found...), map[wal.Page]flaw{}
-	for _, f := range again {
-		if was := first[f.Page]; was.fault == f.fault && was.sum == f.sum {
-			steady[f.Page] = f
+		if err := s.excuse(ctx, v, flaws, how); err != nil || !s.c.opts.Replica.Snapshot().Sound {
+			return lost, err
 		}
-	}
-	if err := s.excuse(ctx, v, steady, how); err != nil || len(steady) == 0 || !s.c.opts.Replica.Snapshot().Sound {
-		return nil, err
-	}
-	var losses []Loss
-	lost = map[wal.File]bool{}
-	for _, f := range again {
-		if steady[f.Page] == f && !lost[f.File] {
-			losses, lost[f.File] = append(losses, f.loss(s.files)), true
+		var losses []Loss
+		for _, f := range slices.Concat(found...) {
+			if was := earlier[f.Page]; flaws[f.Page] == f && was.fault == f.fault && was.sum == f.sum && !lost[f.File] {
+				losses, lost[f.File] = append(losses, f.loss(s.files)), true
+			}
 		}
+		if err := s.addLosses(v, losses); err != nil {
+			return lost, err
+		}
+		var suspects []part
+		for i, p := range parts {
+			// A reading that meets many flaws ends before the last of its parts.
+			if !lost[p.File] && (i >= len(found) || slices.ContainsFunc(found[i], func(f flaw) bool { return flaws[f.Page] == f })) {
+				suspects = append(suspects, p)
+			}
+		}
+		switch {
+		case len(suspects) == 0:
+			return lost, nil
+		case readings == maxReadings:
+			return lost, fmt.Errorf("the file %s has another flaw each time that it is read", s.files.Name(suspects[0].Page))
+		// A primary writes some files with no buffer, and may have yet to log what it has done to them.
+		case v.primary && !sched.Rest(ctx, LookEvery):
+			return lost, ctx.Err()
+		}
+		var err error
+		if v, found, err = s.readParts(ctx, suspects, how); err != nil {
+			return lost, err
+		}
+		parts, earlier = suspects, flaws
+	}
+}
+
+// addLosses takes what was found in a view.
+func (s *scrubber) addLosses(v view, losses []Loss) error {
+	if len(losses) == 0 {
+		return nil
 	}
 	defer s.c.opts.Home.Lull.Stir(server.FilesChanged) // the Check, which asks the catalog, may be asleep
-	return lost, s.c.Amend(func(l *Losses) {
+	return s.c.Amend(func(l *Losses) {
 		if s.stillJudges(v) {
 			l.add(losses...)
 		}

@@ -34,7 +34,7 @@ func (c *Checker) Verify(ctx context.Context) (damage error) {
 		limited, cancel := context.WithTimeout(ctx, beforeLogin/2)
 		defer cancel()
 		until := time.Now().Add(beforeLogin)
-		due, _ := s.divide(s.surveyInSteps(limited, s.files.List(), nil), 0)
+		due, _ := s.divide(s.surveyInSteps(limited, s.files.List()), 0)
 		if err := s.hurry(ctx, due, until); err != nil && ctx.Err() == nil {
 			c.opts.Log.Warn("the server's pages can't be judged yet", "error", err)
 		}
@@ -135,7 +135,7 @@ func (s *scrubber) readWhole(ctx context.Context, listed []wal.File, chosen func
 			return unchecked(err)
 		}
 	}
-	due, unchanged := s.divide(s.surveyInSteps(ctx, s.withExpected(listed, chosen), nil), 0)
+	due, unchanged := s.divide(s.surveyInSteps(ctx, s.withExpected(listed, chosen)), 0)
 	if err := s.hurry(ctx, due, time.Time{}); err != nil || others == 0 {
 		return unchecked(cmp.Or(err, ctx.Err()))
 	}
@@ -155,9 +155,9 @@ func (s *scrubber) withExpected(listed []wal.File, chosen func(database uint32) 
 	})
 }
 
-func (s *scrubber) surveyInSteps(ctx context.Context, files []wal.File, spared map[wal.Page]bool) (parts []part) {
+func (s *scrubber) surveyInSteps(ctx context.Context, files []wal.File) (parts []part) {
 	for some := range slices.Chunk(files, manyFiles) {
-		parts = append(parts, s.survey(ctx, some, spared)...)
+		parts = append(parts, s.survey(ctx, some)...)
 		s.c.opts.Replica.Advance()
 	}
 	return parts
@@ -179,7 +179,7 @@ func (c *Checker) VerifyPages(ctx context.Context, redo wal.LSN, step func()) (d
 	if err := s.extents.awaitSettled(ctx, redo, step); err != nil {
 		return nil, err
 	}
-	if _, err := s.inspect(ctx, s.survey(ctx, s.files.List(), nil), inspection{readers: 1, step: step}); err != nil {
+	if _, err := s.inspect(ctx, s.survey(ctx, s.files.List()), inspection{readers: 1, step: step}); err != nil {
 		return nil, err
 	}
 	return c.conclude(ctx), context.Cause(ctx)

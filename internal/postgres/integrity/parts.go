@@ -62,8 +62,8 @@ func (r reading) stands(now partState) bool {
 	return !now.touched.IsZero() && now == r.state
 }
 
-// survey divides files into parts, but for the segments that are spared.
-func (s *scrubber) survey(ctx context.Context, files []wal.File, spared map[wal.Page]bool) (parts []part) {
+// survey divides files into parts.
+func (s *scrubber) survey(ctx context.Context, files []wal.File) (parts []part) {
 	settled, surveyed := s.extents.settledAt(), time.Now()
 	for _, file := range files {
 		if ctx.Err() != nil || !file.IsRelation() && file.Database == wal.Prepared {
@@ -78,9 +78,6 @@ func (s *scrubber) survey(ctx context.Context, files []wal.File, spared map[wal.
 			if from == 0 || !s.files.SameSegment(from-partPages, from) {
 				touched = s.files.Touched(p.Page)
 				steady = time.Since(touched).Abs() > server.ClockTick
-			}
-			if spared[p.Segment()] {
-				continue
 			}
 			if steady {
 				p.state = partState{touched: touched, mapSum: crc32.ChecksumIEEE(bits.Within(p.run())), newest: s.extents.newest(file, p.run())}
@@ -138,7 +135,7 @@ func (s *scrubber) unfinished(parts []part) (files []wal.File) {
 }
 
 // overdue reports whether a part that is due should be hurried. That is one which a promotion would have to read or has
-// spared, or whose last reading is scrubEvery old. What the server has only been busy with can wait.
+// left, or whose last reading is scrubEvery old. What the server has only been busy with can wait.
 func (s *scrubber) overdue(p part) bool {
 	s.mu.Lock()
 	last, promoted, doubted := s.read[p.Page], s.promoted, s.holdsUpVouching(p)

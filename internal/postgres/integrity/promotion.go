@@ -9,25 +9,29 @@ import (
 	"sync"
 	"time"
 
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
 
 // A shard takes no writes while its next primary is checked, so a promotion relies on the readings that were made before it.
-// It looks only at the files that have changed since all were last surveyed and measured, and of those it reads:
+// It looks only at the files that have changed since all were last surveyed and measured. However long that takes, it reads:
 //
 //   - each part that has not been read since the server started, which is when a disk's lost writes show;
 //   - each part whose file has changed though the log gave the server no cause to write it, or in which a flaw has been reported;
 //   - each segment that anything but the server may have written since it was last read (vouched.go);
 //   - the files that the server has had cause to write, smallest first, up to busyPages.
 //
-// It then reads unchanged files for a glance. The other busy files are only measured. They are read first of all once the term is open. See journal/postgres-promotion.md.
+// It then reads the other busy files for up to busyTime, since a disk can harm them and leave no sign, and unchanged files for a glance.
+// What is left is read first of all once the term is open. See journal/postgres-promotion.md.
 
 const (
-	// busyPages are 32 MiB. A file counts as leastPages at least, for the cost of opening it.
-	busyPages, leastPages = 4096, 16
+	// busyPages are 32 MiB.
+	busyPages = 4096
+	// busyTime leaves time for another promotion within the promise of a repair.
+	busyTime = 5 * time.Second
 	// glanceFiles are surveyed at once.
 	glanceFiles = 1024
-	// The routine readings begin again clientsFirst after a promotion that has spared some file, and else othersFirst after.
+	// The routine readings begin again clientsFirst after a promotion that has left some busy file unread, and else othersFirst after.
 	// Many shards on a machine are often promoted together.
 	clientsFirst, othersFirst = 500 * time.Millisecond, 3 * time.Second
 )
@@ -43,43 +47,60 @@ func (s *scrubber) readForPromotion(ctx context.Context, others time.Duration) e
 	if err := s.follow(ctx, math.MaxInt64, s.c.opts.Replica.Advance); err != nil {
 		return unchecked(err)
 	}
-	files, spared := s.spareBusy(s.changedFiles())
+	changed := s.changedFiles()
+	busy, unread := s.onlyBusySegments(changed), 0
 	defer func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.promoted, s.resumes = time.Now(), time.Now().Add(othersFirst); len(spared) > 0 {
+		if s.promoted, s.resumes = time.Now(), time.Now().Add(othersFirst); unread > 0 {
 			s.resumes = s.promoted.Add(clientsFirst)
 		}
 	}()
 	// The Check measures them too, but a lock on a catalog can hold that up.
 	if s.c.opts.Replica.Snapshot().measurable() {
-		if err := s.extents.checkAwaited(ctx, slices.Values(files)); err != nil {
+		if err := s.extents.checkAwaited(ctx, slices.Values(changed)); err != nil {
 			return unchecked(err)
 		}
 	}
-	due, _ := s.divide(s.surveyInSteps(ctx, files, spared), 0)
-	if len(spared) > 0 {
-		s.c.opts.Log.Info("some of the files that replay has been writing will be read only after the promotion", "segments", len(spared))
+	due, _ := s.divide(s.surveyInSteps(ctx, changed), 0)
+	var first, last []part
+	for _, p := range due {
+		if busy[p.Segment()] {
+			last = append(last, p)
+		} else {
+			first = append(first, p)
+		}
 	}
 	began := time.Now()
-	if err := s.hurry(ctx, due, time.Time{}); err != nil || others == 0 {
-		return unchecked(cmp.Or(err, ctx.Err()))
+	err := s.hurry(ctx, first, time.Time{})
+	if err == nil {
+		err = s.hurry(ctx, last, time.Now().Add(busyTime))
 	}
-	return unchecked(cmp.Or(s.glanceAtOthers(ctx, began, spared, others), ctx.Err()))
+	if unread = len(s.notReadSince(last, began)); err == nil && unread > 0 {
+		s.c.opts.Log.Warn("some of the files that replay has been writing will be read only after the promotion", "mib", unread*partPages*server.PageSize>>20)
+	}
+	if err == nil && others > 0 {
+		err = s.glanceAtOthers(ctx, began, others)
+	}
+	return unchecked(cmp.Or(err, ctx.Err()))
+}
+
+// notReadSince takes the others out of some parts.
+func (s *scrubber) notReadSince(parts []part, then time.Time) []part {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(parts, func(p part) bool { return s.read[p.Page].when.After(then) })
 }
 
 // glanceAtOthers reads for a while the parts that have not been read since a time, since a disk can change a page and leave no trace.
-func (s *scrubber) glanceAtOthers(ctx context.Context, since time.Time, spared map[wal.Page]bool, limit time.Duration) error {
+func (s *scrubber) glanceAtOthers(ctx context.Context, since time.Time, limit time.Duration) error {
 	until := time.Now().Add(limit)
 	for _, database := range append([]uint32{0}, s.files.Databases()...) {
 		if s.hasPutOff(database) || time.Now().After(until) {
 			continue
 		}
 		for files := range slices.Chunk(s.files.ListOf(database), glanceFiles) {
-			parts := s.survey(ctx, files, spared)
-			s.mu.Lock()
-			parts = slices.DeleteFunc(parts, func(p part) bool { return s.read[p.Page].when.After(since) })
-			s.mu.Unlock()
+			parts := s.notReadSince(s.survey(ctx, files), since)
 			if err := s.hurry(ctx, parts, until); err != nil || time.Now().After(until) {
 				return err
 			}
@@ -136,47 +157,42 @@ func (s *scrubber) changedFiles() []wal.File {
 	return slices.Collect(maps.Keys(changed))
 }
 
-// spareBusy returns the files that a promotion must look into, and the segments that it need not read.
-func (s *scrubber) spareBusy(changed []wal.File) (files []wal.File, spared map[wal.Page]bool) {
+// onlyBusySegments returns those of some changed files' segments that a promotion may leave unread, if it runs out of time.
+func (s *scrubber) onlyBusySegments(changed []wal.File) map[wal.Page]bool {
 	type busyFile struct {
-		wal.File
 		pages    uint32
 		segments []wal.Page
 	}
 	var busy []busyFile
 	vouched := s.takeDoubts()
 	for _, file := range changed {
-		pages, _, err := s.files.Pages(file)
-		if err != nil || !file.IsRelation() || pages < s.leastPages(file) {
-			files = append(files, file)
+		if len(vouched) == 0 || !file.IsRelation() {
 			continue
 		}
-		b := busyFile{File: file, pages: pages}
+		pages, _, err := s.files.Pages(file)
+		if err != nil || pages < s.leastPages(file) {
+			continue
+		}
+		b := busyFile{pages: pages}
 		for at := (wal.Page{File: file}); at.Block < pages; at.Block += wal.SegmentPages {
 			if vouched[at] && s.onlyBusy(at, pages) {
 				b.segments = append(b.segments, at)
 			}
 		}
-		if len(b.segments) == 0 {
-			files = append(files, file)
-		} else {
+		if len(b.segments) > 0 {
 			busy = append(busy, b)
 		}
 	}
-	slices.SortFunc(busy, func(a, b busyFile) int { return cmp.Or(cmp.Compare(a.pages, b.pages), cmp.Compare(a.Number, b.Number)) })
-	spared, taken := map[wal.Page]bool{}, uint64(0)
+	slices.SortFunc(busy, func(a, b busyFile) int { return cmp.Compare(a.pages, b.pages) })
+	segments, taken := map[wal.Page]bool{}, uint64(0)
 	for _, b := range busy {
-		if taken += uint64(max(b.pages, leastPages)); taken <= busyPages {
-			b.segments = nil
-		}
-		for _, segment := range b.segments {
-			spared[segment] = true
-		}
-		if uint64(len(b.segments))*wal.SegmentPages < uint64(b.pages) {
-			files = append(files, b.File)
+		if taken += uint64(b.pages); taken > busyPages {
+			for _, segment := range b.segments {
+				segments[segment] = true
+			}
 		}
 	}
-	return files, spared
+	return segments
 }
 
 // leastPages is how many a file must have, unless a record has cut it short.

@@ -115,7 +115,7 @@ func (s *scrubber) resumesAt() time.Time {
 }
 
 func (s *scrubber) readAccused(ctx context.Context, accused map[wal.File]bool) error {
-	_, err := s.inspect(ctx, s.survey(ctx, slices.Collect(maps.Keys(accused)), nil), inspection{readers: 1, failed: accused})
+	_, err := s.inspect(ctx, s.survey(ctx, slices.Collect(maps.Keys(accused))), inspection{readers: 1, failed: accused})
 	return err
 }
 
@@ -134,7 +134,7 @@ func (s *scrubber) takeTurn(ctx context.Context, list *shortlist, glances bool) 
 	began := time.Now()
 	files, all := list.take(s.files.List, s.recent.files(), s.extents.settledAt())
 	s.watchLarge(files)
-	parts := s.survey(ctx, files, nil)
+	parts := s.survey(ctx, files)
 	if all {
 		s.forgetOthers(parts)
 		s.changes.Expect(len(files))

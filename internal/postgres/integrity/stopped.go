@@ -65,7 +65,7 @@ func findLosses(ctx context.Context, home *server.Home, data string, now Snapsho
 		}
 	}
 	s := newScrubber(x, nil)
-	_, err = s.inspect(ctx, s.survey(ctx, x.files.List(), nil), inspection{readers: pressedReaders})
+	_, err = s.inspect(ctx, s.survey(ctx, x.files.List()), inspection{readers: pressedReaders})
 	return x.c.Findings().Losses, err
 }
 
@@ -82,7 +82,7 @@ func Describe(ctx context.Context, home *server.Home, data string, log *wal.Log,
 	}
 	x.learnCommits(now, start, true)
 	s := newScrubber(x, nil)
-	if _, err := s.inspect(ctx, s.survey(ctx, x.files.List(), nil), inspection{readers: pressedReaders, step: step}); err != nil {
+	if _, err := s.inspect(ctx, s.survey(ctx, x.files.List()), inspection{readers: pressedReaders, step: step}); err != nil {
 		return err
 	}
 	x.keepLearned()
