@@ -3515,7 +3515,9 @@ type Waiver struct {
 	// Where the longest log ended that the operator was shown. Nothing up to there is given up.
 	Keep *Position `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`
 	// The replicas that were shown as answering. The agent may know of no other way to some.
-	Shown         []*Member `protobuf:"bytes,4,rep,name=shown,proto3" json:"shown,omitempty"`
+	Shown []*Member `protobuf:"bytes,4,rep,name=shown,proto3" json:"shown,omitempty"`
+	// Runs whose disks, on the operator's word, have all that they had synced. A waiver with these gives up no replica.
+	Vouched       []*Boot `protobuf:"bytes,5,rep,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3574,6 +3576,13 @@ func (x *Waiver) GetKeep() *Position {
 func (x *Waiver) GetShown() []*Member {
 	if x != nil {
 		return x.Shown
+	}
+	return nil
+}
+
+func (x *Waiver) GetVouched() []*Boot {
+	if x != nil {
+		return x.Vouched
 	}
 	return nil
 }
@@ -4608,12 +4617,13 @@ const file_console_proto_rawDesc = "" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x19\n" +
-	"\bgrace_ms\x18\x04 \x01(\rR\agraceMs\"\x8e\x01\n" +
+	"\bgrace_ms\x18\x04 \x01(\rR\agraceMs\"\xbb\x01\n" +
 	"\x06Waiver\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x12)\n" +
 	"\x04keep\x18\x03 \x01(\v2\x15.cellmend.v1.PositionR\x04keep\x12)\n" +
-	"\x05shown\x18\x04 \x03(\v2\x13.cellmend.v1.MemberR\x05shown\"~\n" +
+	"\x05shown\x18\x04 \x03(\v2\x13.cellmend.v1.MemberR\x05shown\x12+\n" +
+	"\avouched\x18\x05 \x03(\v2\x11.cellmend.v1.BootR\avouched\"~\n" +
 	"\x0fFailoverRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12+\n" +
@@ -4782,7 +4792,8 @@ var file_console_proto_goTypes = []any{
 	(*Repair)(nil),             // 70: cellmend.v1.Repair
 	(*Position)(nil),           // 71: cellmend.v1.Position
 	(*Member)(nil),             // 72: cellmend.v1.Member
-	(HoldKind)(0),              // 73: cellmend.v1.HoldKind
+	(*Boot)(nil),               // 73: cellmend.v1.Boot
+	(HoldKind)(0),              // 74: cellmend.v1.HoldKind
 }
 var file_console_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Glance.condition:type_name -> cellmend.v1.Condition
@@ -4849,22 +4860,23 @@ var file_console_proto_depIdxs = []int32{
 	39, // 61: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
 	71, // 62: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
 	72, // 63: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
-	39, // 64: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
-	41, // 65: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
-	39, // 66: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
-	39, // 67: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
-	73, // 68: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
-	64, // 69: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
-	64, // 70: cellmend.v1.HoldOverRequest.hold:type_name -> cellmend.v1.Hold
-	64, // 71: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
-	25, // 72: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
-	70, // 73: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
-	39, // 74: cellmend.v1.NoteRequest.asker:type_name -> cellmend.v1.Asker
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	73, // 64: cellmend.v1.Waiver.vouched:type_name -> cellmend.v1.Boot
+	39, // 65: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
+	41, // 66: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
+	39, // 67: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
+	39, // 68: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
+	74, // 69: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
+	64, // 70: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
+	64, // 71: cellmend.v1.HoldOverRequest.hold:type_name -> cellmend.v1.Hold
+	64, // 72: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
+	25, // 73: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
+	70, // 74: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
+	39, // 75: cellmend.v1.NoteRequest.asker:type_name -> cellmend.v1.Asker
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_console_proto_init() }

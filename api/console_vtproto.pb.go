@@ -1130,6 +1130,13 @@ func (m *Waiver) CloneVT() *Waiver {
 		}
 		r.Shown = tmpContainer
 	}
+	if rhs := m.Vouched; rhs != nil {
+		tmpContainer := make([]*Boot, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Vouched = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3240,6 +3247,23 @@ func (this *Waiver) EqualVT(that *Waiver) bool {
 			}
 			if q == nil {
 				q = &Member{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Vouched) != len(that.Vouched) {
+		return false
+	}
+	for i, vx := range this.Vouched {
+		vy := that.Vouched[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Boot{}
+			}
+			if q == nil {
+				q = &Boot{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -6646,6 +6670,18 @@ func (m *Waiver) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Vouched) > 0 {
+		for iNdEx := len(m.Vouched) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Vouched[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if len(m.Shown) > 0 {
 		for iNdEx := len(m.Shown) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Shown[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -8665,6 +8701,12 @@ func (m *Waiver) SizeVT() (n int) {
 	}
 	if len(m.Shown) > 0 {
 		for _, e := range m.Shown {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Vouched) > 0 {
+		for _, e := range m.Vouched {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -17123,6 +17165,40 @@ func (m *Waiver) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Shown = append(m.Shown, &Member{})
 			if err := m.Shown[len(m.Shown)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vouched", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Vouched = append(m.Vouched, &Boot{})
+			if err := m.Vouched[len(m.Vouched)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

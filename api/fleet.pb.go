@@ -277,7 +277,9 @@ type Spec struct {
 	// The latest observers that an apply has retired, oldest first.
 	RetiredObservers []*RetiredObserver `protobuf:"bytes,90,rep,name=retired_observers,json=retiredObservers,proto3" json:"retired_observers,omitempty"`
 	// Every replica of the fleet takes a proof of the password, so no client is to send the password itself.
-	ProofOnly     bool `protobuf:"varint,95,opt,name=proof_only,json=proofOnly,proto3" json:"proof_only,omitempty"`
+	ProofOnly bool `protobuf:"varint,95,opt,name=proof_only,json=proofOnly,proto3" json:"proof_only,omitempty"`
+	// The operator vouches that no disk of the shard is put back to an earlier state.
+	TrustReboots  bool `protobuf:"varint,110,opt,name=trust_reboots,json=trustReboots,proto3" json:"trust_reboots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +492,13 @@ func (x *Spec) GetRetiredObservers() []*RetiredObserver {
 func (x *Spec) GetProofOnly() bool {
 	if x != nil {
 		return x.ProofOnly
+	}
+	return false
+}
+
+func (x *Spec) GetTrustReboots() bool {
+	if x != nil {
+		return x.TrustReboots
 	}
 	return false
 }
@@ -1326,7 +1335,7 @@ var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\vfleet.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\x1a\fsigned.proto\"\xd7\a\n" +
+	"\vfleet.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\x1a\fsigned.proto\"\xfc\a\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1a\n" +
@@ -1358,7 +1367,8 @@ const file_fleet_proto_rawDesc = "" +
 	"noAdoption\x12I\n" +
 	"\x11retired_observers\x18Z \x03(\v2\x1c.cellmend.v1.RetiredObserverR\x10retiredObservers\x12\x1d\n" +
 	"\n" +
-	"proof_only\x18_ \x01(\bR\tproofOnly\"\xcb\x02\n" +
+	"proof_only\x18_ \x01(\bR\tproofOnly\x12#\n" +
+	"\rtrust_reboots\x18n \x01(\bR\ftrustReboots\"\xcb\x02\n" +
 	"\fRegistration\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x16\n" +

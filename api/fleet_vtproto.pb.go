@@ -44,6 +44,7 @@ func (m *Spec) CloneVT() *Spec {
 	r.FirstVerifier = m.FirstVerifier
 	r.NoAdoption = m.NoAdoption
 	r.ProofOnly = m.ProofOnly
+	r.TrustReboots = m.TrustReboots
 	if rhs := m.Cohort; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -456,6 +457,9 @@ func (this *Spec) EqualVT(that *Spec) bool {
 	if this.ProofOnly != that.ProofOnly {
 		return false
 	}
+	if this.TrustReboots != that.TrustReboots {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -829,6 +833,18 @@ func (m *Spec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TrustReboots {
+		i--
+		if m.TrustReboots {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ProofOnly {
 		i--
@@ -1914,6 +1930,9 @@ func (m *Spec) SizeVT() (n int) {
 	if m.ProofOnly {
 		n += 3
 	}
+	if m.TrustReboots {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2955,6 +2974,26 @@ func (m *Spec) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ProofOnly = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrustReboots", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TrustReboots = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1814,7 +1814,9 @@ type GuardState struct {
 	// The data beside this file can't be trusted, whatever the engine makes of it.
 	Damaged bool `protobuf:"varint,3,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// Its record lists it as waived, and it has taken a whole copy since.
-	WaiverServed  bool `protobuf:"varint,4,opt,name=waiver_served,json=waiverServed,proto3" json:"waiver_served,omitempty"`
+	WaiverServed bool `protobuf:"varint,4,opt,name=waiver_served,json=waiverServed,proto3" json:"waiver_served,omitempty"`
+	// As in Status.
+	WentBack      bool `protobuf:"varint,5,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1873,6 +1875,13 @@ func (x *GuardState) GetDamaged() bool {
 func (x *GuardState) GetWaiverServed() bool {
 	if x != nil {
 		return x.WaiverServed
+	}
+	return false
+}
+
+func (x *GuardState) GetWentBack() bool {
+	if x != nil {
+		return x.WentBack
 	}
 	return false
 }
@@ -2059,13 +2068,14 @@ const file_replication_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"X\n" +
 	"\x0eEndCopyRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
-	"\acopy_id\x18\x02 \x01(\x06R\x06copyId\"\x98\x01\n" +
+	"\acopy_id\x18\x02 \x01(\x06R\x06copyId\"\xb5\x01\n" +
 	"\n" +
 	"GuardState\x12.\n" +
 	"\apromise\x18\x01 \x01(\v2\x14.cellmend.v1.PromiseR\apromise\x12\x1b\n" +
 	"\tlost_data\x18\x02 \x01(\bR\blostData\x12\x18\n" +
 	"\adamaged\x18\x03 \x01(\bR\adamaged\x12#\n" +
-	"\rwaiver_served\x18\x04 \x01(\bR\fwaiverServedB\x0eZ\fcellmend/apib\x06proto3"
+	"\rwaiver_served\x18\x04 \x01(\bR\fwaiverServed\x12\x1b\n" +
+	"\twent_back\x18\x05 \x01(\bR\bwentBackB\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_replication_proto_rawDescOnce sync.Once

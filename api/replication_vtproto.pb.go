@@ -501,6 +501,7 @@ func (m *GuardState) CloneVT() *GuardState {
 	r.LostData = m.LostData
 	r.Damaged = m.Damaged
 	r.WaiverServed = m.WaiverServed
+	r.WentBack = m.WentBack
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1271,6 +1272,9 @@ func (this *GuardState) EqualVT(that *GuardState) bool {
 		return false
 	}
 	if this.WaiverServed != that.WaiverServed {
+		return false
+	}
+	if this.WentBack != that.WentBack {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2968,6 +2972,16 @@ func (m *GuardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WentBack {
+		i--
+		if m.WentBack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.WaiverServed {
 		i--
 		if m.WaiverServed {
@@ -3663,6 +3677,9 @@ func (m *GuardState) SizeVT() (n int) {
 		n += 2
 	}
 	if m.WaiverServed {
+		n += 2
+	}
+	if m.WentBack {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -8042,6 +8059,26 @@ func (m *GuardState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WaiverServed = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WentBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WentBack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
