@@ -19,6 +19,7 @@ import (
 	"cellmend/internal/console/upkeep"
 	"cellmend/internal/plan"
 	"cellmend/internal/version"
+	"cellmend/internal/weight"
 )
 
 // trialPatience is the least that a replica may make no progress with new settings, as by default in a roll.
@@ -89,6 +90,9 @@ can't tell it something, it changes nothing, and asks for --key-shards, --group 
 		// No agent need answer, since an apply goes to the stores and the hosts.
 		if err := client.CheckLevels(command.Context()); errors.As(err, new(*version.TooOld)) {
 			return err
+		} else if err == nil {
+			fleet, _ := client.Placement(command.Context()) // With no measurements, every replica weighs the same.
+			opts.Excess = weight.Excess(fleet)
 		}
 		job := &upkeep.Job{Client: client, Patience: opts.Patience, Progress: func(line string) { fmt.Fprintln(command.ErrOrStderr(), text.Clean(line)) }}
 		// A trial must be judged, even if the rest is not waited for.

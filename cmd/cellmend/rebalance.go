@@ -51,6 +51,10 @@ func rebalanceCommand() *cobra.Command {
 cells and the drains allow. With --replicas, first copy replicas from each cell's fullest hosts
 to its emptiest. A shard that is held, or is not healthy, is left alone.
 
+A shard that takes several times the usual processor time or writes counts as that many, so its
+neighbours move away. With --replicas, so does one that is several times the usual size.
+Nothing moves to a host that is sick or has no slack, and no replica that "replace --to" has pinned is moved.
+
 It stops at the first step that fails. One that was cut short is finished by running it again.`,
 		Example: "  cellmend rebalance --dry-run\n  cellmend rebalance --replicas --spare a-host3",
 		Args:    cobra.NoArgs,
@@ -89,6 +93,12 @@ func describeBalance(done upkeep.Balance, dryRun bool) string {
 	}
 	if len(done.SlowHosts) > 0 {
 		lines = append(lines, describeSlow(done))
+	}
+	if len(done.Hot) > 0 {
+		lines = append(lines, fmt.Sprintf("%d shards counted as more than one, for their load or size, such as %s.", len(done.Hot), done.Hot[0]))
+	}
+	if len(done.FullHosts) > 0 {
+		lines = append(lines, fmt.Sprintf("Gave nothing to %s, which are sick or have no slack.", strings.Join(done.FullHosts, ", ")))
 	}
 	for i, line := range lines {
 		lines[i] = text.Clean(line)

@@ -107,7 +107,7 @@ func (a *Agent) Failover(name, by string, waiver *repair.Waiver) (*api.Repair, e
 func (a *Agent) Replace(id, by string) (*api.Repair, error) {
 	for _, name := range a.Directory.Shards() {
 		if slices.ContainsFunc(a.Directory.Replicas(name), func(r *api.Registration) bool { return r.GetMember().GetId() == id }) {
-			return a.Move(name, id, "", by)
+			return a.Move(name, id, "", false, by)
 		}
 	}
 	return nil, api.Refuse(api.Code_CODE_NOT_FOUND, "cell %s has no replica %q", a.self.GetCell(), id)

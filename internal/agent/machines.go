@@ -44,9 +44,9 @@ func (a machinesParent) Answers() iter.Seq2[string, *api.Status] {
 
 func (a machinesParent) Changed(m *api.Machine) {
 	a.log.Info("a machine has a new verdict", "host", m.GetHost(), "state", api.Word(m.GetState()),
-		"draining", m.GetDraining(), "evidence", m.GetEvidence())
+		"draining", m.GetDraining(), "crowded_by", m.GetCrowdedBy(), "evidence", m.GetEvidence())
 	for name, s := range a.shards {
-		if (m.GetDraining() || s.episode != nil) && shard.Primary(s.record()).GetHost() == m.GetHost() {
+		if (m.GetDraining() || m.GetCrowdedBy() != "" || s.episode != nil) && shard.Primary(s.record()).GetHost() == m.GetHost() {
 			a.stale[name] = true
 		}
 	}

@@ -58,15 +58,17 @@ func (p *placer) spareHosts(old *api.Registration, requested bool) []store.HostS
 	})
 }
 
-// place places a replica's replacement on the emptiest host that may take it.
-// One that is full or sick, or whose disk is slow, comes after the others, and one that has lately refused comes last.
+// place places a replica's replacement on the host whose replicas weigh least, of those that may take it.
+// One that is full or sick, has a slow disk or has no slack comes after the others, and one that has lately refused comes last.
 func (p *placer) place(entry *api.Repair, target repair.Target, requested bool) error {
 	a := p.agent
 	name, hosts := target.Registration.GetShard(), p.spareHosts(target.Registration, requested)
 	if len(hosts) == 0 {
 		return errNoSpareHost
 	}
-	load := func(h store.HostState) int { return h.Replicas + p.placing[h.Host.GetName()] }
+	load := func(h store.HostState) int {
+		return h.Replicas + a.verdicts.Excess(h.Host.GetName()) + p.placing[h.Host.GetName()]
+	}
 	refused := func(h store.HostState) time.Time {
 		if at := p.refusedAt[h.Host.GetName()]; a.Sched.Now().Sub(at) < a.Timing.Relapse() {
 			return at
@@ -77,10 +79,15 @@ func (p *placer) place(entry *api.Repair, target repair.Target, requested bool) 
 		m := a.verdicts.Of(h.Host.GetName())
 		return !fault.Strained(m) && 2*m.GetReplicas().GetSlowDisks() <= m.GetReplicas().GetAnswering()
 	}
+	slack := func(h store.HostState) bool {
+		m := a.verdicts.Of(h.Host.GetName())
+		return m.GetLoad() == nil || fault.HasSlack(m)
+	}
 	host := slices.MinFunc(hosts, func(x, y store.HostState) int {
 		return cmp.Or(
 			refused(x).Compare(refused(y)),
 			shard.Prefer(fit(x), fit(y)),
+			shard.Prefer(slack(x), slack(y)),
 			cmp.Compare(load(x), load(y)),
 			shard.CompareRank(name, x.Host.GetName(), y.Host.GetName()),
 		)

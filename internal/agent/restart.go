@@ -62,8 +62,8 @@ func (a *Agent) Restart(name, id string, bootID uint64, by string) (*api.Repair,
 	})
 }
 
-// Move is Replace, on a given host unless to is empty.
-func (a *Agent) Move(name, id, to, by string) (*api.Repair, error) {
+// Move is Replace, on a given host unless to is empty. With pin, a rebalance leaves the new replica on that host.
+func (a *Agent) Move(name, id, to string, pin bool, by string) (*api.Repair, error) {
 	if err := a.notReplaced(name, id); err != nil {
 		return nil, err
 	}
@@ -94,6 +94,7 @@ func (a *Agent) Move(name, id, to, by string) (*api.Repair, error) {
 		if i < 0 {
 			return api.Refuse(api.Code_CODE_INVALID, "%s is not %v", to, errNoSpareHost)
 		}
+		target.Pin = pin
 		return a.Place(entry, target, hosts[i].Host, true)
 	})
 }

@@ -126,7 +126,7 @@ func (c *Console) replace(from transport.Peer, request *api.ReplaceRequest) (*ap
 func (c *Console) move(from transport.Peer, request *api.MoveRequest) (*api.Repair, error) {
 	o := order{request.GetAsker(), &api.Repair{Fault: "replace", Shard: request.GetShard(), Replica: request.GetReplica(), Detail: request.GetTo()}}
 	return carryOut(c, from, o, func(by string) (*api.Repair, *api.Repair, error) {
-		entry, err := c.Agent.Move(request.GetShard(), request.GetReplica(), request.GetTo(), by)
+		entry, err := c.Agent.Move(request.GetShard(), request.GetReplica(), request.GetTo(), request.GetPin(), by)
 		return entry, entry, err
 	})
 }

@@ -30,7 +30,7 @@ type Agent interface {
 	Switchover(shard, to, by string, grace time.Duration) (*api.Repair, error)
 	Failover(shard, by string, waiver *repair.Waiver) (*api.Repair, error)
 	Replace(replica, by string) (*api.Repair, error)
-	Move(shard, replica, to, by string) (*api.Repair, error)
+	Move(shard, replica, to string, pin bool, by string) (*api.Repair, error)
 	Restart(shard, replica string, bootID uint64, by string) (*api.Repair, error)
 	Remove(shard, by string, lost bool) (*api.Repair, error)
 	RestoreShard(request *api.RestoreRequest, by string) (*api.Repair, error)

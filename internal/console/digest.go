@@ -184,7 +184,7 @@ func glance(s *api.Sighting) *api.Glance {
 	status := s.GetStatus()
 	g := &api.Glance{
 		Shard: s.GetShard(), Replica: s.GetMember().GetId(), Host: s.GetMember().GetHost(),
-		Condition: conditionOf(s), Term: status.GetRecord().GetTerm(), Wanted: s.GetWanted(),
+		Condition: conditionOf(s), Term: status.GetRecord().GetTerm(), Wanted: s.GetWanted(), Pinned: s.GetPinned(),
 	}
 	if !answers(s) {
 		return g
@@ -192,6 +192,7 @@ func glance(s *api.Sighting) *api.Glance {
 	g.Build, g.SlowDisk = status.GetBuild(), fault.SlowDisk(timing.Default(), status)
 	g.PrimaryShutOut, g.ContactOld = status.GetPrimaryShutOut(), contactOld(status, s.GetAgeMs())
 	g.FarLag, g.WriteRate = farLagOf(s), s.GetWriteRate()
+	g.Millicores, g.DataBytes = s.Millicores, status.GetDataBytes()
 	if declared := status.GetDeclared(); declared.GetRevision() > 0 {
 		g.Declared = declared
 	}

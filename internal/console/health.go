@@ -171,7 +171,7 @@ func (v *view) line(s *shardView) *api.ShardLine {
 	// A primary that says that it serves, on evidence that is too old, shows nothing either way.
 	claimed := leaderKnown && leader.working(term)
 	if claimed {
-		line.WriteRate = leader.writeRate
+		line.WriteRate, line.Millicores, line.DataBytes = leader.writeRate, leader.millicores, new(leader.dataBytes)
 	}
 	switch down := s.outage() != "" || !witnessed && !claimed && (leaderKnown || !line.GetStale() || v.leaderless(s) || s.primaryRefuses()); {
 	case !seen || down && v.mayMissTerms() && s.mayHaveMovedOn():

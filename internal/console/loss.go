@@ -65,6 +65,7 @@ func (c *Console) loss(place string, planned bool) (*api.Loss, error) {
 				loss.GoOn++
 			}
 		}
+		v.judgeCarrying(loss, worst.holds)
 	})
 	return loss, nil
 }

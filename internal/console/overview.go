@@ -41,8 +41,10 @@ func (c *Console) overview(request *api.OverviewRequest) (*api.Overview, error) 
 				overview.UnseenCells = append(overview.UnseenCells, cell.GetName())
 			}
 		}
-		for _, s := range v.shards {
+		lines := make([]*api.ShardLine, len(v.shards))
+		for i, s := range v.shards {
 			line := v.line(s)
+			lines[i] = line
 			count(overview.Counts, line.GetHealth())
 			for _, r := range s.replicas {
 				if len(r.declared.GetAwaitsRestart()) > 0 {
@@ -55,9 +57,9 @@ func (c *Console) overview(request *api.OverviewRequest) (*api.Overview, error) 
 			if line.GetExposed() {
 				overview.Exposed = append(overview.Exposed, s.name)
 			}
-			if request.GetWithShards() {
-				overview.Shards = append(overview.Shards, line)
-			}
+		}
+		if overview.BusiestShards = busiest(lines); request.GetWithShards() {
+			overview.Shards = lines
 		}
 	})
 	return overview, nil

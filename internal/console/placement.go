@@ -22,8 +22,11 @@ func (c *Console) Placement(*api.PlacementRequest) (*api.Placement, error) {
 	}
 	placement, every, inForce := new(api.Placement), repair.IndexHolds(c.Directory.Holds()...), repair.IndexHolds(c.Holds()...)
 	c.Sched.Outside(func() {
+		scale := v.scale()
 		for _, s := range slices.Concat(v.shards, v.removed) {
-			placement.Shards = append(placement.Shards, v.placed(s, inForce))
+			placed := v.placed(s, inForce)
+			s.weigh(placed, scale)
+			placement.Shards = append(placement.Shards, placed)
 		}
 		for _, cell := range v.cellNames() {
 			spokesman := v.spokesman(cell)
@@ -44,6 +47,7 @@ func (c *Console) Placement(*api.PlacementRequest) (*api.Placement, error) {
 				add(name, false)
 			}
 		}
+		markSlackless(placement.GetHosts(), v.machines())
 		slices.SortFunc(placement.Shards, func(a, b *api.PlacedShard) int { return cmp.Compare(a.GetName(), b.GetName()) })
 		slices.SortFunc(placement.Hosts, func(a, b *api.PlacedHost) int {
 			return cmp.Or(cmp.Compare(a.GetCell(), b.GetCell()), cmp.Compare(a.GetName(), b.GetName()))
@@ -71,7 +75,7 @@ func (v *view) placed(s *shardView, holds repair.Holds) *api.PlacedShard {
 		member := shard.Member(s.record, r.id)
 		placed.Replicas = append(placed.Replicas, &api.PlacedReplica{
 			Id: r.id, Host: r.host, Member: member != nil, Answers: r.heard(), ShouldLead: slices.Contains(leaders, member), SlowDisk: r.slowDisk, Declared: r.declared, Build: r.build,
-			Replaced: s.replaced(&r), Unrestrained: placed.GetRestraint() != "" && !byMode && holdOn(r) == nil,
+			Pinned: r.pinned, Replaced: s.replaced(&r), Unrestrained: placed.GetRestraint() != "" && !byMode && holdOn(r) == nil,
 			AwaitsReplacement: slices.ContainsFunc(s.faults, func(open *api.OpenFault) bool {
 				f := open.GetFault()
 				return f.GetReplica() == r.id && slices.ContainsFunc(v.table, func(e fault.Entry) bool { return e.Name == f.GetName() && e.Remedy == fault.Replace })

@@ -50,7 +50,8 @@ func (s *shardView) replicaLines(inspection *api.Inspection) (lines []*api.Repli
 		}
 		line := &api.ReplicaLine{Replica: m.GetId(), Cell: m.GetCell(), Host: m.GetHost(), Role: shard.Role(record, m.GetId())}
 		line.Lag, line.LagKnown = end.lagOf(seen)
-		if r := s.replica(m.GetId()); r != nil && s.replaced(r) {
+		r := s.replica(m.GetId())
+		if line.Pinned = r != nil && r.pinned; r != nil && s.replaced(r) {
 			line.Role = replacedRole
 		} else if shard.Far(record, m) {
 			line.FarLag = end.farLagOf(seen)

@@ -61,8 +61,12 @@ type replicaView struct {
 	noWitness bool
 	farLag    *api.FarLag
 	// wanted means that it does not answer, and still has a place in its shard.
-	wanted    bool
-	writeRate *api.WriteRate
+	wanted bool
+	pinned bool
+	// These are what it takes. The first two are nil unless they are measured.
+	writeRate  *api.WriteRate
+	millicores *uint32
+	dataBytes  uint64
 }
 
 // look merges every agent's view of one shard, or of the fleet for "".
@@ -149,7 +153,7 @@ func replicaOf(g *api.Glance, cell string, fresh bool) replicaView {
 		id: g.GetReplica(), cell: cell, host: g.GetHost(), condition: g.GetCondition(), term: g.GetTerm(), build: g.GetBuild(),
 		status: g.GetStatus(), fresh: fresh, slowDisk: g.GetSlowDisk(), declared: g.GetDeclared(),
 		backups: g.GetBackups(), farLag: g.GetFarLag(), wanted: g.GetWanted(), noWitness: g.GetPrimaryShutOut() || g.GetContactOld(),
-		writeRate: g.GetWriteRate(),
+		pinned: g.GetPinned(), writeRate: g.GetWriteRate(), millicores: g.Millicores, dataBytes: g.GetDataBytes(),
 	}
 }
 

@@ -87,7 +87,7 @@ func (s *Shard) onPrimarysWord(a *api.Status) Verdict {
 	case a.GetDisk() != api.Disk_DISK_OK, misconfigured(a) != "", a.GetUnusable() != "",
 		a.GetFlow() == api.Flow_FLOW_STALLED, len(a.GetStranded()) > 0, stillApplying(a):
 		return Verdict{Stalled, true}
-	case a.GetFlow() == api.Flow_FLOW_SLOW || a.GetPrimaryOverdue() || s.evacuated():
+	case a.GetFlow() == api.Flow_FLOW_SLOW || a.GetPrimaryOverdue() || s.evacuated() || s.crowdedOut():
 		return Verdict{Outcome: Slow}
 	case len(a.GetVitals().GetLinks()) > 0: // a sound primary measures its links only then
 		return Verdict{Outcome: KeptOut}

@@ -65,6 +65,14 @@ func plannedFaults(p timing.Policy) Faults {
 			},
 		},
 		{
+			Name: MachineCrowded, Scope: wide, Remedy: Depose, leaders: relief.quieterPlaces,
+			Test:   "another replica has long kept the primary's machine full, most machines have room, and another member's machine has slack",
+			Advice: "`cellmend status --load` shows the hot shard. Nothing moves back by itself: once it has cooled, `cellmend rebalance`.",
+			ofShard: func(s *Shard) string {
+				return when(len(relief{s}.quieterPlaces()) > 0, s.primaryMachine().GetCrowdedBy()+" keeps "+s.primaryMachine().GetHost()+" full")
+			},
+		},
+		{
 			Name: AddressChanged, Scope: wide, Remedy: Renew,
 			Test:   "a member's host has been given another address, and the record has the old one",
 			Advice: "Until the term changes, clients and other replicas look for it at the old address.",

@@ -34,6 +34,8 @@ type Options struct {
 	Retire []string
 	// GiveUp names the replicas without which a new shard may start, though they may have adopted data.
 	GiveUp []string
+	// Excess is how much each host's replicas are measured to weigh beyond one each. It may be nil.
+	Excess map[string]int
 	// Told is needed only after the stores have lost specs.
 	Told Recollection
 	// Sampler is needed only with Told.KeyShards. Apply sets it.

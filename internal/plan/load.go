@@ -29,8 +29,12 @@ type cellLoad struct {
 type hostLoad struct {
 	name           string
 	replicas, room int
-	ports          config.PortRange
+	// excess is how much its replicas are measured to weigh beyond one each.
+	excess int
+	ports  config.PortRange
 }
+
+func (h *hostLoad) weight() int { return h.replicas + h.excess }
 
 func newLoad(cfg *config.Config, file File, state State) *load {
 	l := &load{cells: map[string]*cellLoad{}, primaries: map[string]int{}}
@@ -50,7 +54,7 @@ func newLoad(cfg *config.Config, file File, state State) *load {
 		for _, h := range cell.Hosts {
 			c.replicas += held[h.Name]
 			if !gone[h.Name] && !slices.Contains(file.SpareHosts, config.Word(h.Name)) {
-				c.hosts = append(c.hosts, &hostLoad{h.Name, held[h.Name], h.Ports.Pairs(), h.Ports})
+				c.hosts = append(c.hosts, &hostLoad{h.Name, held[h.Name], h.Ports.Pairs(), state.Excess[h.Name], h.Ports})
 			}
 		}
 	}
@@ -66,13 +70,13 @@ func newLoad(cfg *config.Config, file File, state State) *load {
 func (c *cellLoad) perHost(count int) float64 { return (float64(count) + 0.5) / float64(len(c.hosts)) }
 
 // addReplica chooses a host in a cell: one with the fewest of the shard's
-// replicas, and then the emptiest.
+// replicas, and then the one whose replicas weigh least.
 func (l *load) addReplica(cell string, siblings []*api.Registration) (string, error) {
 	c := l.cells[cell]
 	var best *hostLoad
 	bestShared := 0
 	for _, h := range c.hosts {
-		if h.replicas >= h.room || best != nil && bestShared == 0 && h.replicas >= best.replicas {
+		if h.replicas >= h.room || best != nil && bestShared == 0 && h.weight() >= best.weight() {
 			continue
 		}
 		shared := 0
@@ -81,7 +85,7 @@ func (l *load) addReplica(cell string, siblings []*api.Registration) (string, er
 				shared++
 			}
 		}
-		if best == nil || shared < bestShared || shared == bestShared && h.replicas < best.replicas {
+		if best == nil || shared < bestShared || shared == bestShared && h.weight() < best.weight() {
 			best, bestShared = h, shared
 		}
 	}

@@ -15,6 +15,8 @@ type State struct {
 	Specs    []*api.Spec
 	Records  []*api.Record
 	Replicas []*api.Registration
+	// Excess is as in Options.
+	Excess map[string]int
 	// Cells are the fleet's, as last listed.
 	Cells []string
 	// Epoch is the global store's. It is Unsettled from its founding or a reopening until an apply has accounted for every shard.

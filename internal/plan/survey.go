@@ -21,7 +21,7 @@ import (
 // read finds out what the fleet has: from the stores, and from the hosts where those may be behind.
 func (a *applier) read() (state State, err error) {
 	a.Progress("reading stores", 0, 1+len(a.cfg.Cells))
-	state = State{Told: a.Told, GiveUp: a.GiveUp, Retire: a.Retire, NewID: a.sched.Rand().Uint64() | 1}
+	state = State{Excess: a.Excess, Told: a.Told, GiveUp: a.GiveUp, Retire: a.Retire, NewID: a.sched.Rand().Uint64() | 1}
 	err = a.persist("reading the global store", func() (err error) {
 		if a.edit, err = a.admin.BeginEdit(); err == nil {
 			state.Epoch, state.Unsettled = a.edit.Epoch(), !a.edit.Settled()

@@ -24,6 +24,8 @@ type Target struct {
 	BootID   uint64
 	// DataBytes is the size of its data, for which a replacement needs room.
 	DataBytes uint64
+	// Pin says that an operator has chosen the host of its replacement.
+	Pin bool
 	// SoundReplicas is MendRequest's, for a reseed.
 	SoundReplicas uint32
 	// Seize takes the lock from a holder that is not advancing.
@@ -137,7 +139,7 @@ func (t *Tools) Place(entry *api.Repair, target Target, on *api.Host, requested 
 	return t.underCellLock(entry, target, "place", func(lock store.Lock, _ *api.Change) error {
 		request := &api.PlaceRequest{Fleet: t.Fleet, DataBytes: target.DataBytes, Replica: &api.Registration{
 			Shard: old.GetShard(), Member: &api.Member{Id: id}, Engine: old.GetEngine(), Observer: shard.Observer(target.Record, old),
-			Replaces: old.GetMember().GetId(), Requested: requested, Generation: max(target.Record.GetGeneration(), old.GetGeneration()),
+			Replaces: old.GetMember().GetId(), Requested: requested, Pinned: target.Pin, Generation: max(target.Record.GetGeneration(), old.GetGeneration()),
 		}}
 		if fault.Ordered(old, target.Record) {
 			request.Replica.Replaces, request.Replica.Requested = old.GetReplaces(), true // the operator's order still stands

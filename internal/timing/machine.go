@@ -11,6 +11,12 @@ func (p Policy) Machine() Machine { return Machine{p} }
 // Look is the time between measurements of a machine, and between verdicts on it.
 func (t Machine) Look() time.Duration { return t.policy.Pause / 2 }
 
+// Weigh is the time between measurements of what each of a machine's replicas takes.
+func (t Machine) Weigh() time.Duration { return 5 * t.policy.Pause }
+
+// CrowdedAfter is how long one hot replica must keep a machine full before its neighbours are moved away.
+func (t Machine) CrowdedAfter() time.Duration { return t.policy.Repair }
+
 // Probe is the least time between an agent's searches for a machine that is silent.
 func (t Machine) Probe() time.Duration { return t.policy.Turn / 2 }
 

@@ -101,6 +101,9 @@ func (s *spell) lasted(d time.Duration, now time.Time) bool {
 type past struct {
 	// These are of what was measured.
 	busy, overloaded, ailing spell
+	// crowded is the time for which it has been full with the same hot replica.
+	crowded spell
+	hot     string
 	// These are of what was concluded.
 	full, starved, sick spell
 }

@@ -24,7 +24,8 @@ func loadBetween(first, second *api.MachineUse, before *api.MachineLoad) *api.Ma
 		ProcessorPressurePercent: percent((*api.MachineUse).GetProcessorPressureNanos, elapsed),
 		DiskPressurePercent:      percent((*api.MachineUse).GetDiskPressureNanos, elapsed),
 		// One long stop must not count for longer than a short one does.
-		LateMs: uint32(min(time.Duration(second.GetLateNanos()).Milliseconds(), 4*lateMs)),
+		LateMs:   uint32(min(time.Duration(second.GetLateNanos()).Milliseconds(), 4*lateMs)),
+		Capacity: second.GetCapacity(),
 	}
 	if before != nil {
 		// A shortage shows at once, and its end only by halves.

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"maps"
@@ -48,6 +49,8 @@ type Machines struct {
 	// changed ends the waits of other cells' agents.
 	changed sched.Signal
 	slack   reportedSlack
+	// weighed is when the costs of the replicas were last summed up.
+	weighed time.Time
 }
 
 // machine is all that is known of one machine. Of another cell's, that is only the verdict and the moves.
@@ -64,6 +67,8 @@ type machine struct {
 	use    *api.MachineUse
 	load   *api.MachineLoad
 	silent bool
+	costs  *api.ReplicaCosts
+	heft   heft
 
 	slack machineSlack
 	disk  diskPoll
@@ -138,8 +143,10 @@ func (ms *Machines) gather() (own []*api.Machine) {
 
 // judge adds the verdicts to the evidence, and gives them out. The cell's agents agree on whose drain comes first, since they go by name.
 func (ms *Machines) judge(own []*api.Machine) {
-	now, fleet, hasTurn := ms.Sched.Now(), normOf(slices.Concat(append(slices.Collect(maps.Values(ms.far)), own)...)), true
+	all := slices.Concat(append(slices.Collect(maps.Values(ms.far)), own)...)
+	now, fleet, fleetIsRoomy, hasTurn := ms.Sched.Now(), normOf(all), roomy(all), true
 	ms.own = own
+	ms.weigh(now)
 	for _, v := range own {
 		m := ms.machine(v.GetHost())
 		switch m.past.judge(v, fleet, ms.Timing, now); {
@@ -153,7 +160,8 @@ func (ms *Machines) judge(own []*api.Machine) {
 			v.SinceUnixMs = ms.Sched.Wall().UnixMilli()
 		}
 		hasTurn = !ms.tendDrain(m, hasTurn) && hasTurn
-		if v.GetState() != before.GetState() || v.GetDraining() != before.GetDraining() || v.GetStarved() != before.GetStarved() {
+		v.CrowdedBy = ms.crowdedBy(m, fleetIsRoomy, now)
+		if v.GetState() != before.GetState() || v.GetDraining() != before.GetDraining() || v.GetCrowdedBy() != before.GetCrowdedBy() || v.GetStarved() != before.GetStarved() {
 			ms.Parent.Changed(v)
 			ms.changed.Broadcast()
 		}
@@ -164,13 +172,13 @@ func (ms *Machines) judge(own []*api.Machine) {
 func (ms *Machines) measure(m *machine) {
 	wait := ms.Timing.Machine().Look()
 	for m.host != nil {
-		request, use := &api.MachineUseRequest{WaitMs: uint32(wait.Milliseconds())}, new(api.MachineUse)
+		request, use := &api.MachineUseRequest{WaitMs: uint32(wait.Milliseconds()), CostsNumber: m.costs.GetNumber()}, new(api.MachineUse)
 		err := ms.Net.Call(repair.HostEndpoint(m.host), request, use, wait+ms.Timing.FirstAnswer()+ms.CellSlack())
 		if m.silent = errors.Is(err, transport.ErrSilent) || errors.Is(err, transport.ErrDown); err == nil {
-			m.use, m.load = use, loadBetween(m.use, use, m.load)
+			m.use, m.load, m.costs = use, loadBetween(m.use, use, m.load), cmp.Or(use.GetCosts(), m.costs)
 			continue
 		}
-		m.use, m.load = nil, nil
+		m.use, m.load, m.costs = nil, nil, nil
 		ms.Sched.Sleep(ms.Timing.Pause)
 	}
 	m.measuring, m.verdict = false, nil

@@ -27,7 +27,7 @@ const (
 const maxCause = 200
 
 // ShardCatalogue lists the metrics that name a shard, a replica or a host. They are served apart, so that each fleet can choose how
-// often to scrape them. A sound replica has two series at most, from one agent, besides those of its clients.
+// often to scrape them. A sound replica has two series at most, from one agent, besides those of its clients and of the load.
 // The rest exist only while something is wrong.
 func ShardCatalogue() []Metric {
 	of := func(name, help string, labels ...string) Metric { return Metric{prefix + name, "gauge", help, labels} }
@@ -48,7 +48,7 @@ func ShardCatalogue() []Metric {
 		of(backupFailing, "1 for such a shard whose latest attempt at a backup failed. Otherwise absent.", "shard"),
 		of(hostTrouble, "1 for a host that is down, or whose machine is full, sick or silent.", "host", "state"),
 		of(holdAge, "Age of a hold (kind repairs) or a drain (kind primaries).", "kind", "scope"),
-	}, sessionCatalogue()...)
+	}, append(loadCatalogue(), sessionCatalogue()...)...)
 }
 
 type shardGauges gauges
@@ -79,6 +79,7 @@ func (g shardGauges) Collect(out chan<- prometheus.Metric) {
 			s.gauge(clientsWait, r.GetShard(), r.GetReplica(), label(why)).Set(1)
 		}
 	}
+	s.collectLoad(reading)
 	g.collectFaults(s, reading)
 	readBackups(reading, s.gauge)
 	for _, host := range reading.Digest.GetHostsDown() {

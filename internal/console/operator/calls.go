@@ -128,15 +128,19 @@ func (c *Client) Failover(ctx context.Context, shard string, waiver *api.Waiver)
 	return change[api.Repair](ctx, c, anyCell, &api.FailoverRequest{Asker: c.asker(), Shard: shard, Waiver: waiver})
 }
 
-// Replace starts a replica's replacement, through an agent of its own cell.
-func (c *Client) Replace(ctx context.Context, replica string) (*api.Repair, error) {
+// Replace starts a replica's replacement, through an agent of its own cell. If to names a host, it is made and pinned there.
+func (c *Client) Replace(ctx context.Context, replica, to string) (*api.Repair, error) {
 	shard, err := c.Shard(ctx, replica)
 	if err != nil {
 		return nil, err
 	}
 	for _, sighting := range shard.GetInspection().GetReplicas() {
-		if m := sighting.GetMember(); m.GetId() == replica {
+		switch m := sighting.GetMember(); {
+		case m.GetId() != replica:
+		case to == "":
 			return change[api.Repair](ctx, c, m.GetCell(), &api.ReplaceRequest{Asker: c.asker(), Replica: replica})
+		default:
+			return change[api.Repair](ctx, c, m.GetCell(), &api.MoveRequest{Asker: c.asker(), Shard: shard.GetShard(), Replica: replica, To: to, Pin: true})
 		}
 	}
 	return nil, fmt.Errorf("%s is not one of the replicas that `cellmend status %s` lists", replica, shard.GetShard())

@@ -74,6 +74,7 @@ func Overview(o *api.Overview) string {
 	p.table("CELL AGENTS HEALTHY-REPLICAS PRIMARIES FAULTS VIEW", cells)
 	p.farCells(o)
 	p.machines(o)
+	p.busiest(o)
 	p.table("STORE STATE FOR PROBLEM", stores)
 	p.gateways(o)
 	p.table("GROUP SHARDS MODE POLICY PREFERS", groups)
@@ -249,6 +250,7 @@ func Loss(l *api.Loss) string {
 	if len(l.GetStores())+len(l.GetUnknownStores()) == 0 {
 		p.line("No store would stop.")
 	}
+	p.carrying(l)
 	p.casualties("WOULD-STOP", l.GetStores(), l.GetStop())
 	p.casualties("UNKNOWN", l.GetUnknownStores(), l.GetUnknown())
 	if stale := l.GetStaleCells(); len(stale) > 0 {

@@ -26,6 +26,8 @@ func primariesOf(m *api.Machine) string {
 		return "none"
 	case m.GetDraining():
 		return "move to machines with room"
+	case m.GetCrowdedBy() != "":
+		return "move away from " + m.GetCrowdedBy()
 	default:
 		return "stay"
 	}

@@ -48,6 +48,9 @@ func (p *page) shard(r *api.ShardReport) {
 
 	var rows [][]string
 	for _, line := range replicaLines(r) {
+		if line.GetPinned() {
+			p.line("%s is pinned to %s, so a rebalance leaves it there.", line.GetReplica(), line.GetHost())
+		}
 		s := sighting(r, line.GetReplica())
 		row := []string{line.GetReplica(), line.GetCell(), line.GetHost(), line.GetRole(), "", "", "", state(r, s)}
 		if status := s.GetStatus(); status != nil && s.GetUnreachable() == "" {

@@ -26,23 +26,24 @@ func movable(s *api.PlacedShard) bool {
 // seat is a shard's primary while it is planned.
 type seat struct {
 	shard    string
+	weight   uint32
 	was, now *api.PlacedReplica
 	choices  []*api.PlacedReplica
 }
 
-// seating counts the planned primaries by host.
-type seating map[string]int
+// seating weighs the planned primaries by host, on top of what hot shards' replicas weigh there in any case.
+type seating struct{ tally }
 
 func (load seating) move(s *seat, to *api.PlacedReplica) {
-	load[s.now.GetHost()]--
-	load[to.GetHost()]++
+	load.remove(s.now.GetHost(), s.weight)
+	load.add(to.GetHost(), s.weight)
 	s.now = to
 }
 
-// planPrimaries evens out the hosts' primaries as far as the shards' choices allow, with one switchover for a shard at most.
-// It moves none to a replica whose disk is slow.
+// planPrimaries evens out the weight of the hosts' primaries as far as the shards' choices allow, with one switchover for a shard at most.
+// It moves none to a replica whose disk is slow, or whose host has no slack.
 func planPrimaries(fleet *api.Placement) (moves []Move) {
-	load := seating{}
+	load, tight := seating{tally{}}, slackless(fleet)
 	var seats []*seat
 	for _, s := range fleet.GetShards() {
 		i := slices.IndexFunc(s.GetReplicas(), func(r *api.PlacedReplica) bool { return r.GetId() == s.GetPrimary() })
@@ -50,12 +51,19 @@ func planPrimaries(fleet *api.Placement) (moves []Move) {
 			continue
 		}
 		primary := s.GetReplicas()[i]
-		load[primary.GetHost()]++
-		choices := slices.DeleteFunc(slices.Clone(s.GetReplicas()), func(r *api.PlacedReplica) bool { return !r.GetShouldLead() || r.GetSlowDisk() && r != primary })
+		load.add(primary.GetHost(), s.GetLeadWeight())
+		for _, r := range s.GetReplicas() {
+			load.change(r.GetHost(), int(r.GetStandingWeight()), int(r.GetStandingWeight()))
+		}
+		choices := slices.DeleteFunc(slices.Clone(s.GetReplicas()), func(r *api.PlacedReplica) bool {
+			return !r.GetShouldLead() || (r.GetSlowDisk() || tight[r.GetHost()]) && r != primary
+		})
 		if movable(s) && len(choices) > 0 {
-			seats = append(seats, &seat{s.GetName(), primary, primary, choices})
+			seats = append(seats, &seat{s.GetName(), s.GetLeadWeight(), primary, primary, choices})
 		}
 	}
+	// The heavy ones go first, since each saves many moves of light ones.
+	slices.SortStableFunc(seats, func(a, b *seat) int { return cmp.Compare(weightOf(b.weight), weightOf(a.weight)) })
 	for moved := true; moved; {
 		moved = load.spread(seats) || load.shift(seats)
 	}
@@ -87,8 +95,8 @@ func passedOver(fleet *api.Placement) []string {
 // spread makes each move that helps by itself, and reports whether there was any.
 func (load seating) spread(seats []*seat) (moved bool) {
 	for _, s := range seats {
-		best := slices.MinFunc(s.choices, func(a, b *api.PlacedReplica) int { return cmp.Compare(load[a.GetHost()], load[b.GetHost()]) })
-		if !s.now.GetShouldLead() || load[s.now.GetHost()] > load[best.GetHost()]+1 {
+		best := slices.MinFunc(s.choices, func(a, b *api.PlacedReplica) int { return load.compare(a.GetHost(), b.GetHost()) })
+		if !s.now.GetShouldLead() || load.gains(s.now.GetHost(), best.GetHost(), s.weight) {
 			load.move(s, best)
 			moved = true
 		}
@@ -97,10 +105,13 @@ func (load seating) spread(seats []*seat) (moved bool) {
 }
 
 // shift makes a chain of moves that helps only as a whole, since its first host and its last share no shard.
+// It moves only ordinary primaries, so that the hosts between stay as they were.
 func (load seating) shift(seats []*seat) bool {
 	led := map[string][]*seat{}
 	for _, s := range seats {
-		led[s.now.GetHost()] = append(led[s.now.GetHost()], s)
+		if weightOf(s.weight) == 1 {
+			led[s.now.GetHost()] = append(led[s.now.GetHost()], s)
+		}
 	}
 	type step struct {
 		seat *seat
@@ -108,13 +119,13 @@ func (load seating) shift(seats []*seat) bool {
 	}
 	// What a fuller host could not relieve itself through, no emptier one can, so each host is searched once.
 	reached := map[string]step{}
-	for _, start := range slices.SortedFunc(maps.Keys(led), func(a, b string) int { return cmp.Or(cmp.Compare(load[b], load[a]), cmp.Compare(a, b)) }) {
+	for _, start := range slices.SortedFunc(maps.Keys(led), func(a, b string) int { return cmp.Or(load.compare(b, a), cmp.Compare(a, b)) }) {
 		if _, searched := reached[start]; searched {
 			continue
 		}
 		reached[start] = step{}
 		for queue := []string{start}; len(queue) > 0; queue = queue[1:] {
-			if host := queue[0]; load[host] < load[start]-1 {
+			if host := queue[0]; load.gains(start, host, 1) {
 				for host != start {
 					last := reached[host]
 					host = last.seat.now.GetHost()
@@ -134,19 +145,19 @@ func (load seating) shift(seats []*seat) bool {
 	return false
 }
 
-// planReplicas evens out the replicas among each cell's hosts, leaving out those that are spare, drained or
-// down, and giving none to a host whose replicas mostly find their disk slow.
-// It moves one replica of a shard at most, and followers before primaries, so it may need another round.
+// planReplicas evens out the weight of the replicas among each cell's hosts, leaving out those that are spare, drained or
+// down, and giving none to a host that has no slack, or whose replicas mostly find their disk slow. It moves no pinned replica.
+// It moves one replica of a shard at most, heavy ones first and then followers before primaries, so it may need another round.
 func planReplicas(fleet *api.Placement, spare []string) (moves []Move) {
 	type placed struct {
 		shard   *api.PlacedShard
 		replica *api.PlacedReplica
 	}
-	on, slowVotes := map[string][]placed{}, map[string]int{}
+	on, load, slowVotes, tight := map[string][]placed{}, tally{}, map[string]int{}, slackless(fleet)
 	for _, s := range fleet.GetShards() {
 		for _, r := range s.GetReplicas() {
 			on[r.GetHost()] = append(on[r.GetHost()], placed{s, r})
-			if r.GetSlowDisk() {
+			if load.add(r.GetHost(), r.GetWeight()); r.GetSlowDisk() {
 				slowVotes[r.GetHost()]++
 			} else {
 				slowVotes[r.GetHost()]--
@@ -158,7 +169,8 @@ func planReplicas(fleet *api.Placement, spare []string) (moves []Move) {
 		if h.GetAlive() && !h.GetDrained() && !slices.Contains(spare, h.GetName()) {
 			cells[h.GetCell()] = append(cells[h.GetCell()], h.GetName())
 			slices.SortStableFunc(on[h.GetName()], func(a, b placed) int {
-				return shard.Prefer(a.replica.GetId() != a.shard.GetPrimary(), b.replica.GetId() != b.shard.GetPrimary())
+				return cmp.Or(cmp.Compare(weightOf(b.replica.GetWeight()), weightOf(a.replica.GetWeight())),
+					shard.Prefer(a.replica.GetId() != a.shard.GetPrimary(), b.replica.GetId() != b.shard.GetPrimary()))
 			})
 		}
 	}
@@ -167,16 +179,19 @@ func planReplicas(fleet *api.Placement, spare []string) (moves []Move) {
 	relieve := func(hosts []string) bool {
 		from := hosts[len(hosts)-1]
 		for _, to := range hosts {
-			if len(on[from]) <= len(on[to])+1 {
+			if !load.gains(from, to, 1) {
 				break
 			}
-			if slowVotes[to] > 0 {
+			if slowVotes[to] > 0 || tight[to] {
 				continue
 			}
 			for i, p := range on[from] {
-				if movable(p.shard) && !moving[p.shard] && !slices.ContainsFunc(p.shard.GetReplicas(), func(r *api.PlacedReplica) bool { return r.GetHost() == to }) {
+				free := movable(p.shard) && !moving[p.shard] && !p.replica.GetPinned()
+				if free && load.gains(from, to, p.replica.GetWeight()) && !slices.ContainsFunc(p.shard.GetReplicas(), func(r *api.PlacedReplica) bool { return r.GetHost() == to }) {
 					moves, moving[p.shard] = append(moves, Move{p.shard.GetName(), p.replica.GetId(), from, to}), true
 					on[from], on[to] = slices.Delete(on[from], i, i+1), append(on[to], p)
+					load.remove(from, p.replica.GetWeight())
+					load.add(to, p.replica.GetWeight())
 					return true
 				}
 			}
@@ -185,7 +200,7 @@ func planReplicas(fleet *api.Placement, spare []string) (moves []Move) {
 	}
 	for _, cell := range slices.Sorted(maps.Keys(cells)) {
 		for hosts := cells[cell]; len(hosts) > 1; {
-			slices.SortStableFunc(hosts, func(a, b string) int { return cmp.Compare(len(on[a]), len(on[b])) })
+			slices.SortStableFunc(hosts, load.compare)
 			if !relieve(hosts) {
 				hosts = hosts[:len(hosts)-1]
 			}

@@ -38,11 +38,16 @@ type Balance struct {
 	Skipped []string `json:"skipped"`
 	// SlowHosts would have been given more primaries, but for their disks.
 	SlowHosts []string `json:"slow_hosts"`
+	// FullHosts were given nothing, since they are sick or have no slack.
+	FullHosts []string `json:"full_hosts"`
+	// Hot names the shards that weighed more than one, and Pinned the replicas that had to stay.
+	Hot    []string `json:"hot"`
+	Pinned []string `json:"pinned"`
 }
 
 // Rebalance returns what it has done, even if it fails.
 func (j *Job) Rebalance(ctx context.Context, b Balancing) (Balance, error) {
-	done := Balance{[]Move{}, []Move{}, []string{}, []string{}}
+	done := Balance{[]Move{}, []Move{}, []string{}, []string{}, []string{}, []string{}, []string{}}
 	fleet, err := j.Client.Placement(ctx)
 	if err != nil {
 		return done, err
@@ -57,6 +62,8 @@ func (j *Job) Rebalance(ctx context.Context, b Balancing) (Balance, error) {
 			return done, cmp.Or(CheckCurrent(fleet), fmt.Errorf("no agent knows a host %q, and nothing was changed", name))
 		}
 	}
+	first := fleet
+	done.noteWeights(fleet)
 	if b.Replicas && b.DryRun {
 		done.Replicas = append(done.Replicas, planReplicas(fleet, b.Spare)...)
 	} else if b.Replicas {
@@ -72,6 +79,7 @@ func (j *Job) Rebalance(ctx context.Context, b Balancing) (Balance, error) {
 			if fleet, err = j.awaitHealth(ctx, shardsOf(moved)); err != nil {
 				return done, err
 			}
+			keepWeights(fleet, first)
 		}
 	}
 	// A shard that was still settling, or that an operator touched meanwhile, may need another round.
@@ -96,6 +104,27 @@ func (j *Job) Rebalance(ctx context.Context, b Balancing) (Balance, error) {
 		}
 		if fleet, err = j.awaitHealth(ctx, shardsOf(moved)); err != nil {
 			return done, err
+		}
+		keepWeights(fleet, first)
+	}
+}
+
+// noteWeights lists what will keep the counts from being even.
+func (b *Balance) noteWeights(fleet *api.Placement) {
+	for _, h := range fleet.GetHosts() {
+		if h.GetNoSlack() {
+			b.FullHosts = append(b.FullHosts, h.GetName())
+		}
+	}
+	for _, s := range fleet.GetShards() {
+		hot := s.GetLeadWeight() > 1
+		for _, r := range s.GetReplicas() {
+			if hot = hot || r.GetWeight() > 1; r.GetPinned() {
+				b.Pinned = append(b.Pinned, r.GetId())
+			}
+		}
+		if hot {
+			b.Hot = append(b.Hot, s.GetName())
 		}
 	}
 }

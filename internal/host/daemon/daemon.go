@@ -124,7 +124,7 @@ func Run(ctx context.Context, opts Options) error {
 	if err != nil {
 		return err
 	}
-	gauge.Register(mux, turns, m.totals)
+	gauge.Register(mux, turns, gauged{m, settings.FS})
 	toHosts := mtls.NewDialer(creds, mtls.Options{Source: self.Addr})
 	defer toHosts.Close()
 	if opts.Latest == nil {

@@ -110,7 +110,7 @@ func (m *machine) startHost() {
 		}
 		mux := new(transport.Mux)
 		h.Register(mux)
-		gauge.Register(mux, p, m.totals)
+		gauge.Register(mux, p, m)
 		f.net.Listen(repair.HostEndpoint(m.self), p, mux)
 	})
 }

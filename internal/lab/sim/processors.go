@@ -8,6 +8,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/cpu"
+	"cellmend/internal/host/gauge"
 	"cellmend/internal/sched"
 )
 
@@ -42,10 +43,22 @@ func (m *machine) ProcessorUse(id string) (counts cpu.Counts) {
 	return counts
 }
 
-// totals is what a kernel would say of the machine.
-func (m *machine) totals() (cpu.Totals, error) {
+// Totals is what a kernel would say of the machine.
+func (m *machine) Totals() (cpu.Totals, error) {
 	now := m.fleet.world.Elapsed()
 	return cpu.Totals{All: now, Idle: now - cmp.Or(m.fleet.processor, m.processor).Busy(), Stolen: m.stolen}, nil
+}
+
+// Capacity is one processor, and a disk of no known size.
+func (m *machine) Capacity() *api.Capacity { return &api.Capacity{Processors: 1} }
+
+// Processes gives each replica the share of a processor that a test has said it takes.
+func (m *machine) Processes() []gauge.Process {
+	used := map[string]time.Duration{}
+	for _, r := range m.placed() {
+		used[r.id()] = m.fleet.world.Elapsed() * time.Duration(r.millicores) / 1000
+	}
+	return []gauge.Process{{Replicas: used}}
 }
 
 // These actions keep a machine's replicas waiting for its processor, again and again.

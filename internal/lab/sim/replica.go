@@ -28,6 +28,8 @@ type replica struct {
 	data         *disk.Memory
 	images       []image
 	retired      bool
+	// millicores is what its host is told that it takes. Only tests set it.
+	millicores int
 	// lost is set from when its disk loses something until it is proven again,
 	// in another run than lostIn.
 	lost, everLost bool

@@ -19,12 +19,16 @@ const rankings = shards => [...Map.groupBy(shards.filter(shard => shard.write_ra
 export const shares = shards => new Map(rankings(shards).flatMap(ranked =>
   ranked.map(shard => [shard.name, Math.round(100 * shard.write_rate.per_second / ranked[0].write_rate.per_second)])));
 
+const gib = bytes => `${number(Math.round(bytes / 2 ** 30 * 10) / 10)} GiB`;
+const size = (bytes = 0) => bytes < 2 ** 30 ? `${number(Math.round(bytes / 2 ** 20))} MiB` : gib(bytes);
+
 const busy = ({load}) => load ? 100 - load.idle_percent : -1;
 
 export function machinesTable(machines, limit = MAX_BUSIEST) {
   const row = m => Object.assign(
-    [link(m.host), m.load ? `${busy(m)}%` : 'unknown', m.load && `${m.load.disk_pressure_percent}%`, word(m.state)], {tone: word(m.state) === 'well' ? '' : 'warn'});
-  return machines.length > 0 && table(['Machine', 'Processors busy', 'Waiting for disk', 'State'], machines.toSorted((a, b) => busy(b) - busy(a)).map(row), limit);
+    [link(m.host), m.load ? `${busy(m)}%` : 'unknown', m.load && `${m.load.disk_pressure_percent}%`, word(m.state),
+      m.load?.capacity?.disk_bytes > 0 && `${size(m.load.capacity.free_bytes)} of ${size(m.load.capacity.disk_bytes)}`], {tone: word(m.state) === 'well' ? '' : 'warn'});
+  return machines.length > 0 && table(['Machine', 'Processors busy', 'Waiting for disk', 'State', 'Disk free'], machines.toSorted((a, b) => busy(b) - busy(a)).map(row), limit);
 }
 
 export function loadPart({shards, cells}) {
@@ -32,8 +36,8 @@ export function loadPart({shards, cells}) {
   const machines = machinesTable(cells.flatMap(cell => cell.machines));
   return el('section', {},
     el('h3', {}, 'Busiest shards'),
-    ranked.map(alike => table(['Shard', 'Primary', alike[0].write_rate.bytes ? 'Log rate' : 'Write rate'],
-      alike.map(shard => [link(shard.name), shard.primary, rate(shard.write_rate)]), MAX_BUSIEST)),
+    ranked.map(alike => table(['Shard', 'Primary', alike[0].write_rate.bytes ? 'Log rate' : 'Write rate', 'Size'],
+      alike.map(shard => [link(shard.name), shard.primary, rate(shard.write_rate), shard.data_bytes > 0 && size(shard.data_bytes)]), MAX_BUSIEST)),
     el('p', {class: 'faint'}, ranked.length === 0 && unknown < shards.length && 'No writes are seen. ', unknown > 0 && `The rate of ${count(unknown, 'shard')} is unknown.`),
     machines && [el('h3', {}, 'Busiest machines'), machines]);
 }

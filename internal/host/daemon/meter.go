@@ -1,0 +1,68 @@
+package daemon
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/cpu"
+	"cellmend/internal/disk"
+	"cellmend/internal/host/gauge"
+	"cellmend/internal/node"
+	"cellmend/internal/replica"
+)
+
+// gauged is the real gauge.Machine.
+type gauged struct {
+	*machine
+	fs disk.FS
+}
+
+func (m gauged) Totals() (cpu.Totals, error) { return m.totals() }
+
+// Capacity leaves the disk's figures at zero if its file system gives none.
+func (m gauged) Capacity() *api.Capacity {
+	var stat syscall.Statfs_t
+	m.sched.Outside(func() { _ = syscall.Statfs(m.layout.Data, &stat) })
+	return &api.Capacity{Processors: uint32(math.Ceil(processors())), DiskBytes: stat.Blocks * uint64(stat.Bsize), FreeBytes: stat.Bavail * uint64(stat.Bsize)}
+}
+
+// Processes reads the processor times of those that run replicas.
+func (m gauged) Processes() (processes []gauge.Process) {
+	ids, _ := m.layout.Names(m.fs) // With none listed, none is measured.
+	m.sched.Outside(func() {
+		sharing := map[int][]string{}
+		for _, id := range ids {
+			switch owner, _ := replica.Pid(m.layout.Dir(id)); {
+			case owner <= 0:
+			case node.ReadSeat(m.layout.WitnessPath(id)).In(owner):
+				sharing[owner] = append(sharing[owner], id)
+			default:
+				processes = append(processes, gauge.Process{ID: owner, Replicas: map[string]time.Duration{id: cpu.UsedByFamily(owner)}})
+			}
+		}
+		for owner, ids := range sharing {
+			processes = append(processes, m.readNode(owner, ids))
+		}
+	})
+	return processes
+}
+
+// readNode puts each of a node's children down to the replica whose directory its command line names.
+func (m gauged) readNode(pid int, ids []string) gauge.Process {
+	shared, _ := cpu.Used(pid)
+	process := gauge.Process{ID: pid, Shared: shared, Replicas: map[string]time.Duration{}}
+	for _, id := range ids {
+		process.Replicas[id] = 0
+	}
+	for _, child := range cpu.Children(pid) {
+		line := cpu.CommandLine(child)
+		if i := slices.IndexFunc(ids, func(id string) bool { return strings.Contains(line, m.layout.Dir(id)+"/") }); i >= 0 {
+			process.Replicas[ids[i]] += cpu.UsedByFamily(child)
+		}
+	}
+	return process
+}
