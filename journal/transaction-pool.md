@@ -114,4 +114,3 @@ backends warm for a primary's sessions.
 - An unpooled client gets no warm backend. That needs a spare process for each startup packet, and a gateway that asks for it.
 - On a badly overloaded machine, the generator once found a connection closed with no kill, in about 55 rounds of a switchover and a kill. No answer was wrong.
   That primary then seemed to stall, and may have been replaced. Its log was not kept, so the cause is not known.
-- The pool never reads a function that is made and dropped between two readings. A survey can't find the custom settings that such a one gave.

@@ -54,7 +54,7 @@ func (n newsroom) observe() {
 func (n newsroom) inspect(size wal.SegmentSize, records []byte, at wal.LSN) wal.LSN {
 	e := n.e
 	version := func() int { return e.home.Version(currentData) }
-	size.CatalogChanges(records, at, version, e.front.Pools.Changes.Note)
+	e.front.Pools.Changes.Take(size, records, at, version)
 	changed := size.LastRoleChange(records, at, version)
 	if changed != 0 {
 		e.get(func() { e.news.catalog = changed })

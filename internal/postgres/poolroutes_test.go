@@ -74,6 +74,72 @@ func TestNoRouteThroughTheCatalogHidesStateFromAPool(t *testing.T) {
 	}
 }
 
+// Each case runs code that is gone when its transaction ends, and that was not there before.
+func TestCodeThatComesAndGoesPinsOnlyThoseWhoMayHaveRunIt(t *testing.T) {
+	t.Parallel()
+	a, _, admin, _ := newPooledPair(t, "cellmend.pool_size=2")
+	const (
+		tenant = "select coalesce(current_setting('app.tenant', true), 'undefined')"
+		seeded = "select random() = (select random() from setseed(0))"
+		sets   = " returns text language plpgsql as $$ begin set app.tenant = 7; return ''; end $$"
+		idles  = " returns text language plpgsql as $$ begin return ''; end $$"
+	)
+	query(t, admin, "set role app; create table plain (v text); create view over as table plain; create function lasting()"+idles+
+		"; create function caller() returns text language plpgsql as $$ begin return lasting(); end $$; create function chooser()"+sets+"; reset role")
+	// A transaction that has used a table holds up changes to it, so it gives up its locks.
+	const unlocked = "savepoint s; insert into over default values; rollback to s"
+	cases := []struct {
+		name, add, act, remove, ask, own string
+		// anybody says that the log does not show who can have run it.
+		anybody bool
+	}{
+		{"a dropped function", "create function brief()" + sets, "select brief()", "drop function brief", tenant, "7", false},
+		{"a replaced one", "create or replace function lasting()" + sets, "select caller()", "create or replace function lasting()" + idles, tenant, "7", false},
+		{"a seed", "begin; savepoint s; create function brief() returns void return setseed(0); commit", "select brief()", "drop function brief", seeded, "t", false},
+		{"a view", "create view brief as select chooser(); grant select on brief to app", "savepoint s; table brief; rollback to s", "drop view brief", tenant, "", false},
+		{"a default", "alter table plain alter v set default setseed(0)::text", unlocked, "alter table plain alter v drop default", seeded, "t", false},
+		{"a passing name", "alter function chooser rename to brief", "select brief()", "alter function brief rename to chooser", tenant, "7", true},
+		{"its own function", "", "create function brief()" + sets + "; select brief(); drop function brief", "", tenant, "7", false},
+		{"one that it takes back", "", "savepoint s; create function brief() returns void language sql as 'select setseed(0)'; select brief(); rollback to s", "", seeded, "t", false},
+		{"one in a block", "", "do $do$ begin create function brief()" + sets + "; perform brief(); drop function brief; end $do$", "", tenant, "7", false},
+	}
+	for _, before := range []string{"", "vacuum full pg_proc, pg_class, pg_attrdef, pg_rewrite, pg_type"} {
+		query(t, admin, before)
+		for _, c := range cases {
+			own, bystander := a.pooled(""), a.pooled("")
+			query(t, own, "begin")
+			query(t, bystander, "begin; select count(*) from t")
+			query(t, admin, c.add)
+			query(t, own, c.act)
+			query(t, admin, c.remove)
+			query(t, bystander, "commit")
+			if query(t, bystander, ""); a.poolStats().Pinned > 0 != c.anybody {
+				t.Errorf("%s: after %s, %d sessions that did not run it are pinned", before, c.name, a.poolStats().Pinned)
+			}
+			query(t, own, "commit")
+			query(t, own, "set lock_timeout = '1h'") // so that it is surveyed again
+			if got := outcome(t, own, c.ask); got != c.own {
+				t.Errorf("%s: after %s, the session has %q", before, c.name, got)
+			}
+			must(t, errors.Join(own.Close(t.Context()), bystander.Close(t.Context())))
+			eventually(t, "both have gone", func() bool { return a.poolStats().Sessions == 0 })
+		}
+	}
+
+	// Neither what came and went before a transaction, nor the routine changes during it, can have left it anything.
+	own := a.pooled("")
+	query(t, admin, "alter function chooser rename to brief")
+	query(t, admin, "alter function brief rename to chooser")
+	query(t, own, "begin; select caller(); "+unlocked)
+	for _, routine := range []string{"truncate plain", "analyze plain", "create temp table plain (v int primary key default 1)", "drop table plain", "truncate plain"} {
+		query(t, admin, routine)
+	}
+	query(t, own, "commit")
+	if query(t, own, ""); a.poolStats().Pinned > 0 {
+		t.Error("routine changes have pinned a session")
+	}
+}
+
 // Applications mark such a function IMMUTABLE so that row security can use an index. That works while each session keeps its tenant.
 func TestNoPlanCarriesATenantToAnotherPooledSession(t *testing.T) {
 	t.Parallel()

@@ -79,7 +79,7 @@ func (l *loan) treat(kind byte) treatment {
 	case strings.IndexByte("ZS13", kind) >= 0:
 		return gathered
 	case !why.own():
-		if kind == 'C' || kind == 'E' && why == clientParse {
+		if kind == 'C' || kind == 'E' && (why == clientParse || l.madeCode) {
 			return gathered
 		}
 		return passed
@@ -161,6 +161,7 @@ func (s *Session) failed(step step, message []byte) error {
 	case why == clientParse && step.statement.name == "":
 		s.forget("")
 	}
+	l.followOwnCode("")
 	l.toClient = append(l.toClient, message...)
 	return nil
 }
@@ -172,7 +173,9 @@ func (s *Session) ready(step step, body []byte, more bool) error {
 	case ownSync:
 		return nil
 	case ownQuery:
-		s.endQuery()
+		if s.endQuery(); l.opening {
+			return s.endOpening()
+		}
 		return s.finish(more)
 	case clientQuery:
 		s.forget("")

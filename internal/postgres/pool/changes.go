@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"cellmend/internal/postgres/wal"
 )
 
 // recentChanges is how many commits are kept one by one.
@@ -13,35 +15,39 @@ const recentChanges = 256
 
 // Changes counts the commits in a replica's log that change a database's catalog. The zero value is ready, and is safe for concurrent use.
 type Changes struct {
-	// wide counts those that are not just to relations.
-	count, wide atomic.Uint64
+	catalogs wal.Catalogs
+	// lastAdd is the count after the last one that adds a route to code.
+	count, lastAdd atomic.Uint64
 
 	mu     sync.Mutex
-	recent [recentChanges]change
-	end    uint64
+	recent [recentChanges]wal.CatalogChange
+	// forgottenAdd is lastAdd for those that are no longer recent.
+	forgottenAdd uint64
+	end          uint64
 }
 
-type change struct {
-	transaction uint32
-	relations   []uint32
+// Take is given the log's next whole records, which begin at the boundary at, before the server can show their commits.
+func (c *Changes) Take(size wal.SegmentSize, records []byte, at wal.LSN, version func() int) {
+	c.catalogs.Take(size, records, at, version, c.note)
 }
 
-// Note takes such a commit, and the position after it, before the server can show it. The ID is 0 for a prepared transaction.
-// The relations are nil unless it has changed only those.
-func (c *Changes) Note(transaction uint32, end uint64, relations []uint32) {
+func (c *Changes) note(change wal.CatalogChange) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.recent[c.count.Load()%recentChanges], c.end = change{transaction, relations}, end
-	if relations == nil {
-		c.wide.Add(1)
+	n := c.count.Load()
+	if c.recent[n%recentChanges].Adds {
+		c.forgottenAdd = n - recentChanges + 1
+	}
+	if c.recent[n%recentChanges], c.end = change, uint64(change.End); change.Adds {
+		c.lastAdd.Store(n + 1)
 	}
 	c.count.Add(1)
 }
 
 // pendingQuery gives a row for each commit that the server does not show yet, whose transaction still holds the lock on its ID.
-// On a standby it gives one with no ID.
+// On a standby it gives one with no ID, which has the position of its replay.
 const pendingQuery = ownTransaction + `set local search_path = pg_catalog, pg_temp; set local jit = off; set local statement_timeout = 0;
-select 'pending', '', '' where pg_is_in_recovery() and pg_last_wal_replay_lsn() < '%X/%X'
+select 'pending', '', (pg_last_wal_replay_lsn() - '0/0')::text where pg_is_in_recovery() and pg_last_wal_replay_lsn() < '%X/%X'
 union all select 'pending', id, '' from (select case when pid is null then '0' else transactionid::text end from pg_lock_status()
 	where locktype = 'transactionid' and not pg_is_in_recovery()) held (id) where id = any ('{%s}');
 `
@@ -64,6 +70,14 @@ union all select 'lasting', '', '' where age('%[2]d'::xid) not between 0 and 100
 	union all select xmin from pg_cast where oid >= 16384
 ) written (id) where age(id) between 0 and age('%[2]d'::xid))`
 
+// objectsQuery continues codeQuery. It gives the names of what the log knows by number, and the files of the catalogs that have been rewritten.
+var objectsQuery = `
+union all select 'database', '', oid::text from pg_database where datname = current_database()
+union all select 'function', proname, oid::text from pg_proc where oid >= 16384
+union all select 'relation', case when relpersistence = 't' or relkind in ('i', 'I', 't', 'S') then '' else relname end, oid::text from pg_class where oid >= 16384
+union all select 'moved', oid::text, pg_relation_filenode(oid)::text from unnest(array` +
+	strings.ReplaceAll(fmt.Sprint(wal.FollowedCatalogs), " ", ",") + `::oid[]) oid where pg_relation_filenode(oid) <> oid`
+
 // beginReading returns a query that brings some code up to date, and the reader for its rows. With no code, a standby must also have
 // replayed up to floor. With inFull it reads all of the code, even if only relations have changed.
 func (c *Changes) beginReading(known *code, floor uint64, inFull bool) (*codeReader, string) {
@@ -74,21 +88,22 @@ func (c *Changes) beginReading(known *code, floor uint64, inFull bool) (*codeRea
 		since, floor = known.count, 0
 	}
 	reader := newCodeReader(count)
-	reader.wide = c.wide.Load()
+	reader.catalogs = &c.catalogs
 	inFull = inFull || known == nil || count-since > recentChanges
 	var ids, relations []string
 	for n := count; n > max(since, count-min(count, recentChanges)); n-- {
 		change := c.recent[(n-1)%recentChanges]
-		id := strconv.FormatUint(uint64(change.transaction), 10)
-		ids, reader.before[id], inFull = append(ids, id), n-1, inFull || change.relations == nil
-		for _, relation := range change.relations {
+		id := strconv.FormatUint(uint64(change.Transaction), 10)
+		ids, reader.before[id], inFull = append(ids, id), n-1, inFull || change.Wide
+		reader.ends = append(reader.ends, change.End)
+		for _, relation := range change.Relations {
 			relations = append(relations, strconv.FormatUint(uint64(relation), 10))
 		}
 	}
 	end := max(c.end, floor)
 	query := fmt.Sprintf(pendingQuery, end>>32, uint32(end), strings.Join(ids, ","))
 	if inFull {
-		return reader, query + codeQuery
+		return reader, query + codeQuery + objectsQuery
 	}
 	reader.known = known
 	return reader, query + fmt.Sprintf(lastingQuery, strings.Join(relations, ","), known.horizon)

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"cellmend/internal/postgres/sessionstate"
+	"cellmend/internal/postgres/wal"
 )
 
 // maxCode bounds the text that is read of a database's code. With more, every session there is pinned.
@@ -74,10 +75,14 @@ type code struct {
 	// count is that of the Changes which it shows. With pending it may lack some, and serves only the transaction that read it.
 	count   uint64
 	pending bool
-	// wide is how many of those changes were not just to relations. All transactions before horizon had ended when it was read in full.
-	wide    uint64
-	horizon uint32
-	names   map[string]effect
+	// shown counts those that it surely has. All transactions before horizon had ended when it was read in full.
+	shown             uint64
+	horizon, database uint32
+	names             map[string]effect
+	// users has, for each name, those that can reach it.
+	users map[string][]string
+	// relations has the names that a request may have for those, by OID, and functions has theirs by wal.FunctionKey.
+	relations, functions map[uint32]string
 	// everywhere is the effect of any request, and worst that of all the database's own names together.
 	everywhere, worst effect
 }
@@ -103,8 +108,11 @@ func (c *code) effectOf(text string) (e effect) {
 // codeReader gathers the rows of a query from Changes.beginReading.
 type codeReader struct {
 	code
-	// users has, for each name, those that can reach it.
-	users map[string][]string
+	// catalogs is to be told of those that have moved.
+	catalogs *wal.Catalogs
+	moved    map[uint32]uint32
+	// ends has the positions of the last changes, the newest first.
+	ends []wal.LSN
 	// immutable has the names of the functions that are marked so.
 	immutable []string
 	size      int
@@ -116,7 +124,28 @@ type codeReader struct {
 }
 
 func newCodeReader(count uint64) *codeReader {
-	return &codeReader{code: code{count: count, names: map[string]effect{}}, users: map[string][]string{}, before: map[string]uint64{}}
+	return &codeReader{moved: map[uint32]uint32{}, before: map[string]uint64{}, code: code{
+		count: count, shown: count, names: map[string]effect{}, users: map[string][]string{}, relations: map[uint32]string{}, functions: map[uint32]string{},
+	}}
+}
+
+// codeName is the name that a code has for one of the database's own.
+func codeName(name string) string {
+	if name = strings.ToLower(name); name == "set_config" {
+		return ownSetConfig
+	}
+	return name
+}
+
+// inAnyRequest is also true outside ASCII, where a name's bytes depend on the client's encoding.
+func inAnyRequest(name string) bool {
+	return name == "" || strings.ContainsFunc(name, func(c rune) bool { return c >= utf8.RuneSelf })
+}
+
+// number gives 0 for a text that is none.
+func number(text string) uint64 {
+	n, _ := strconv.ParseUint(text, 10, 64)
+	return n
 }
 
 func (r *codeReader) row(kind, name, text string) {
@@ -124,8 +153,8 @@ func (r *codeReader) row(kind, name, text string) {
 		r.raise("", effect{traits: pins})
 		return
 	}
-	if name = strings.ToLower(name); name == "set_config" && kind != "builtin" {
-		name = ownSetConfig
+	if kind != "builtin" {
+		name = codeName(name)
 	}
 	uses := func(other string) {
 		if users := r.users[other]; len(users) == 0 || users[len(users)-1] != name {
@@ -138,17 +167,29 @@ func (r *codeReader) row(kind, name, text string) {
 	switch kind {
 	case "pending":
 		if count, found := r.before[name]; found {
-			r.count = min(r.count, count)
+			r.count, r.shown = min(r.count, count), min(r.shown, count)
 		} else {
 			r.pending = true
+			if replayed := slices.IndexFunc(r.ends, func(end wal.LSN) bool { return uint64(end) <= number(text) }); replayed >= 0 {
+				r.shown -= uint64(replayed)
+			} else if r.shown -= uint64(len(r.ends)); len(r.ends) == recentChanges {
+				r.shown = 0
+			}
 		}
+	case "database":
+		r.database = uint32(number(text))
+	case "function":
+		r.functions[wal.FunctionKey(uint32(number(text)))] = name
+	case "relation":
+		r.relations[uint32(number(text))] = name
+	case "moved":
+		r.moved[uint32(number(text))] = uint32(number(name))
 	case "lasting":
 		r.outdated = true
 	case "touched": // it may have lost what made it costly
 		r.outdated = r.outdated || r.known.names[name].has(pins|changes)
 	case "horizon":
-		id, _ := strconv.ParseUint(text, 10, 32) // with 0, every change has the code read in full
-		r.horizon = uint32(id)
+		r.horizon = uint32(number(text)) // with 0, every change has the code read in full
 	case "immutable":
 		r.immutable = append(r.immutable, name)
 	case "source":
@@ -187,8 +228,11 @@ func (r *codeReader) finish() *code {
 		return nil
 	} else if r.known != nil {
 		same := *r.known
-		same.count, same.pending = r.count, r.pending
+		same.count, same.shown, same.pending = r.count, r.shown, r.pending
 		return &same
+	}
+	if r.database != 0 {
+		r.catalogs.Locate(r.database, r.moved)
 	}
 	for name := range r.users {
 		if t, known := builtinTraits(name); known {
@@ -202,8 +246,7 @@ func (r *codeReader) finish() *code {
 	}
 	r.spread(folded)
 	for name, e := range r.names {
-		// Outside ASCII, a name's bytes depend on the client's encoding, so it may be in any request.
-		if name == "" || strings.ContainsFunc(name, func(c rune) bool { return c >= utf8.RuneSelf }) {
+		if inAnyRequest(name) {
 			r.everywhere.add(e)
 		}
 	}

@@ -106,19 +106,27 @@ func scan(text string, inCode bool, visit func(name string)) effect {
 
 func (s *scanner) read(l lexer, inCode bool, depth int) {
 	last := token{sign, ";"}
-	var updates bool
+	var updates, defines bool
 	for t := l.next(); t.kind != end; last, t = t, l.next() {
 		if t.kind != word {
 			continue
 		}
 		if last.is(";") || inCode && slices.ContainsFunc([]string{"begin", "then", "else", "loop"}, last.is) {
 			s.command(t.text, l, inCode, depth)
+			defines = t.is("create") || t.is("alter")
 		}
 		switch t.text {
 		case "set_config":
 			s.setConfig(l, inCode)
 			s.visit(ownSetConfig)
 			continue
+		case "set":
+			// To check a SET clause defines a custom setting, even if the command then fails.
+			if ahead := l; defines {
+				if name := ahead.dotted(ahead.next()); strings.Contains(name, ".") {
+					s.setting(name, true)
+				}
+			}
 		case "update":
 			updates = true
 		case "pg_settings":
@@ -184,6 +192,9 @@ func (s *scanner) command(first string, l lexer, inCode bool, depth int) {
 		}
 	case "create", "alter":
 		s.traits |= changes | varies | spoils
+		if inCode && makesCode(l) {
+			s.traits |= pins // no tag will tell of it
+		}
 		s.visit(anyDDL)
 	case "drop", "comment", "grant", "revoke", "import", "refresh", "reindex", "security":
 		s.visit(anyDDL)
@@ -192,6 +203,25 @@ func (s *scanner) command(first string, l lexer, inCode bool, depth int) {
 	case "do":
 		s.block(l, depth)
 	}
+}
+
+// makesCode reads what follows CREATE or ALTER.
+func makesCode(l lexer) bool {
+	t := l.next()
+	if t.is("or") && l.next().is("replace") {
+		t = l.next()
+	}
+	return slices.ContainsFunc([]string{"function", "procedure", "extension"}, t.is)
+}
+
+// dotted takes the rest of a name that may have dots.
+func (l *lexer) dotted(first token) string {
+	name := first.text
+	for l.peek().is(".") {
+		l.next()
+		name += "." + l.next().text
+	}
+	return name
 }
 
 // block reads a DO command, which must be plain PL/pgSQL between dollar signs.
@@ -215,11 +245,7 @@ func (s *scanner) set(l lexer) {
 	if local || t.is("session") && l.peek().kind == word && !l.peek().is("to") {
 		t = l.next()
 	}
-	name := t.text
-	for l.peek().is(".") {
-		l.next()
-		name += "." + l.next().text
-	}
+	name := l.dotted(t)
 	if l.next(); l.next().is("default") {
 		s.traits |= resets
 	}

@@ -50,8 +50,11 @@ type loan struct {
 	queryFailed, judged bool
 	// hearing says that the transaction has ended, and waits for news of the catalog. heard says that it has done that, or need not.
 	hearing, heard bool
-	// wide is that count of the Changes when the transaction began.
-	wide uint64
+	// began is the code from before the transaction, and opening says that this is being read, before any of the client's messages.
+	began   *code
+	opening bool
+	// settled says that no code can add to the effect any longer, and madeCode that the last command has made a function.
+	settled, madeCode bool
 	// outdated says that the code must be read in full.
 	outdated      bool
 	failedQueries int

@@ -227,11 +227,17 @@ func (s *Session) borrowed(b *backend, err error) error {
 	if err != nil {
 		return s.refuse(err)
 	}
-	s.loan = &loan{backend: b, code: s.kind.pool.code.Load(), wide: s.kind.pool.all.Changes.wide.Load()}
+	s.loan = &loan{backend: b, code: s.kind.pool.code.Load()}
 	s.client.Pump.Lend(b.socket)
 	if s.client.Uses(b.pid); b.turn != s.turn || b.turn == 0 {
 		s.reset()
 	}
+	// Otherwise all that has come and gone since the last reading would count against this transaction.
+	if l := s.loan; s.kind.pool.all.Changes.addsTo(l.code) {
+		l.opening = true
+		s.readCode()
+	}
+	s.loan.began = s.loan.code
 	return nil
 }
 

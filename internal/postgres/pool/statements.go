@@ -189,6 +189,9 @@ func (s *Session) forget(name string) {
 func (s *Session) completed(step step, tag []byte) {
 	l := s.loan
 	l.effect.traits |= tagTraits(string(tag))
+	if l.effect.has(spoils) {
+		l.followOwnCode(strings.TrimSuffix(string(tag), "\x00"))
+	}
 	if bytes.Equal(tag, []byte("DEALLOCATE\x00")) && step.statement != nil {
 		if names := deallocated(step.statement.text); l.dropped < len(names) {
 			s.forget(names[l.dropped])

@@ -94,19 +94,20 @@ func (l *loan) takeRow(body []byte) {
 // ask begins the next query that must be answered before the backend can go back, and reports whether there is one.
 func (s *Session) ask() bool {
 	l, g := s.loan, s.kind.pool
-	var query string
-	if !l.pinned && !l.judged && !l.effect.has(pins) && len(l.ran)+l.ranBytes > 0 {
+	for !l.pinned && !l.settled && !l.effect.has(pins) && len(l.ran)+l.ranBytes > 0 {
 		if !l.heard && s.awaitChanges() {
 			return true
 		}
-		// A function may have been made, run and dropped since the code was last read.
-		if wide := g.all.Changes.wide.Load(); wide > l.wide && (l.code == nil || wide > l.code.wide+1) {
-			l.effect.traits |= changes | spoils
-		}
-		if c := g.current(); c == nil {
-			l.reader, query = g.all.Changes.beginReading(g.code.Load(), s.logEnd, l.outdated)
-		} else if c != l.code {
+		// Newer code may show a commit that has no news yet, so that is awaited once more.
+		switch c := g.current(); {
+		case l.judged || c != nil && c == l.code:
+			l.settled, l.pinned = true, l.mayReach(g.all.Changes.passingNames(l.began))
+		case c == nil:
+			s.readCode()
+			return true
+		default:
 			l.rejudge(c)
+			l.judged, l.heard = true, false
 		}
 	}
 	l.pinned = l.pinned || l.effect.has(pins) || hidesQuotes(l.reported)
@@ -114,21 +115,44 @@ func (s *Session) ask() bool {
 	l.doubted, l.drew = l.doubted || l.effect.has(changes|runsCode), l.drew || l.effect.has(draws)
 	l.planned, l.folded = l.planned || l.effect.has(runsCode), l.folded || l.effect.has(folds)
 	known := effect{custom: s.state.custom}
-	switch unknown := known.add(effect{custom: l.effect.custom}); {
-	case l.reader != nil:
-	case l.pinned || !unknown && !l.effect.has(changes):
+	if unknown := known.add(effect{custom: l.effect.custom}); l.pinned || !unknown && !l.effect.has(changes) {
 		if !l.mixed {
 			l.effect = effect{}
 		}
-		l.ran, l.ranBytes, l.judged, l.heard, l.wide = nil, 0, false, false, g.all.Changes.wide.Load()
+		l.ran, l.ranBytes, l.began = nil, 0, l.code
+		l.judged, l.heard, l.settled, l.madeCode = false, false, false, false
 		return false
-	default:
-		l.pinned, l.judged, l.doubted = known.has(pins), true, true
-		l.survey, query = &survey{statements: map[string]bool{}}, fmt.Sprintf(surveyQuery, strings.Join(known.custom, ","))
 	}
-	delete(l.statements, "")
-	l.send(ownQuery, nil, 'Q', query, "\x00")
+	l.pinned, l.settled, l.doubted = known.has(pins), true, true
+	l.survey = &survey{statements: map[string]bool{}}
+	l.query(fmt.Sprintf(surveyQuery, strings.Join(known.custom, ",")))
 	return true
+}
+
+func (s *Session) readCode() {
+	l, g := s.loan, s.kind.pool
+	var query string
+	l.reader, query = g.all.Changes.beginReading(g.code.Load(), s.logEnd, l.outdated)
+	l.query(query)
+}
+
+func (l *loan) query(sql string) {
+	delete(l.statements, "")
+	l.send(ownQuery, nil, 'Q', sql, "\x00")
+}
+
+// endOpening follows the reading of the code that comes before a transaction.
+func (s *Session) endOpening() error {
+	switch l := s.loan; {
+	case s.canceled:
+		s.kind.pool.discard(s.endLoan())
+		return s.refuse(errCanceled)
+	case !l.judged && !l.pinned:
+		s.readCode()
+	default:
+		l.began, l.opening, l.judged = l.code, false, false
+	}
+	return nil
 }
 
 // awaitChanges reports whether the server may show code that Changes has not been told of, as it does when a commit does not wait there.
@@ -179,6 +203,7 @@ func (s *Session) endQuery() {
 		if l.outdated, l.judged = c == nil, c != nil; c != nil {
 			s.kind.pool.learn(c)
 			l.rejudge(c)
+			l.heard = false
 		}
 	default:
 		s.adopt(found)

@@ -67,13 +67,7 @@ func (k *Code) Take(s SegmentSize, records []byte, at LSN, version func() int, v
 }
 
 func (k *Code) takeRow(r *record, c cursor, xid uint32) {
-	var space [recordHeader + blockHead + 4]byte
-	var file uint32
-	r.blocks(c.gather(space[:0], min(r.length(), len(space)))[recordHeader:], func(page blockRef) {
-		if page.id == 0 && page.Database != 0 && file == 0 {
-			file = page.Number
-		}
-	})
+	file := r.firstFile(c).Number
 	inserts := r.header[recordInfoAt]&xactOperation == insertInfo
 	if file != functionsFile && file != rulesFile && (file != relationsFile || !inserts) {
 		return
@@ -138,12 +132,18 @@ func (r *record) insertedRow(c cursor) fields {
 	const rowHeader, loggedHeader, itemsAt, itemOffset = 23, 5, 24, 0x7FFF
 	le := binary.LittleEndian
 	body := fields(c.gather(nil, r.length())[recordHeader:])
+	// The page of the visibility map may follow the row's.
 	var page blockRef
-	rest := r.blocks(body, func(only blockRef) { page = only })
-	if _, understood := rest.mainLength(); !understood || len(rest) < page.payload+2 {
+	var payload int
+	rest := r.blocks(body, func(next blockRef) {
+		if payload += next.payload; next.id == 0 {
+			page = next
+		}
+	})
+	if _, understood := rest.mainLength(); !understood || len(rest) < payload+2 {
 		return nil
 	}
-	row, main := rest[:page.payload], rest[page.payload:]
+	row, main := rest[:page.payload], rest[payload:]
 	if page.image == 0 {
 		row.take(max(0, int(row.take(loggedHeader)[loggedHeader-1])-rowHeader))
 		return row
