@@ -195,6 +195,7 @@ func (s *shardView) see(r replicaView) {
 	case known == nil:
 		s.replicas = append(s.replicas, r)
 	case cmp.Or(cmp.Compare(r.weight(), known.weight()), cmp.Compare(r.term, known.term)) >= 0:
+		r.pinned = r.pinned || known.pinned // A replica's own answer does not say.
 		*known = r
 	}
 }

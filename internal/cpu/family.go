@@ -46,8 +46,8 @@ func UsedByFamily(pid int) time.Duration {
 	return own + ended
 }
 
-// CommandLine returns a process's arguments, each ended by a zero byte, or nothing if it has gone.
-func CommandLine(pid int) string {
-	line, _ := os.ReadFile(fmt.Sprint("/proc/", pid, "/cmdline"))
-	return string(line)
+// WorkingDirectory returns a process's, with no symbolic link in it, or nothing if that can't be seen.
+func WorkingDirectory(pid int) string {
+	dir, _ := os.Readlink(fmt.Sprint("/proc/", pid, "/cwd"))
+	return dir
 }

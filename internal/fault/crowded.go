@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"cellmend/api"
-	"cellmend/internal/shard"
 )
 
 const (
@@ -37,21 +36,5 @@ func (s relief) quieterPlaces() []string {
 	return slices.DeleteFunc(s.welcoming(), func(id string) bool {
 		m := s.machineOf(id)
 		return !HasSlack(m) || len(preferred) > 0 && !slices.Contains(preferred, m.GetCell())
-	})
-}
-
-// welcoming lists the members that could lead at once, from a machine with room, and commit without a sick one.
-func (s relief) welcoming() []string {
-	if !s.Serving() {
-		return nil
-	}
-	sound := func(id string) bool {
-		a := s.Answers[id]
-		follows := Acknowledges(a) && a.GetStreaming() && inTouch(a, s.Record)
-		return follows && !SlowDisk(s.Timing, a) && s.machineOf(id).GetState() != api.MachineState_MACHINE_SICK
-	}
-	return s.members(func(id string, a *api.Status) bool {
-		welcome := hasRoom(s.machineOf(id)) && !slices.Contains(s.Leaving, id) && !s.network().mayKeepClientsOut(id)
-		return welcome && sound(id) && canLead(a) && shard.HasQuorum(s.under(id), sound)
 	})
 }

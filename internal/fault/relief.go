@@ -201,11 +201,19 @@ func (s relief) toldOfOutage() []string {
 
 // refuges lists the members that could lead at once, from a machine with room, and commit without a sick one.
 func (s relief) refuges() []string {
-	if !s.evacuated() || !s.Serving() {
+	if !s.evacuated() {
 		return nil
 	}
 	if m := s.primaryMachine(); MostDisksSlow(m) && !Stolen(m) && !SlowDisk(s.Timing, s.primary()) {
 		return nil // the disk has recovered since the verdict, or this replica has another
+	}
+	return s.welcoming()
+}
+
+// welcoming is refuges for a primary that is to leave its machine, whatever the reason.
+func (s relief) welcoming() []string {
+	if !s.Serving() {
+		return nil
 	}
 	sound := func(id string) bool {
 		a := s.Answers[id]

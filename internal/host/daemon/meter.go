@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"math"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -51,16 +52,18 @@ func (m gauged) Processes() (processes []gauge.Process) {
 	return processes
 }
 
-// readNode puts each of a node's children down to the replica whose directory its command line names.
+// readNode puts each of a node's children down to the replica in whose data it works, as both kinds of server do.
 func (m gauged) readNode(pid int, ids []string) gauge.Process {
 	shared, _ := cpu.Used(pid)
 	process := gauge.Process{ID: pid, Shared: shared, Replicas: map[string]time.Duration{}}
-	for _, id := range ids {
+	dirs := make([]string, len(ids))
+	for i, id := range ids {
+		dirs[i], _ = filepath.EvalSymlinks(m.layout.DataDir(id)) // A replica that has none has no server.
 		process.Replicas[id] = 0
 	}
 	for _, child := range cpu.Children(pid) {
-		line := cpu.CommandLine(child)
-		if i := slices.IndexFunc(ids, func(id string) bool { return strings.Contains(line, m.layout.Dir(id)+"/") }); i >= 0 {
+		at := cpu.WorkingDirectory(child) + "/"
+		if i := slices.IndexFunc(dirs, func(dir string) bool { return dir != "" && strings.HasPrefix(at, dir+"/") }); i >= 0 {
 			process.Replicas[ids[i]] += cpu.UsedByFamily(child)
 		}
 	}
