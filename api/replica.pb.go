@@ -454,8 +454,12 @@ type Vitals struct {
 	UnheardMs uint32 `protobuf:"varint,72,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"`
 	// How long ago it was given its record, or 0 if that was before this run. No wall clock goes into it.
 	RecordAgeMicros uint64 `protobuf:"varint,90,opt,name=record_age_micros,json=recordAgeMicros,proto3" json:"record_age_micros,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The slowest write to its disk that has ended of late. An older release gives none.
+	SlowestSyncMicros uint32 `protobuf:"varint,140,opt,name=slowest_sync_micros,json=slowestSyncMicros,proto3" json:"slowest_sync_micros,omitempty"`
+	// A write to its disk is under way, and has been for longer than a quick one takes. It may take any time yet.
+	SyncLate      bool `protobuf:"varint,141,opt,name=sync_late,json=syncLate,proto3" json:"sync_late,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Vitals) Reset() {
@@ -591,6 +595,20 @@ func (x *Vitals) GetRecordAgeMicros() uint64 {
 		return x.RecordAgeMicros
 	}
 	return 0
+}
+
+func (x *Vitals) GetSlowestSyncMicros() uint32 {
+	if x != nil {
+		return x.SlowestSyncMicros
+	}
+	return 0
+}
+
+func (x *Vitals) GetSyncLate() bool {
+	if x != nil {
+		return x.SyncLate
+	}
+	return false
 }
 
 // Follower is a replica as the primary that it follows sees it.
@@ -2444,7 +2462,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x04Link\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12*\n" +
 	"\x11round_trip_micros\x18\x02 \x01(\rR\x0froundTripMicros\x12\x1b\n" +
-	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\x90\x04\n" +
+	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\xdf\x04\n" +
 	"\x06Vitals\x12\x1f\n" +
 	"\vsync_micros\x18\x01 \x01(\rR\n" +
 	"syncMicros\x12#\n" +
@@ -2464,7 +2482,9 @@ const file_replica_proto_rawDesc = "" +
 	"lagUnknown\x12\x1d\n" +
 	"\n" +
 	"unheard_ms\x18H \x01(\rR\tunheardMs\x12*\n" +
-	"\x11record_age_micros\x18Z \x01(\x04R\x0frecordAgeMicros\"M\n" +
+	"\x11record_age_micros\x18Z \x01(\x04R\x0frecordAgeMicros\x12/\n" +
+	"\x13slowest_sync_micros\x18\x8c\x01 \x01(\rR\x11slowestSyncMicros\x12\x1c\n" +
+	"\tsync_late\x18\x8d\x01 \x01(\bR\bsyncLate\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa1\x16\n" +

@@ -84,6 +84,8 @@ func (m *Vitals) CloneVT() *Vitals {
 	r.LagUnknown = m.LagUnknown
 	r.UnheardMs = m.UnheardMs
 	r.RecordAgeMicros = m.RecordAgeMicros
+	r.SlowestSyncMicros = m.SlowestSyncMicros
+	r.SyncLate = m.SyncLate
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -654,6 +656,12 @@ func (this *Vitals) EqualVT(that *Vitals) bool {
 		return false
 	}
 	if this.RecordAgeMicros != that.RecordAgeMicros {
+		return false
+	}
+	if this.SlowestSyncMicros != that.SlowestSyncMicros {
+		return false
+	}
+	if this.SyncLate != that.SyncLate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1599,6 +1607,25 @@ func (m *Vitals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SyncLate {
+		i--
+		if m.SyncLate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.SlowestSyncMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowestSyncMicros))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.RecordAgeMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordAgeMicros))
@@ -3629,6 +3656,12 @@ func (m *Vitals) SizeVT() (n int) {
 	if m.RecordAgeMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecordAgeMicros))
 	}
+	if m.SlowestSyncMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlowestSyncMicros))
+	}
+	if m.SyncLate {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4961,6 +4994,45 @@ func (m *Vitals) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowestSyncMicros", wireType)
+			}
+			m.SlowestSyncMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlowestSyncMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncLate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SyncLate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -198,6 +198,8 @@ func (s *Shard) Patience(f *Finding) time.Duration {
 	switch robbed := Stolen(s.primaryMachine()) && Strained(s.primaryMachine()); {
 	case f.Name == primarySlow && (s.sharesSlowDisk() || robbed):
 		return f.Patience + s.Timing.Machine().SickAfter() + s.Timing.Watch() // if it lasts, the machine's drain comes first
+	case ofDisk && s.noDiskIsProven():
+		return f.Patience + s.Timing.LongStall()
 	case f.Name == primarySlow && s.Starved(), f.Name == primaryDiskStalled && robbed:
 		return f.Patience + s.Timing.Watch()
 	case ofDisk && s.othersDisksSlow():

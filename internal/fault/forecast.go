@@ -20,6 +20,11 @@ func (s *Shard) syncTime(id string) time.Duration {
 	return micros(s.Answers[id].GetVitals().GetSyncMicros())
 }
 
+// slowestSync is the longest that a member has lately waited for its disk.
+func (s *Shard) slowestSync(id string) time.Duration {
+	return max(s.syncTime(id), micros(s.Answers[id].GetVitals().GetSlowestSyncMicros()))
+}
+
 // Acknowledges reports whether a member could be in a write quorum now.
 func Acknowledges(a *api.Status) bool {
 	settings := a.GetSettings()
@@ -154,6 +159,9 @@ func (s *Shard) speeds() string {
 	parts := []string{fmt.Sprintf("commits take %v", micros(s.primary().GetVitals().GetCommitMicros()).Round(time.Millisecond))}
 	for _, id := range s.members(func(string, *api.Status) bool { return true }) {
 		part := fmt.Sprintf("%s syncs in %v", id, s.syncTime(id).Round(100*time.Microsecond))
+		if slowest := s.slowestSync(id); slowest > max(2*s.syncTime(id), s.Timing.Guard(0).SlowCommit()) {
+			part += fmt.Sprintf(" (%v at worst)", slowest.Round(time.Millisecond))
+		}
 		if trip := s.network().roundTrip(primary, id); trip > 0 {
 			part += fmt.Sprintf(" and is %v from the primary", trip.Round(100*time.Microsecond))
 		}

@@ -88,6 +88,12 @@ func (n network) mayKeepClientsOut(id string) bool {
 		len(membersThat(n.record, n.answers, func(from string, _ *api.Status) bool { return n.link(from, n.record.GetPrimary()).GetPortOpen() })) > 0
 }
 
+// KeepsClientsOut reports whether that is so of a follower whose port has been tried over a link that works.
+func (s *Shard) KeepsClientsOut(id string) bool {
+	n := s.network()
+	return n.mayKeepClientsOut(id) && len(s.members(func(from string, _ *api.Status) bool { return n.link(from, id) != nil && n.reaches(from, id) })) > 0
+}
+
 func (n network) keptOut() string {
 	witnesses := membersThat(n.record, n.answers, func(_ string, a *api.Status) bool {
 		return a != n.answers[n.record.GetPrimary()] && inTouch(a, n.record)

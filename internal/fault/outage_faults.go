@@ -30,7 +30,12 @@ func outageFaults(p timing.Policy) Faults {
 	primaryDisk := func(name, test string, present func(*Shard) bool) Entry {
 		return Entry{
 			Name: name, Scope: wide, Remedy: Depose, Test: test, Advice: "Fix the disk, or `cellmend replace` the replica. " + needs,
-			ofShard: func(s *Shard) string { return when(present(s), test) },
+			ofShard: func(s *Shard) string {
+				if !present(s) {
+					return ""
+				}
+				return withCause(test, when(name == primaryDiskStalled, s.speeds()))
+			},
 		}
 	}
 	return Faults{

@@ -41,7 +41,9 @@ func sicknessFaults(p timing.Policy) Faults {
 			Test: "no follower can open a connection to the primary's database port, and another member's is open",
 		}, (*Shard).PortClosed),
 		move(Entry{
-			Name: primaryStalled, Patience: p.RoundTrip, leaders: func(s relief) []string { return s.confirmable(s.notStalled()) },
+			Name: primaryStalled, Patience: p.RoundTrip, leaders: func(s relief) []string {
+				return slices.DeleteFunc(s.confirmable(s.notStalled()), s.KeepsClientsOut)
+			},
 			Test: "a write waits and nothing moves toward its commit, though enough followers could acknowledge it, or could under another primary",
 		}, (*Shard).speeds),
 		move(Entry{

@@ -153,7 +153,8 @@ func (r *reporter) vitals(state engine.State) *api.Vitals {
 	r.disk.Retime(r.links.Running())
 	sync := r.disk.SyncTime(state.BusySince)
 	vitals := &api.Vitals{
-		SyncMicros: env.Micros(sync), ReceivedBytes: r.receiver.Received(), Links: r.links.Links(),
+		SyncMicros: env.Micros(sync), SlowestSyncMicros: env.Micros(r.disk.Slowest()), SyncLate: r.disk.Late(state.BusySince),
+		ReceivedBytes: r.receiver.Received(), Links: r.links.Links(),
 		Crowded: state.Crowded, BulkLoad: state.BulkLoad, SlackMs: env.Millis(r.Slack()),
 	}
 	if age := r.staleness.Staleness(r.promise.Position().Index, r.Sched.Now()); age != staleness.Unknown {

@@ -51,6 +51,7 @@ func (p Planner) rank(plan *Plan, team *Team, keeps bool) []candidate {
 			{a.GetDamage() != "", "its files are damaged"},
 			{a.GetMisordered() != "", "it may sort keys in another order"},
 			{a.GetUnusable() != "" || a.GetDatabaseError() != "", "its database has an error"},
+			{p.KeepsClientsOut(m.GetId()), "its database port is closed"},
 			{plan.Suspect && old, "it may be the cause"},
 			{Drained(p.Holds, m), "it is drained"},
 			{p.needsDrained(team, m), "its write quorum needs a member that is drained"},

@@ -190,6 +190,9 @@ func (t Guard) SlowSync() time.Duration { return t.SlowCommit() / 2 }
 // SlowAfter is how much time slow commits must take up to make a primary slow.
 func (t Guard) SlowAfter() time.Duration { return max(t.failoverAfter, t.policy.Pause) }
 
+// SlowestLasts is how long a disk is expected to repeat its slowest sync.
+func (t Guard) SlowestLasts() time.Duration { return t.usual.Repair / 3 }
+
 // Resend is the least time that TCP takes to send a lost packet again.
 func (t Guard) Resend() time.Duration { return 2 * t.policy.Turn }
 

@@ -26,6 +26,9 @@ type Disk struct {
 	// slowSync is how long syncs usually took when the disk was last slow as a rule, which was until slowUntil.
 	slowSync  time.Duration
 	slowUntil time.Time
+	// slowest is the longest sync of late, which ended at slowestAt.
+	slowest   time.Duration
+	slowestAt time.Time
 	// probingSince is when the probe that is under way began, or zero.
 	probingSince time.Time
 	// retimeRest is how long a slow disk must have been idle before it is probed again, or zero for the least.
@@ -92,13 +95,25 @@ func (d *Disk) stalledAfter(usualSync time.Duration) time.Duration {
 
 // TimeSync notes a small write to the disk that ends now.
 func (d *Disk) TimeSync(began time.Time) {
-	syncs := &d.syncs
+	syncs, took := &d.syncs, d.Awake(began)
+	if took > d.Slowest() {
+		d.slowest, d.slowestAt = took, d.Sched.Now()
+	}
 	if usual := syncs.usual(); usual > d.Timing.SlowCommit() {
 		d.slowSync, d.slowUntil = usual, d.Sched.Now()
 	}
-	if syncs.Add(d.Timing, d.Sched.Now(), d.Awake(began), d.Timing.SlowCommit()); syncs.quick >= len(syncs.recent) {
+	if syncs.Add(d.Timing, d.Sched.Now(), took, d.Timing.SlowCommit()); syncs.quick >= len(syncs.recent) {
 		syncs.debt, syncs.slow = 0, false
 	}
+}
+
+// Slowest is the longest sync of late. It counts in full for a time, and then not at all. A mean hides the rare long syncs of a
+// disk that is busy, and it is for one such sync that a primary is deposed.
+func (d *Disk) Slowest() time.Duration {
+	if d.Sched.Now().Sub(d.slowestAt) > d.Timing.SlowestLasts() {
+		return 0
+	}
+	return d.slowest
 }
 
 // usualSync is what to expect of the syncs in work that began at an instant, though the disk may have recovered since.
@@ -135,6 +150,11 @@ func (d *Disk) SyncTime(busySince time.Time) time.Duration {
 		usual = d.syncs.lately()
 	}
 	return max(usual, d.Waited(busySince), d.Waited(d.probingSince))
+}
+
+// Late reports whether a write is under way that is no longer quick, given when the one to the log began.
+func (d *Disk) Late(busySince time.Time) bool {
+	return max(d.Waited(busySince), d.Waited(d.probingSince)) > d.Timing.SlowSync()
 }
 
 // Probe times a small write. One that fails says nothing of speed, and the engine reports its cause.
