@@ -84,7 +84,7 @@ func (s *supervisor) launch(p *part) error {
 		return nil
 	case p.Kind == Replica:
 		// The host may start it at the same moment, and only one can win.
-		if err := daemon.Spawn(s.configOf(p.host), p.files, p.Name); err != nil && s.pid(p) == 0 {
+		if err := s.onCoresOf(p.host, func() error { return daemon.Spawn(s.configOf(p.host), p.files, p.Name) }); err != nil && s.pid(p) == 0 {
 			return fmt.Errorf("start %s: %w", p.Name, err)
 		}
 		return nil
@@ -102,7 +102,10 @@ func (s *supervisor) launch(p *part) error {
 	}
 	if p.Kind == Host {
 		share := float64(runtime.GOMAXPROCS(0)) / float64(len(s.roster.local(Host)))
-		cmd.Env = append(cmd.Environ(), fmt.Sprint(daemon.ProcessorsEnv, "=", share))
+		if own := s.layout.Topology.CoresPerHost; own > 0 {
+			share = float64(own)
+		}
+		cmd.Env = append(cmd.Environ(), fmt.Sprint(daemon.ProcessorsEnv, "=", share), daemon.StolenEnv+"="+s.stolenPath(p))
 	}
 	if guards := s.layout.Topology.GuardsPerNode; p.Kind == Host && guards != 0 {
 		cmd.Env = append(cmd.Environ(), fmt.Sprint(daemon.GuardsEnv, "=", guards))
@@ -112,7 +115,7 @@ func (s *supervisor) launch(p *part) error {
 	}
 	// A frozen process is woken and hung up if its process group is orphaned.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if err := cmd.Start(); err != nil {
+	if err := s.onCoresOf(p, cmd.Start); err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	p.child.Store(int64(cmd.Process.Pid))

@@ -28,6 +28,7 @@ const (
 	FreezeNode     Action = "freeze-node"
 	HangGuard      Action = "hang-guard"
 	CrashGuard     Action = "crash-guard"
+	Steal          Action = "steal"
 	PowerLoss      Action = "power-loss"
 	DiskEmpty      Action = "disk-empty"
 	DiskImage      Action = "disk-image"
@@ -139,6 +140,7 @@ func Actions() []ActionInfo {
 		{Action: FreezeNode, Summary: "freeze a replica's whole process, with every other replica in it", Kinds: replicas, inject: onNodes((*strike).freeze)},
 		{Action: HangGuard, Summary: "hang a guard so that only the end of its process ends it", Kinds: replicas, inject: (*strike).hangGuard},
 		{Action: CrashGuard, Summary: "make a guard panic, which ends its process", Kinds: replicas, inject: (*strike).crashGuard},
+		{Action: Steal, Summary: "take a percentage of the time of a host and its replicas, in bursts, as a hypervisor does", Kinds: []Kind{Host}, check: checkSteal, inject: (*strike).steal},
 		{Action: PowerLoss, Summary: "kill, dropping unsynced data and the witness; a host takes its replicas along and stays off", Kinds: all, inject: (*strike).powerLoss},
 		{Action: DiskEmpty, Summary: "kill, and delete the data", Kinds: disks, check: checkDamage, inject: (*strike).diskEmpty},
 		{Action: DiskImage, Summary: "copy the data at one instant", Kinds: disks, check: checkImage, inject: (*strike).diskImage},

@@ -42,7 +42,9 @@ type Topology struct {
 	Packed bool
 	// GuardsPerNode is given to every host. If it is 0, they go by their environment.
 	GuardsPerNode int `json:",omitempty"`
-	Cells         []Cell
+	// CoresPerHost gives each host and its replicas so many processors of their own, on one machine. If it is 0, all share all.
+	CoresPerHost int `json:",omitempty"`
+	Cells        []Cell
 	// Global names the cell of each member of the global store. By default
 	// there are three, in the first cells.
 	Global []string
@@ -168,6 +170,8 @@ func (t Topology) check() error {
 		return errors.New("only simdb's replicas can be packed")
 	case len(t.Cells) < 1 || len(t.Cells) > maxCells:
 		return fmt.Errorf("a lab has 1 to %d cells, not %d", maxCells, len(t.Cells))
+	case t.CoresPerHost < 0:
+		return errors.New("a host's number of cores may not be negative")
 	case len(t.Groups) == 0:
 		return errors.New("a lab needs at least one group of shards")
 	case t.Replicas() > maxReplicas:

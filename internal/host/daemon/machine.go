@@ -53,7 +53,10 @@ func (m *machine) ProcessorUse(id string) (counts cpu.Counts) {
 }
 
 func (m *machine) totals() (totals cpu.Totals, err error) {
-	m.sched.Outside(func() { totals, err = cpu.TotalsFor(0) })
+	m.sched.Outside(func() {
+		totals, err = cpu.TotalsFor(0)
+		totals = withLabsTheft(totals)
+	})
 	return totals, err
 }
 

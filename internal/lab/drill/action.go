@@ -99,6 +99,7 @@ func actions() []action {
 		{inject: lab.FreezeNode, kind: replica, traits: stands | silences | heals | spreads, repair: "hung", cause: "primary-frozen"},
 		{inject: lab.FreezeServer, kind: replica, traits: stands, fields: []string{"process"}, repair: "server-hung", cause: "primary-server-hung"},
 		{inject: lab.PowerLoss, kind: replica, traits: stands | silences | exits | external, repair: "unproven", cause: "power-lost"},
+		{inject: lab.Steal, kind: kindMachine, traits: stands, fields: []string{"take", "delay"}},
 		{name: doDestroy, inject: lab.PowerLoss, kind: kindMachine, traits: stands | silences | losesData | external, repair: "host-gone", cause: "machine-destroyed"},
 		damage(lab.DiskEmpty, rewinds), damage(lab.DiskRollback, rewinds, "image"), damage(lab.DiskTear, 0), damage(lab.DiskCorrupt, 0),
 		{inject: lab.HostEmpty, kind: kindMachine, traits: stands | silences | losesData | forgets, repair: "host-emptied", cause: "machine-emptied"},

@@ -31,6 +31,7 @@ type fleetSection struct {
 	Engine        config.Word   `yaml:"engine"`
 	Packed        sized[bool]   `yaml:"packed"`
 	GuardsPerNode sized[int]    `yaml:"guards-per-node"`
+	CoresPerHost  sized[int]    `yaml:"cores-per-host"`
 	Cells         []cellSection `yaml:"cells"`
 	// The counts apply to every cell that does not give its own.
 	CellCounts `yaml:",inline"`
@@ -112,6 +113,7 @@ type stepSection struct {
 	OneWay         bool            `yaml:"one-way"`
 	Delay          config.Duration `yaml:"delay"`
 	Backward       bool            `yaml:"backward"`
+	Take           share           `yaml:"take"`
 	Drop           share           `yaml:"drop"`
 	LargerThan     byteSize        `yaml:"larger-than"`
 	Mbit           float64         `yaml:"mbit"`
@@ -140,6 +142,7 @@ type targetSection struct {
 	Group    config.Word `yaml:"group"`
 	Set      config.Word `yaml:"set"`
 	ShardsOf config.Word `yaml:"shards-of"`
+	Within   config.Word `yaml:"within"`
 	Except   config.Word `yaml:"except"`
 	Count    sized[int]  `yaml:"count"`
 	Share    share       `yaml:"share"`

@@ -68,7 +68,7 @@ func (r *run) expectTargets() {
 			}
 			ofKind := byKind[t.kind]
 			r.matches[t] = sync.OnceValue(func() candidates { return r.match(r.life, t, ofKind()) })
-			if t.set == "" && t.shardsOf == "" && t.except == "" {
+			if t.set == "" && t.shardsOf == "" && t.within == "" && t.except == "" {
 				r.matches[t]()
 			}
 		}
@@ -87,12 +87,16 @@ func (r *run) match(ctx context.Context, t *target, units []unit) candidates {
 		}
 		units = filter(units, func(u unit) bool { return shards[u.shard] })
 	}
-	if t.except != "" {
-		excluded := namesOf(partsOf(r.set(ctx, t.except)))
-		units = filter(units, func(u unit) bool {
-			return !slices.ContainsFunc(u.parts, func(p lab.Process) bool { return excluded[p.Name] })
-		})
+	keep := func(set string, inside bool) {
+		if set != "" {
+			names := namesOf(partsOf(r.set(ctx, set)))
+			units = filter(units, func(u unit) bool {
+				return inside == slices.ContainsFunc(u.parts, func(p lab.Process) bool { return names[p.Name] })
+			})
+		}
 	}
+	keep(t.within, true)
+	keep(t.except, false)
 	return candidates{units, filter(units, func(u unit) bool { return u.machine == r.Machine })}
 }
 

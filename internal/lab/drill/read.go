@@ -132,7 +132,7 @@ func (r *reader) readFleet() error {
 	f, t, size := r.file.Fleet, &r.Topology, Sizes()[r.size]
 	t.Engine = cmp.Or(r.overrides.Engine, string(f.Engine), lab.Simdb)
 	t.Packed, t.AgentCommand = f.Packed.or(r.size, size.Packed) || r.overrides.Packed, r.overrides.Agent
-	t.GuardsPerNode = f.GuardsPerNode.or(r.size, 0)
+	t.GuardsPerNode, t.CoresPerHost = f.GuardsPerNode.or(r.size, 0), f.CoresPerHost.or(r.size, 0)
 	if len(f.Cells) == 0 {
 		f.Cells = []cellSection{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}}
 	}

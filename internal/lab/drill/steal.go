@@ -48,6 +48,13 @@ func (r *run) recordSteal(ctx context.Context) {
 	watchSteal(ctx, record)
 }
 
+// recordTheft puts the lab's own steal in the history, as if a kernel had counted it, until ctx ends.
+func (k *strike) recordTheft(ctx context.Context, hosts []string) {
+	for from := time.Now(); len(hosts) > 0 && sched.Rest(ctx, time.Second); from = time.Now() {
+		k.history.Add(history.Event{Steal: &history.Steal{From: from.UnixNano(), Percent: k.fault.Percent, Hosts: hosts}})
+	}
+}
+
 // watchSteal tells of what the hypervisor takes from this machine, until ctx ends. It reads the kernel's
 // counts itself, and shares no code with the hosts, since the checker must not take the fleet's word for them.
 func watchSteal(ctx context.Context, tell func(*history.Steal)) {

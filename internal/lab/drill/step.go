@@ -227,7 +227,7 @@ func (r *reader) readFault(path string, w *stepSection, s *step) error {
 		return nil
 	}
 	s.fault = lab.Fault{
-		Action: s.action.inject, OneWay: w.OneWay, Delay: w.Delay.D(), Percent: int(math.Round(100 * float64(w.Drop))),
+		Action: s.action.inject, OneWay: w.OneWay, Delay: w.Delay.D(), Percent: int(math.Round(100 * float64(cmp.Or(w.Drop, w.Take)))),
 		Count: w.Requests, Image: string(w.Image), LargerThan: int(w.LargerThan), Mbit: w.Mbit, Value: string(cmp.Or(w.Writer, w.Process)),
 	}
 	if w.Backward {

@@ -359,6 +359,9 @@ func (k *strike) stand(ctx context.Context, injection lab.Injection) (id uint64,
 			return 0, err
 		}
 	}
+	if k.fault.Action == lab.Steal {
+		k.recordTheft(ctx, injection.Hit)
+	}
 	<-ctx.Done()
 	return injection.ID, nil
 }

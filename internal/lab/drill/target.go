@@ -31,8 +31,8 @@ type target struct {
 	name, cell, host, shard, group string
 	// cells are those of the target's region, if it names one.
 	cells []string
-	// These three name sets.
-	set, shardsOf, except string
+	// These four name sets.
+	set, shardsOf, within, except string
 	// With neither count nor share, all that match are picked.
 	count int
 	share float64
@@ -55,10 +55,10 @@ func (r *reader) readTarget(path string, w *targetSection, s *step, usual string
 	count, _ := scaled(r, w.Count)
 	t := &target{
 		kind: string(w.Kind), role: string(w.Role), name: string(w.Name), cell: string(w.Cell), host: string(w.Host),
-		shard: string(w.Shard), group: string(w.Group), set: string(w.Set), shardsOf: string(w.ShardsOf), except: string(w.Except),
+		shard: string(w.Shard), group: string(w.Group), set: string(w.Set), shardsOf: string(w.ShardsOf), within: string(w.Within), except: string(w.Except),
 		count: int(math.Ceil(min(count, math.MaxInt32))), share: float64(w.Share), overlap: w.Overlap,
 	}
-	for _, set := range [][2]string{{"set", t.set}, {"shards-of", t.shardsOf}, {"except", t.except}} {
+	for _, set := range [][2]string{{"set", t.set}, {"shards-of", t.shardsOf}, {"within", t.within}, {"except", t.except}} {
 		if chooser := r.sets[set[1]]; set[1] != "" && (chooser == nil || chooser.at > s.at) {
 			return nil, r.Errorf(path+"."+set[0], "no earlier step names a set %q with as", set[1])
 		}
