@@ -130,6 +130,26 @@ func TestAPooledSessionKeepsItsStateAndNoOtherSeesIt(t *testing.T) {
 	}
 }
 
+func TestARunOfDDLNeedsOneBackendWhichNoOtherSessionGets(t *testing.T) {
+	t.Parallel()
+	a, _, _, _ := newPooledPair(t)
+	own, other := a.pooled(""), a.pooled("")
+	const process = "; select pid from pg_stat_activity where query = current_query() and state = 'active'"
+	backends := map[string]bool{}
+	const steps = 20
+	for n := range steps {
+		results, err := own.Exec(t.Context(), fmt.Sprintf("create table made%d ()", n)+process).ReadAll()
+		must(t, err)
+		backends[string(results[1].Rows[0][0])] = true
+	}
+	if len(backends) == steps {
+		t.Error("each step had a new backend")
+	}
+	if backends[query(t, other, process)] {
+		t.Error("another session got that backend")
+	}
+}
+
 func TestPreparedStatementsFollowAPooledSession(t *testing.T) {
 	t.Parallel()
 	a, _, admin, _ := newPooledPair(t)

@@ -215,7 +215,7 @@ func (s *Session) finish(more bool) error {
 	switch {
 	case l.kept:
 		g.pin(l.backend)
-	case l.spoiled || l.signalled || more:
+	case l.leaving || l.signalled || more:
 		g.discard(s.endLoan())
 	default:
 		s.client.Pump.Then(g.giveBack(s.endLoan(), s.greeting(l)))

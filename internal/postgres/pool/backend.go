@@ -46,6 +46,8 @@ type backend struct {
 	planned bool
 	// folded says that a plan may have the value of one of its session's settings.
 	folded bool
+	// spoiled says that it can serve only the session that had it last, and that only until the session has had another.
+	spoiled bool
 
 	// These buffers serve each session in turn.
 	toServer, toClient, gathered []byte
@@ -53,7 +55,7 @@ type backend struct {
 
 // fits reports whether a session can have the backend. Nothing makes a backend forget that a custom setting exists.
 func (b *backend) fits(k *kind, custom []string) bool {
-	return b.kind == k && !slices.ContainsFunc(b.custom, func(name string) bool { return !slices.Contains(custom, name) })
+	return b.kind == k && !b.spoiled && !slices.ContainsFunc(b.custom, func(name string) bool { return !slices.Contains(custom, name) })
 }
 
 // Refusal is the server's own answer to a login that it does not take.

@@ -191,6 +191,9 @@ func (s *scanner) command(first string, l lexer, inCode bool, depth int) {
 			s.traits |= changes | namesStatements
 		}
 	case "create", "alter":
+		if l.peek().is("system") {
+			return // it only writes a file
+		}
 		s.traits |= changes | varies | spoils
 		if inCode && makesCode(l) {
 			s.traits |= pins // no tag will tell of it
@@ -319,7 +322,7 @@ func tagTraits(tag string) traits {
 	switch strings.TrimRight(tag, " 0123456789\x00") {
 	case "SELECT", "INSERT", "UPDATE", "DELETE", "MERGE", "COPY", "CALL", "DO", "SHOW", "EXPLAIN", "SET", "RESET", "SET CONSTRAINTS",
 		"BEGIN", "START TRANSACTION", "COMMIT", "ROLLBACK", "SAVEPOINT", "RELEASE", "PREPARE TRANSACTION", "COMMIT PREPARED", "ROLLBACK PREPARED",
-		"DECLARE CURSOR", "FETCH", "MOVE", "CLOSE CURSOR", "CLOSE CURSOR ALL", "LOCK TABLE", "NOTIFY", "TRUNCATE TABLE":
+		"DECLARE CURSOR", "FETCH", "MOVE", "CLOSE CURSOR", "CLOSE CURSOR ALL", "LOCK TABLE", "NOTIFY", "TRUNCATE TABLE", "ALTER SYSTEM":
 		return 0
 	case "PREPARE", "DEALLOCATE", "DEALLOCATE ALL", "LISTEN", "UNLISTEN", "DISCARD ALL", "DISCARD PLANS", "DISCARD SEQUENCES", "DISCARD TEMP":
 		return changes

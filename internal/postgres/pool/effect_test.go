@@ -21,6 +21,7 @@ func TestATextIsJudgedByItsCommandsAndNotByItsValues(t *testing.T) {
 		"update t set v = '; set x = 1; setseed' -- ; listen a":      0,
 		"select $a$ $A$; load 'x' $a$, harmless()":                   0,
 		"set local statement_timeout = 1; set transaction read only": 0,
+		"alter system set work_mem = 64":                             0,
 		"prepare transaction 'x'":                                    0,
 		"/* /* */ ; */ SET work_mem = 1":                             changes,
 		`select '\'; listen a; --'`:                                  changes,

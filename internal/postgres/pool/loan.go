@@ -65,8 +65,8 @@ type loan struct {
 	pinned, holding bool
 	// kept says that it did not go back at the last ReadyForQuery.
 	kept bool
-	// spoiled and signalled keep it from serving anybody else.
-	spoiled, signalled bool
+	// signalled keeps it from serving anybody again, as leaving does once it has been given a Terminate.
+	signalled, leaving bool
 }
 
 // step is one message to the backend whose answer needs more than to be passed on.

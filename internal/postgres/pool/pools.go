@@ -17,7 +17,9 @@ const (
 	// A backend closes after idleFor with no work, or after deserted with no session that could use it. The latter is well within the
 	// five seconds for which DROP DATABASE waits.
 	idleFor, deserted = 5 * time.Minute, 2 * time.Second
-	tendEvery         = 250 * time.Millisecond
+	// A spoiled backend waits this long for its session, so that a run of DDL needs only one.
+	spoiledFor = 250 * time.Millisecond
+	tendEvery  = 250 * time.Millisecond
 	// mostWarm is how many backends wait for a login that has no session here yet.
 	mostWarm = 4
 	// refreshEvery bounds how often a pool with no work reads its database's code again.
@@ -268,7 +270,7 @@ func (p *Pools) tend() {
 func (g *pool) tend(now time.Time) {
 	g.closeIdle(func(b *backend) bool {
 		k := b.kind
-		spare := now.Sub(b.idleSince) > idleFor && k.backends > g.warmCount(k)
+		spare := now.Sub(b.idleSince) > idleFor && k.backends > g.warmCount(k) || b.spoiled && now.Sub(b.idleSince) > spoiledFor
 		return spare || g.backends > g.config.Size || k.users == 0 && now.Sub(k.left) > deserted || b.socket.Stirred()
 	})
 	g.expire(now)

@@ -131,8 +131,9 @@ func (g *pool) giveBack(b *backend, greeting []setting) (wake func()) {
 }
 
 func (g *pool) offer(b *backend) {
-	if g.backends > g.config.Size {
+	if g.backends > g.config.Size || b.spoiled && len(g.queue) > 0 {
 		g.close(b)
+		g.supply()
 		return
 	}
 	now := time.Now()
@@ -186,8 +187,9 @@ func (g *pool) supply() {
 			continue
 		}
 		if g.backends >= g.config.Size {
-			g.close(g.idle[0])
-			g.idle = slices.Delete(g.idle, 0, 1)
+			i := max(0, slices.IndexFunc(g.idle, func(b *backend) bool { return b.spoiled }))
+			g.close(g.idle[i])
+			g.idle = slices.Delete(g.idle, i, i+1)
 		}
 		w.served = true
 		g.open(w.kind, w)

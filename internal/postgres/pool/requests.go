@@ -118,7 +118,7 @@ func (s *Session) next() (moved bool, _ error) {
 		l.unproven, l.terminated = append(l.unproven, s.input[:size]...), ends
 	}
 	s.passing, l.asked, l.loaded, l.flushed = size, true, false, false
-	l.parsedUnnamed, l.spoiled = l.parsedUnnamed && !ends, l.spoiled || kind == 'X'
+	l.parsedUnnamed, l.leaving = l.parsedUnnamed && !ends, l.leaving || kind == 'X'
 	if s.pass(); why != clientOther && s.passing == 0 {
 		l.expect(why, st)
 		if why == clientParse && st.name != "" {
