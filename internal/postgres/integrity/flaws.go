@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
+	"sync"
 	"syscall"
 
 	"cellmend/internal/postgres/server"
@@ -56,6 +58,8 @@ type expectation struct {
 	remapped bool
 }
 
+func (e expectation) logged() bool { return e.settled != 0 || e.recent != 0 }
+
 // flawsOf reads a part. It always learns what pages must hold before it reads them, since the server only adds to both.
 func (s *scrubber) flawsOf(ctx context.Context, v view, p part, buffer *window) (flaws []flaw, _ error) {
 	if !p.IsRelation() {
@@ -68,9 +72,13 @@ func (s *scrubber) flawsOf(ctx context.Context, v view, p part, buffer *window) 
 		pages, flaws = s.flawsOfLength(v, p.File)
 		run.To = max(run.To, pages)
 	}
-	bits := s.mapOf(p.File, run)
+	// Only a page that the log has changed, or one of zeros, is compared with the map, and most small files have neither.
+	bits := sync.OnceValue(func() server.VisibilityMap { return s.mapOf(p.File, run) })
 	for at := p.Page; at.Block < run.To && ctx.Err() == nil; {
 		expected, settled := s.expect(v, at)
+		if slices.ContainsFunc(expected[:], expectation.logged) {
+			bits()
+		}
 		pages, err := s.files.Read(at, buffer[:])
 		if err != nil {
 			return s.failedRead(flaws, at, err)
@@ -135,8 +143,8 @@ func (s *scrubber) expect(v view, from wal.Page) (expected [windowPages]expectat
 	return expected, settled
 }
 
-func (s *scrubber) judge(v view, at wal.Page, page []byte, e expectation, bits server.VisibilityMap) fault {
-	logged, unwritten := e.settled != 0 || e.recent != 0, v.unwritten.Pages[at]
+func (s *scrubber) judge(v view, at wal.Page, page []byte, e expectation, bits func() server.VisibilityMap) fault {
+	logged, unwritten := e.logged(), v.unwritten.Pages[at]
 	unlessUnwritten := func(found fault) fault {
 		if unwritten {
 			return sound
@@ -144,13 +152,13 @@ func (s *scrubber) judge(v view, at wal.Page, page []byte, e expectation, bits s
 		return found
 	}
 	switch {
-	case server.IsZeros(page) && !e.used && !logged && (!bits.Lists(at.Block) || v.forgiven != 0):
+	case server.IsZeros(page) && !e.used && !logged && (!bits().Lists(at.Block) || v.forgiven != 0):
 		return sound
 	case !s.files.Valid(page, at.Block):
 		return unlessUnwritten(invalid)
 	case !server.HasChange(page, e.settled), !server.HasChange(page, e.recent) && !unwritten:
 		return unlessUnwritten(outdated)
-	case !logged || bits.Fits(page, at.Block):
+	case !logged || bits().Fits(page, at.Block):
 		return sound // if the log has never changed a page, every replica has what the shard began with
 	case e.remapped && (unwritten || v.unwritten.Maps[at.InMap()]):
 		return sound

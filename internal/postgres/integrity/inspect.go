@@ -33,6 +33,8 @@ type inspection struct {
 	step func()
 	// failed has the files that the server could not read either.
 	failed map[wal.File]bool
+	// unsurveyed says that the parts have no state. One that is found sound then keeps its last reading.
+	unsurveyed bool
 }
 
 // inspect reads parts in order, and adds to the losses the flaws that a second reading shows too and that the log does not account for.
@@ -48,6 +50,9 @@ func (s *scrubber) inspect(ctx context.Context, parts []part, how inspection) (l
 		}
 		lost, err := s.confirm(ctx, v, parts[:len(found)], found, how)
 		for i, flaws := range found {
+			if how.unsurveyed && len(flaws) == 0 {
+				continue
+			}
 			judged := len(flaws) == 0 || lost[parts[i].File]
 			if s.noteRead(parts[i], judged, len(flaws) > 0); !judged || parts[i].state == (partState{}) {
 				left++

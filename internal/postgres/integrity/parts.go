@@ -1,6 +1,7 @@
 package integrity
 
 import (
+	"cmp"
 	"context"
 	"hash/crc32"
 	"maps"
@@ -20,9 +21,9 @@ const (
 // part is as much of a file as is read in one go, from its Page on.
 type part struct {
 	wal.Page
-	// last says that the file ends in it.
-	last  bool
-	state partState
+	// last says that the file ends in it, and empty that the file has no page.
+	last, empty bool
+	state       partState
 	// settled is how far the extents had got before the state was taken.
 	settled wal.LSN
 	// surveyed is a time before that.
@@ -52,6 +53,8 @@ type reading struct {
 	repeated bool
 	// checked is a time since which all of its pages have been found sound, or unchanged.
 	checked time.Time
+	// last and empty are the part's.
+	last, empty bool
 }
 
 // stands reports whether a part is as it was read. A change since the checkpoint is only in a buffer, for as long as the file's date stays.
@@ -65,21 +68,22 @@ func (r reading) stands(now partState) bool {
 // survey divides files into parts.
 func (s *scrubber) survey(ctx context.Context, files []wal.File) (parts []part) {
 	settled, surveyed := s.extents.settledAt(), time.Now()
+	var dates []time.Time
 	for _, file := range files {
 		if ctx.Err() != nil || !file.IsRelation() && file.Database == wal.Prepared {
 			continue // the server checks the sum of a prepared transaction's file
 		}
-		pages, _, _ := s.files.Pages(file) // its reading meets the error again
+		dates = dates[:0]
+		pages, _, _ := s.files.Segments(file, func(touched time.Time) { dates = append(dates, touched) }) // its reading meets the error again
 		bits := s.mapOf(file, wal.Run{To: pages})
-		var touched time.Time
-		var steady bool
 		for from := uint32(0); from == 0 || from < pages; from += partPages {
-			p := part{Page: wal.Page{File: file, Block: from}, last: pages-from <= partPages, settled: settled, surveyed: surveyed}
-			if from == 0 || !s.files.SameSegment(from-partPages, from) {
-				touched = s.files.Touched(p.Page)
-				steady = time.Since(touched).Abs() > server.ClockTick
+			p := part{Page: wal.Page{File: file, Block: from}, last: pages-from <= partPages, empty: pages == 0, settled: settled, surveyed: surveyed}
+			var touched time.Time
+			if segment := s.files.SegmentOf(from); segment < len(dates) {
+				touched = dates[segment]
 			}
-			if steady {
+			// A date that was a tick old before the survey began would have moved with any later write.
+			if surveyed.Sub(touched) > server.ClockTick || time.Until(touched) > server.ClockTick {
 				p.state = partState{touched: touched, mapSum: crc32.ChecksumIEEE(bits.Within(p.run())), newest: s.extents.newest(file, p.run())}
 				p.state.recent, p.state.reach = s.recent.of(p)
 			}
@@ -125,6 +129,22 @@ func (s *scrubber) divide(parts []part, flawsLast time.Duration) (due, unchanged
 	return due, unchanged
 }
 
+// readBefore returns, in order, the parts with pages whose last reading was before a time, as they were then. That spares a survey,
+// which costs more than their reading if they are small.
+func (s *scrubber) readBefore(then time.Time) (parts []part) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for page, r := range s.read {
+		if r.when.Before(then) && !r.when.IsZero() && !r.empty && !s.putOff[page.Owner()] {
+			parts = append(parts, part{Page: page, last: r.last})
+		}
+	}
+	slices.SortFunc(parts, func(a, b part) int {
+		return cmp.Or(cmp.Compare(a.Owner(), b.Owner()), cmp.Compare(a.Number, b.Number), cmp.Compare(a.Block, b.Block))
+	})
+	return parts
+}
+
 // unfinished returns the files that have a part which will be due again though nothing changes it.
 func (s *scrubber) unfinished(parts []part) (files []wal.File) {
 	due, _ := s.divide(parts, 0)
@@ -162,7 +182,7 @@ func (s *scrubber) noteRead(p part, judged, flawed bool) {
 	if !flawed {
 		last.checked = p.surveyed
 	}
-	s.read[p.Page] = reading{time.Now(), p.state, p.settled, judged && flawed, repeated, last.checked}
+	s.read[p.Page] = reading{time.Now(), p.state, p.settled, judged && flawed, repeated, last.checked, p.last, p.empty}
 }
 
 // forgetOthers drops what is known of the files that have gone.

@@ -29,8 +29,6 @@ const (
 	busyPages = 4096
 	// busyTime leaves time for another promotion within the promise of a repair.
 	busyTime = 5 * time.Second
-	// glanceFiles are surveyed at once.
-	glanceFiles = 1024
 	// The routine readings begin again clientsFirst after a promotion that has left some busy file unread, and else othersFirst after.
 	// Many shards on a machine are often promoted together.
 	clientsFirst, othersFirst = 500 * time.Millisecond, 3 * time.Second
@@ -80,7 +78,8 @@ func (s *scrubber) readForPromotion(ctx context.Context, others time.Duration) e
 		s.c.opts.Log.Warn("some of the files that replay has been writing will be read only after the promotion", "mib", unread*partPages*server.PageSize>>20)
 	}
 	if err == nil && others > 0 {
-		err = s.glanceAtOthers(ctx, began, others)
+		// A disk can change a page and leave no trace.
+		_, err = s.inspect(ctx, s.readBefore(began), inspection{readers: pressedReaders, until: time.Now().Add(others), unsurveyed: true})
 	}
 	return unchecked(cmp.Or(err, ctx.Err()))
 }
@@ -90,23 +89,6 @@ func (s *scrubber) notReadSince(parts []part, then time.Time) []part {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.DeleteFunc(parts, func(p part) bool { return s.read[p.Page].when.After(then) })
-}
-
-// glanceAtOthers reads for a while the parts that have not been read since a time, since a disk can change a page and leave no trace.
-func (s *scrubber) glanceAtOthers(ctx context.Context, since time.Time, limit time.Duration) error {
-	until := time.Now().Add(limit)
-	for _, database := range append([]uint32{0}, s.files.Databases()...) {
-		if s.hasPutOff(database) || time.Now().After(until) {
-			continue
-		}
-		for files := range slices.Chunk(s.files.ListOf(database), glanceFiles) {
-			parts := s.notReadSince(s.survey(ctx, files), since)
-			if err := s.hurry(ctx, parts, until); err != nil || time.Now().After(until) {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // changedFiles returns those that may differ from their last reading or measurement: the shared ones, those of every large

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -83,7 +82,7 @@ func (f *Files) Name(page wal.Page) string {
 		}
 		return fmt.Sprintf("%s/%04X", statusDirs[page.Database], page.Number)
 	case globalSpace:
-		name = fmt.Sprint("global/", page.Number)
+		name = "global/" + strconv.Itoa(int(page.Number))
 	case defaultSpace:
 		name = "base/" + strconv.Itoa(int(page.Database)) + "/" + strconv.Itoa(int(page.Number))
 	default:
@@ -257,32 +256,71 @@ func (f *Files) preparedHasEnded(file wal.File) bool {
 
 func (f *Files) open(page wal.Page) (*os.File, error) { return f.openName(f.Name(page)) }
 
-// openName follows no link that the server's user may have made in a file's place, and does not wait for a pipe.
 func (f *Files) openName(name string) (*os.File, error) {
-	return os.OpenFile(f.root+"/"+name, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	fd, err := f.descriptor(name)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), f.root+"/"+name), nil
+}
+
+// descriptor follows no link that the server's user may have made in a file's place, and does not wait for a pipe.
+// It is for readings of pages, since an os.File costs more than a small file's reading.
+func (f *Files) descriptor(name string) (int, error) {
+	for path := f.root + "/" + name; ; {
+		switch fd, err := unix.Open(path, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); {
+		case err == nil:
+			return fd, nil
+		case !errors.Is(err, unix.EINTR):
+			return 0, &fs.PathError{Op: "open", Path: path, Err: err}
+		}
+	}
+}
+
+// readAt fills buffer, or as much of it as the file has.
+func readAt(fd int, buffer []byte, at int64) (n int, _ error) {
+	for n < len(buffer) {
+		switch more, err := unix.Pread(fd, buffer[n:], at+int64(n)); {
+		case errors.Is(err, unix.EINTR):
+		case err != nil || more == 0:
+			return n, err
+		default:
+			n += more
+		}
+	}
+	return n, nil
 }
 
 // Pages returns how many whole pages of a file the server would find, and whether it stopped at a file that is missing.
 func (f *Files) Pages(file wal.File) (pages uint32, missing bool, err error) {
+	return f.Segments(file, func(time.Time) {})
+}
+
+// Segments is Pages, and passes visit what Touched gives for each segment that is there, in order.
+func (f *Files) Segments(file wal.File, visit func(touched time.Time)) (pages uint32, missing bool, err error) {
 	for {
-		info, err := os.Stat(f.root + "/" + f.Name(wal.Page{File: file, Block: pages}))
-		if errors.Is(err, fs.ErrNotExist) {
+		var info unix.Stat_t
+		path := f.root + "/" + f.Name(wal.Page{File: file, Block: pages})
+		switch err := unix.Stat(path, &info); {
+		case errors.Is(err, unix.EINTR):
+			continue
+		case errors.Is(err, fs.ErrNotExist):
 			return pages, true, nil
-		} else if err != nil {
-			return 0, false, err
+		case err != nil:
+			return 0, false, &fs.PathError{Op: "stat", Path: path, Err: err}
 		}
-		if !file.IsRelation() && file.Database == wal.Prepared {
+		if visit(time.Unix(info.Ctim.Unix())); !file.IsRelation() && file.Database == wal.Prepared {
 			return 1, false, nil // the server checks its sum
 		}
-		if held := info.Size() / PageSize; held < int64(f.segmentPages) || !file.IsRelation() {
+		if held := info.Size / PageSize; held < int64(f.segmentPages) || !file.IsRelation() {
 			return pages + uint32(held), false, nil
 		}
 		pages += f.segmentPages
 	}
 }
 
-// SameSegment reports whether two of a relation's pages are in one file.
-func (f *Files) SameSegment(a, b uint32) bool { return a/f.segmentPages == b/f.segmentPages }
+// SegmentOf returns the number of the file that holds one of a relation's pages.
+func (f *Files) SegmentOf(block uint32) int { return int(block / f.segmentPages) }
 
 // Touched returns when the file that holds a page last changed, by the time that no program can set. It is zero if there is none.
 func (f *Files) Touched(page wal.Page) time.Time {
@@ -297,16 +335,17 @@ func (f *Files) Touched(page wal.Page) time.Time {
 func (f *Files) Read(from wal.Page, buffer []byte) ([]byte, error) {
 	f.reading.RLock()
 	defer f.reading.RUnlock()
-	segment, err := f.open(from)
+	name := f.Name(from)
+	segment, err := f.descriptor(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	defer segment.Close()
-	n, err := segment.ReadAt(buffer, int64(from.Block%f.segmentPages)*PageSize)
-	if errors.Is(err, io.EOF) {
-		err = nil
+	defer unix.Close(segment) //nolint:errcheck // it is only read
+	n, err := readAt(segment, buffer, int64(from.Block%f.segmentPages)*PageSize)
+	if err != nil {
+		err = &fs.PathError{Op: "read", Path: f.root + "/" + name, Err: err}
 	}
 	return buffer[:n-n%PageSize], err
 }

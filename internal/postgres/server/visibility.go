@@ -3,6 +3,8 @@ package server
 import (
 	"encoding/binary"
 
+	"golang.org/x/sys/unix"
+
 	"cellmend/internal/postgres/wal"
 )
 
@@ -29,14 +31,14 @@ func (f *Files) VisibilityMap(table wal.File, run wal.Run) VisibilityMap {
 	m := VisibilityMap{first: run.From - run.From%wal.MappedPages}
 	f.reading.RLock()
 	defer f.reading.RUnlock()
-	file, err := f.openName(f.Name(wal.Page{File: table}) + mapFork)
+	file, err := f.descriptor(f.Name(wal.Page{File: table}) + mapFork)
 	if err != nil {
 		return m
 	}
-	defer file.Close()
+	defer unix.Close(file) //nolint:errcheck // it is only read
 	page := make([]byte, PageSize)
 	for block := run.From / wal.MappedPages; block <= (run.To-1)/wal.MappedPages; block++ {
-		if _, err := file.ReadAt(page, int64(block)*PageSize); err != nil {
+		if n, err := readAt(file, page, int64(block)*PageSize); err != nil || n < PageSize {
 			break
 		}
 		if !f.Valid(page, block) {
