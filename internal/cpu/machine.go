@@ -1,6 +1,11 @@
 package cpu
 
 import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -26,40 +31,53 @@ func TotalsFor(pid int) (Totals, error) {
 	return readTotals(procfs.DefaultMountPoint, &allowed)
 }
 
+// readTotals parses only the lines that it needs. The library parses all of the file by fmt's scanner, which took a third of an idle host's time.
 func readTotals(proc string, allowed *unix.CPUSet) (totals Totals, err error) {
-	fs, err := procfs.NewFS(proc)
-	if err != nil {
-		return totals, err
-	}
-	stat, err := fs.Stat()
+	const idle, iowait, steal, tick = 3, 4, 7, time.Second / 100
+	stat, err := os.ReadFile(filepath.Join(proc, "stat"))
 	if err != nil {
 		return totals, err
 	}
 	whole := true
-	for number, c := range stat.CPU {
-		if !allowed.IsSet(int(number)) {
+	for line := range bytes.Lines(stat) {
+		name, counts, _ := bytes.Cut(line, []byte(" "))
+		digits, isProcessor := bytes.CutPrefix(name, []byte("cpu"))
+		if !isProcessor || len(digits) == 0 {
+			continue
+		}
+		number, err := strconv.Atoi(string(digits))
+		if err != nil {
+			return Totals{}, fmt.Errorf("%s/stat: %w", proc, err)
+		}
+		if !allowed.IsSet(number) {
 			whole = false
 			continue
 		}
-		totals.All += seconds(c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Idle + c.Iowait + c.Steal)
-		totals.Idle += seconds(c.Idle + c.Iowait)
-		totals.Stolen += seconds(c.Steal)
+		// The later columns are guests' time, which the first two include.
+		var times [steal + 1]time.Duration
+		for column := range times {
+			digits, counts, _ = bytes.Cut(bytes.TrimSpace(counts), []byte(" "))
+			ticks, err := strconv.ParseInt(string(digits), 10, 64)
+			if err != nil {
+				return Totals{}, fmt.Errorf("%s/stat: %w", proc, err)
+			}
+			times[column] = time.Duration(ticks) * tick
+			totals.All += times[column]
+		}
+		totals.Idle += times[idle] + times[iowait]
+		totals.Stolen += times[steal]
 	}
 	if whole {
-		totals.ProcessorPressure, totals.DiskPressure = pressure(fs, "cpu"), pressure(fs, "io")
+		totals.ProcessorPressure, totals.DiskPressure = pressure(proc, "cpu"), pressure(proc, "io")
 	}
 	return totals, nil
 }
 
-func seconds(s float64) time.Duration {
-	return time.Duration(s * float64(time.Second)).Round(time.Millisecond)
-}
-
 // pressure is zero on a kernel that does not count it.
-func pressure(fs procfs.FS, resource string) time.Duration {
-	stats, err := fs.PSIStatsForResource(resource)
-	if err != nil || stats.Some == nil {
-		return 0
-	}
-	return time.Duration(stats.Some.Total) * time.Microsecond
+func pressure(proc, resource string) time.Duration {
+	text, _ := os.ReadFile(filepath.Join(proc, "pressure", resource))
+	some, _, _ := bytes.Cut(text, []byte("\n"))
+	_, total, _ := bytes.Cut(some, []byte("total="))
+	micros, _ := strconv.ParseInt(string(total), 10, 64)
+	return time.Duration(micros) * time.Microsecond
 }

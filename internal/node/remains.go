@@ -21,7 +21,7 @@ func (n *node) awaitRemains(r *run) {
 	began, reported := time.Now(), false
 	for pause := time.Millisecond; ; pause = min(2*pause, 200*time.Millisecond) {
 		var locks string
-		if !n.census.has(r.name()) {
+		if !n.census.has(r.mark) {
 			if locks = locksUnder(r.launch.Dir); locks == "" {
 				return
 			}
