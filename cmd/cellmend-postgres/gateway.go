@@ -124,7 +124,7 @@ func (f *gatewayFlags) load() (routing client.Options, err error) {
 	if files := lobby.GatewayFiles(); files/2 < f.Sessions {
 		f.Log.Warn("the limit on open files allows fewer sessions than --max-connections: raise it with ulimit -n", "pooled", min(files, f.Sessions), "others", files/2)
 	}
-	f.keeper, err = roster.Open(roster.Options{Path: f.config, Name: f.name, Log: f.Log, Usable: func(published *config.Config) error {
+	f.keeper, err = roster.Open(roster.Options{Path: f.config, Name: f.name, Log: f.Log, Usable: func(_, published *config.Config) error {
 		_, err := published.Gateway(f.name)
 		return err
 	}})

@@ -29,15 +29,8 @@ const agentTurn = 2 * time.Second
 // openKeeper refuses any published configuration in which the part's place is not as in its own file, since its certificate and its
 // data belong to that place, or that check refuses.
 func openKeeper(path, name string, log *slog.Logger, place func(*config.Config) (string, error), check func(*config.Config) error) (*roster.Keeper, error) {
-	local, err := config.Load(path)
-	if err != nil {
-		return nil, err
-	}
-	own, err := place(local)
-	if err != nil {
-		return nil, err
-	}
-	return roster.Open(roster.Options{Path: path, Name: name, Log: log, Usable: func(published *config.Config) error {
+	keeper, err := roster.Open(roster.Options{Path: path, Name: name, Log: log, Usable: func(local, published *config.Config) error {
+		own, _ := place(local) // A part that has none is refused below.
 		if there, err := place(published); err != nil || there != own {
 			return errors.New("the published configuration drops or moves it, so stop it, or give it a new bundle")
 		}
@@ -46,6 +39,13 @@ func openKeeper(path, name string, log *slog.Logger, place func(*config.Config) 
 		}
 		return nil
 	}})
+	if err != nil {
+		return nil, err
+	}
+	if _, err := place(keeper.Local()); err != nil {
+		return nil, err
+	}
+	return keeper, nil
 }
 
 // canOpen fails if a part could not start with the stores of some cells, where "" is the global store. None of them has to answer.

@@ -78,9 +78,14 @@ func (s *supervisor) outsideFleet(p *part) bool {
 	if p.Kind != Host {
 		return false
 	}
+	// The fleet's configuration lists every host, so to parse it for each would take time by the square of their number.
+	if !p.New {
+		known, _ := pki.ReadRoster(pki.Paths(s.config.Certs, p.Name)) // The host itself reports one that can't be read.
+		return learned.Find(known, p.Name).GetRetired()
+	}
 	keeper, err := learned.Open(learned.Options{Path: s.configPathOf(p), Name: p.Name})
 	if err != nil {
-		return p.New && errors.Is(err, os.ErrNotExist)
+		return errors.Is(err, os.ErrNotExist)
 	}
 	return keeper.Retired() != nil
 }

@@ -24,7 +24,8 @@ type Options struct {
 	// Path is the holder's cellmend.yaml, and Name that of its certificate.
 	Path, Name string
 	// Usable, if set, refuses a published configuration that the holder could not run with. The one in use then stays.
-	Usable func(*config.Config) error
+	// It is also given that of the holder's own file.
+	Usable func(local, published *config.Config) error
 	Log    *slog.Logger
 }
 
@@ -98,6 +99,9 @@ func (k *Keeper) State() *State { return k.state.Load() }
 // Config returns the configuration as it is now.
 func (k *Keeper) Config() *config.Config { return k.State().Config }
 
+// Local returns the configuration in the holder's own file.
+func (k *Keeper) Local() *config.Config { return k.local.config }
+
 // Joined reports whether the holder is a host that has joined.
 func (k *Keeper) Joined() bool { return k.joined }
 
@@ -124,7 +128,7 @@ func (k *Keeper) choose(roster *api.Roster) (source, error) {
 	}
 	published = published.WithLocal(k.local.config)
 	if k.Usable != nil && !Find(roster, k.Name).GetRetired() {
-		err = k.Usable(published.WithHosts(roster.GetHosts()))
+		err = k.Usable(k.local.config, published.WithHosts(roster.GetHosts()))
 	}
 	return source{published, p.GetText()}, err
 }
