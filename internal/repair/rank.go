@@ -83,10 +83,21 @@ func (p Planner) rank(plan *Plan, team *Team, keeps bool) []candidate {
 			cmp.Compare(slices.Index(p.Tried, x.GetId()), slices.Index(p.Tried, y.GetId())),
 			cmp.Compare(preference(p.Spec, x.Member), preference(p.Spec, y.Member)),
 			shard.Prefer(!fault.Strained(p.Machine(x.Member)), !fault.Strained(p.Machine(y.Member))),
-			shard.CompareRank(plan.Shard, x.GetId(), y.GetId()),
+			shard.CompareShares(plan.Shard, x.GetId(), y.GetId(), p.room(x.Member), p.room(y.Member)),
 		)
 	})
 	return ranked
+}
+
+// room is the idle time of a member's machine, in quarters and rounded up. Among equal candidates, each gets primaries in proportion
+// to that. If all went to the emptiest machine, a lost cell's primaries would fill it before it was measured again.
+func (p Planner) room(m *api.Member) int {
+	const quarters = 4
+	load := p.Machine(m).GetLoad()
+	if load == nil || p.Record == nil {
+		return quarters
+	}
+	return min(int(load.GetIdlePercent())*quarters/100+1, quarters)
 }
 
 // needsDrained reports whether a primary would lose its write quorum if the places that are drained were switched off.
