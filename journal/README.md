@@ -31,6 +31,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [What an agent keeps of the shards that it does not watch](directory.md)
 - [Status: from each replica, or gathered by its host](status.md)
 - [One verdict for each machine](machine-verdicts.md)
+- [Placing by measured load](measured-load.md)
 - [Agents work by machine](by-machine.md)
 - [Short of processors](short-of-processors.md)
 - [Hosts pace starts, copies and bootstraps](host-queue.md)
