@@ -293,11 +293,11 @@ func (s *Session) OpenDump(ctx context.Context, from binlog.Position) (dump *str
 		return nil, nil, err
 	}
 	if _, err = conn.(driver.ExecerContext).ExecContext(ctx, stream.DumpSetup, nil); err == nil {
-		dump, err = stream.NewDump(socket.(*net.UnixConn), from)
+		dump, err = stream.NewDump(socket, from)
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, conn.Close())
 	}
-	// The socket is closed first, so that the driver's farewell is not taken for an acknowledgement.
-	return dump, sync.OnceFunc(func() { _, _ = socket.Close(), conn.Close() }), nil
+	// The driver's connection is closed by now, so its farewell can't be taken for an acknowledgement.
+	return dump, sync.OnceFunc(func() { dump.Close(); _ = conn.Close() }), nil
 }

@@ -5,16 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"net"
 	"slices"
-	"syscall"
-
-	"golang.org/x/sys/unix"
 
 	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/wire"
+	"cellmend/internal/transport/quick"
 )
 
 const (
@@ -34,6 +31,7 @@ const DumpSetup = "set @source_binlog_checksum = 'CRC32', @rpl_semi_sync_replica
 
 // Dump is a server's binlog as it is written. Next and Acknowledge may overlap.
 type Dump struct {
+	socket       *quick.Local
 	buffer       *bufio.Reader
 	events, acks wire.Conn
 	at           binlog.Position
@@ -47,33 +45,27 @@ type Transaction struct {
 	End    binlog.Position
 }
 
-// NewDump takes over a session. The server takes everything before from as acknowledged.
-func NewDump(session *net.UnixConn, from binlog.Position) (*Dump, error) {
+// NewDump takes over a session, whose connection it closes. The server takes everything before from as acknowledged.
+func NewDump(session net.Conn, from binlog.Position) (*Dump, error) {
 	if from.Offset > math.MaxUint32 {
 		return nil, errors.New("a dump can't begin beyond 4 GiB of a binlog")
 	}
-	raw, err := session.SyscallConn()
+	socket, err := quick.TakeOver(session)
 	if err != nil {
 		return nil, err
 	}
-	d := &Dump{buffer: bufio.NewReaderSize(session, bufferBytes), acks: wire.Conn{W: atOnce{raw}}, at: from}
-	d.events = wire.Conn{R: d.buffer, W: session, Limit: binlog.MaxTransaction}
+	d := &Dump{socket: socket, buffer: bufio.NewReaderSize(socket, bufferBytes), acks: wire.Conn{W: socket}, at: from}
+	d.events = wire.Conn{R: d.buffer, W: socket, Limit: binlog.MaxTransaction}
 	request := append(binary.LittleEndian.AppendUint32([]byte{wire.ComBinlogDump}, uint32(from.Offset)), 0, 0)
-	return d, d.events.Begin(binary.LittleEndian.AppendUint32(request, GuardID), []byte(from.File))
+	if err := d.events.Begin(binary.LittleEndian.AppendUint32(request, GuardID), []byte(from.File)); err != nil {
+		d.Close()
+		return nil, err
+	}
+	return d, nil
 }
 
-// atOnce is a socket whose writes fail where they would wait.
-type atOnce struct{ raw syscall.RawConn }
-
-func (a atOnce) Write(p []byte) (n int, err error) {
-	if closed := a.raw.Control(func(fd uintptr) { n, err = unix.Write(int(fd), p) }); closed != nil {
-		return 0, closed
-	}
-	if err == nil && n < len(p) {
-		err = io.ErrShortWrite
-	}
-	return max(n, 0), err
-}
+// Close ends the stream. It may overlap with anything.
+func (d *Dump) Close() { d.socket.Close() }
 
 // event returns the next, and its length. If it is to skim, it returns only the event's beginning.
 func (d *Dump) event(skim bool) (_ binlog.Event, length int, err error) {

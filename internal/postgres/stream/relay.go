@@ -8,14 +8,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
-	"syscall"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cellmend/internal/postgres/wal"
+	"cellmend/internal/transport/quick"
 )
 
 // The messages inside CopyData, by first byte and length of header.
@@ -33,8 +32,7 @@ const longRecord = 1 << 20
 
 // Relay receives a primary's WAL, all of which is already on that server's disk.
 type Relay struct {
-	conn     net.Conn
-	socket   *socket
+	socket   *quick.Local
 	frontend *pgproto3.Frontend
 	size     wal.SegmentSize
 	// pending begins at the record boundary at, and holds no whole record until it gets to reach.
@@ -70,16 +68,15 @@ func OpenRelay(ctx context.Context, conn *pgconn.PgConn, size wal.SegmentSize, t
 	if err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
-	plain, ok := raw.Conn.(syscall.Conn)
-	if !ok {
-		return nil, errors.Join(errors.New("a relay needs a plain socket"), raw.Conn.Close())
+	socket, err := quick.TakeOver(raw.Conn)
+	if err != nil {
+		return nil, err
 	}
-	direct, err := plain.SyscallConn()
-	r := &Relay{conn: raw.Conn, socket: newSocket(direct), size: size, at: from}
-	r.frontend = pgproto3.NewFrontend(r.socket, raw.Conn)
+	r := &Relay{socket: socket, frontend: pgproto3.NewFrontend(socket, socket), size: size, at: from}
 	r.frontend.Send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION %s PHYSICAL %s TIMELINE %d", slot, from, timeline)})
-	if err := errors.Join(err, r.frontend.Flush()); err != nil {
-		return nil, errors.Join(err, raw.Conn.Close())
+	if err := r.frontend.Flush(); err != nil {
+		r.Close()
+		return nil, err
 	}
 	return r, nil
 }
@@ -140,10 +137,10 @@ func (r *Relay) Acknowledge(end, applied wal.LSN) {
 	for i, position := range [...]wal.LSN{end, end, applied} { // written, flushed, applied
 		binary.BigEndian.PutUint64(body[1+8*i:], uint64(position))
 	}
-	if !r.socket.tryWrite(message) {
+	if _, err := r.socket.Write(message); err != nil {
 		r.Close()
 	}
 }
 
 // Close ends the stream. It may overlap with anything.
-func (r *Relay) Close() { _ = r.conn.Close() }
+func (r *Relay) Close() { r.socket.Close() }

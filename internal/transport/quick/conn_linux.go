@@ -64,16 +64,21 @@ func (c *Conn) Read(p []byte) (int, error) {
 		return c.Conn.Read(p)
 	}
 	c.reading.data = p
-	err := c.raw.Read(c.reading.try)
-	switch c.reading.data = nil; {
+	return c.reading.outcome(c.raw.Read(c.reading.try))
+}
+
+// outcome is that of a read whose wait has ended, with an error or not.
+func (t *transfer) outcome(err error) (int, error) {
+	asked := len(t.data)
+	switch t.data = nil; {
 	case err != nil:
 		return 0, err
-	case c.reading.errno != 0:
-		return 0, c.reading.errno
-	case c.reading.n == 0:
+	case t.errno != 0:
+		return 0, t.errno
+	case t.n == 0 && asked > 0:
 		return 0, io.EOF
 	}
-	return c.reading.n, nil
+	return t.n, nil
 }
 
 // TryWrite writes what the kernel takes at once, and returns the rest. A Write of that meets any error again.

@@ -1,4 +1,4 @@
-// Package quick reads and writes a TCP connection without telling the Go runtime.
+// Package quick reads and writes a TCP connection or a Unix socket without telling the Go runtime.
 //
 // The socket can't block, so the runtime's bookkeeping for a system call is not needed. It
 // would wake a second thread for each message of a mostly idle process.
