@@ -1,4 +1,4 @@
-.PHONY: build demo test test-postgres test-mysql test-lab generate bench dist
+.PHONY: build demo test test-postgres test-mysql test-lab generate bench dist image
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -33,3 +33,6 @@ dist:
 bench: build
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./experiments/baseline
 	bin/cellmend bench --baseline bin/baseline $(BENCH)
+
+image:
+	deploy/kubernetes/image.sh

@@ -1,0 +1,40 @@
+package onnode
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"cellmend/internal/sched"
+)
+
+// Linger keeps a gateway that is to stop serving, until its clients have left or ctx ends. Its Service sends it no new ones meanwhile.
+// It first waits for every node to learn that.
+func Linger(ctx context.Context, notice time.Duration, firstPort, lastPort uint64) error {
+	const established = 1
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return err
+	}
+	for pause := notice; sched.Rest(ctx, pause); pause = time.Second {
+		four, err := proc.NetTCP()
+		six, noSix := proc.NetTCP6()
+		if !errors.Is(noSix, fs.ErrNotExist) {
+			err = errors.Join(err, noSix)
+		}
+		clients := 0
+		for _, socket := range slices.Concat(four, six) {
+			if socket.St == established && firstPort <= socket.LocalPort && socket.LocalPort <= lastPort {
+				clients++
+			}
+		}
+		if clients == 0 || err != nil {
+			return err
+		}
+	}
+	return nil
+}
