@@ -1,0 +1,214 @@
+package lab_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"cellmend/api"
+)
+
+const apiServer = "kube-apiserver --etcd-servers"
+
+func TestThePagesThreeCommandsMakeAFirstWrite(t *testing.T) {
+	c := newCluster(t)
+	page := must(os.ReadFile(filepath.Join(c.root, "docs/kubernetes.md")))
+	commands := strings.Split(string(regexp.MustCompile("(?s)```sh\n(.*?)\n```").FindSubmatch(page)[1]), "\n")
+	if len(commands) != 3 {
+		t.Fatalf("the page begins with %d commands", len(commands))
+	}
+	for _, command := range commands {
+		began := time.Now()
+		c.run("%s", command)
+		t.Logf("%v for %s", time.Since(began).Round(time.Second), command)
+	}
+	const read = "kubectl exec deploy/shop-courier -- psql -At s0001 -c 'select id from orders'"
+	if rows := c.run(read); rows != "1" {
+		t.Errorf("the table has %q", rows)
+	}
+
+	t.Log("Only the step that makes the folders runs as root, and the witnesses are in memory.")
+	for _, text := range []string{"cellmend", "postgres"} {
+		for _, pid := range c.processes(text) {
+			if status, _ := c.try("grep -E '^(Uid|CapEff)' /proc/%d/status", pid); status != "" && !regexp.MustCompile(`^Uid:(\s300999){4}\nCapEff:\s0+$`).MatchString(status) && !strings.Contains(status, "No such") {
+				t.Errorf("process %d has %s", pid, status)
+			}
+		}
+	}
+	if found := c.run("find %s/lib/kubelet/pods -path '*witnesses/*'", c.disk(1)); found != "" {
+		t.Errorf("the node's disk has witnesses: %s", found)
+	}
+
+	t.Log("The fleet outlasts its release.")
+	c.run("helm uninstall shop --wait && kubectl wait --for delete pod --all --timeout 3m")
+	c.run("%s", commands[1])
+	if rows := c.run(read); rows != "1" {
+		t.Errorf("after a new install, the table has %q", rows)
+	}
+}
+
+func TestRepairsNeedNeitherTheAPINorTheGlobalStore(t *testing.T) {
+	f := install(t, "postgres")
+	l := f.startLoad(f.service())
+	thawAPI, thawStore := f.freeze(apiServer), f.freeze("cellmend store", "--name global-")
+	f.await("agents to miss the global store", func() bool {
+		return slices.ContainsFunc(f.overview().GetStores(), func(s *api.StoreLine) bool { return s.GetName() == "global" && s.GetReach() == api.Reach_REACH_DOWN })
+	})
+	repaired := func(replica *api.Member, fault func()) (took time.Duration) {
+		began := time.Now()
+		fault()
+		f.await("the repair of "+replica.GetId(), func() bool {
+			return slices.ContainsFunc(f.repairs(), func(r *api.Repair) bool {
+				took = time.Unix(0, r.GetStartedUnixNs()).Add(time.Duration(r.GetMicros()) * time.Microsecond).Sub(began).Round(time.Millisecond)
+				return r.GetReplica() == replica.GetId() && r.GetStartedUnixNs() > began.UnixNano()
+			})
+		})
+		f.await("health", f.healthy)
+		return took
+	}
+	var settings, kills []time.Duration
+	for _, shard := range shards {
+		_, followers := f.members(shard)
+		for _, follower := range followers {
+			standby := f.open(follower.GetDbAddr(), "postgres")
+			f.check(standby.PingContext(t.Context()))
+			settings = append(settings, repaired(follower, func() { must(standby.ExecContext(t.Context(), "select pg_wal_replay_pause()")) }))
+			guard := f.processes("cellmend-postgres replica", follower.GetId())
+			kills = append(kills, repaired(follower, func() { f.check(syscall.Kill(guard[0], syscall.SIGKILL)) }))
+		}
+	}
+	t.Logf("from the fault to its repair's end: paused replay %v, killed standbys %v", settings, kills)
+
+	replicas := f.processes("cellmend-postgres replica")
+	for range 4 {
+		hosts := f.processes("cellmend host --config")
+		f.signal(syscall.SIGKILL, "cellmend host --config")
+		t.Log("the killed hosts are back after", f.await("the hosts", func() bool {
+			now := f.processes("cellmend host --config")
+			return len(now) == len(hosts) && !slices.ContainsFunc(now, func(pid int) bool { return slices.Contains(hosts, pid) })
+		}))
+		l.awaitWrites()
+	}
+	if now := f.processes("cellmend-postgres replica"); !slices.Equal(now, replicas) {
+		t.Errorf("the replicas were %v, and since their hosts crashed they are %v", replicas, now)
+	}
+	thawAPI()
+	thawStore()
+	l.finish()
+}
+
+// loseNode cuts the power of the node that leads the first shard, and returns once all shards take writes again.
+func (l *load) loseNode() int {
+	primary, _ := l.members(shards[0])
+	began := time.Now()
+	l.cut(nodeOf(primary))
+	l.awaitWrites()
+	l.t.Logf("losing node %d paused writes for %v", nodeOf(primary), l.longestPause(began))
+	return nodeOf(primary)
+}
+
+func TestStaticPodsOutlastALostNodeAndItsRebootWithNoAPI(t *testing.T) {
+	f := install(t, "postgres", "nodes.staticPodDir=/var/lib/static-pods")
+	// With no API, the Service goes on naming the lost node's gateway. So each writer keeps to one gateway.
+	l := f.startLoad(f.pods("gateway", "status.podIP"))
+	thaw := f.freeze(apiServer)
+	node := l.loseNode()
+	f.await("agents to miss the node", func() bool { return f.overview().GetCounts().GetDegraded() == uint32(len(shards)) })
+	f.boot(node)
+	t.Log("its replicas are back after", f.await("health", f.healthy))
+	thaw()
+	l.finish()
+}
+
+func TestOrdinaryPodsOutlastALostNodeWithNoAPI(t *testing.T) {
+	f := install(t, "postgres")
+	l := f.startLoad(f.pods("gateway", "status.podIP"))
+	thaw := f.freeze(apiServer)
+	node := l.loseNode()
+	thaw()
+	f.boot(node)
+	f.await("health", f.whole)
+	l.finish()
+}
+
+func TestMySQLOutlastsALostNodeAndADrain(t *testing.T) {
+	f := install(t, "mysql")
+	if out := f.run("kubectl exec deploy/shop-courier -- mysql -Ne 'select 6 * 7'"); out != "42" {
+		t.Errorf("the courier's client says %q", out)
+	}
+	l := f.startLoad(f.service())
+	f.boot(l.loseNode())
+	f.await("health", f.whole)
+	f.run("kubectl drain node2 --ignore-daemonsets --delete-emptydir-data --timeout 3m")
+	f.cut(2)
+	l.finish()
+}
+
+// The newest writes rest on the primary and one follower. That follower comes back on an older disk as the primary is lost.
+// If it voted, it and the other follower would elect a primary that lacks those writes.
+func TestANodeOnAnOlderDiskDoesNotVote(t *testing.T) {
+	f := install(t, "postgres")
+	l := f.startLoad(f.pods("gateway", "status.podIP"))
+	shard := shards[0]
+	primary, followers := f.members(shard)
+	reverted, absent := nodeOf(followers[0]), nodeOf(followers[1])
+
+	// The copy has the pods' volumes too. It leaves the stores out, since an outdated member would prevent any failover by itself.
+	const older = "lib/kubelet/pods lib/cellmend/default/shop/host"
+	thaw := f.pauseHostContainer(followers[0])
+	f.run("tar -C %s --numeric-owner --ignore-failed-read -Scf %s/older.tar %s || [ $? = 1 ]", f.disk(reverted), f.own, older)
+	thaw()
+	f.await("health", f.healthy)
+	primary, _ = f.members(shard)
+	if leader := nodeOf(primary); leader == reverted || leader == absent {
+		t.Fatal("the primary has moved")
+	}
+
+	f.run("cluster run ip link set node%d down", absent)
+	l.awaitWrites(shard)
+	l.awaitWrites(shard)
+	f.cut(reverted)
+	f.cut(nodeOf(primary))
+	f.run("cd %s && rm -rf %s && tar --numeric-owner -xf %s/older.tar", f.disk(reverted), older, f.own)
+	f.run("cluster run ip link set node%d up", absent)
+	dark := time.Now()
+	f.boot(reverted)
+	f.await("the reverted replica, and the global store", func() bool {
+		return f.status(shard, followers[0]) != nil && f.status(shard, followers[1]).GetProven() && f.shard(shard).GetGlobalStore().GetUp()
+	})
+	for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(time.Second) {
+		if f.status(shard, followers[0]).GetProven() {
+			t.Fatal("the reverted replica counts")
+		}
+	}
+	if now, _ := f.members(shard); now.GetId() != primary.GetId() || len(l.acksSince(shard, dark)) > 0 {
+		t.Errorf("the shard has gone on under %s", now.GetId())
+	}
+	f.boot(nodeOf(primary))
+	f.await("health", f.healthy)
+	l.finish()
+}
+
+// pauseHostContainer stops every process in a replica's container, so that a copy of its disk is of one moment.
+func (f *fleet) pauseHostContainer(replica *api.Member) (thaw func()) {
+	containerOf := func(pid int) string {
+		namespace, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/pid", pid)) // one that has ended has none
+		return namespace
+	}
+	container := containerOf(f.processes("cellmend-postgres replica", replica.GetId())[0])
+	signal := func(signal syscall.Signal) {
+		for _, pid := range f.processes() {
+			if containerOf(pid) == container {
+				_ = syscall.Kill(pid, signal) // likewise
+			}
+		}
+	}
+	signal(syscall.SIGSTOP)
+	return func() { signal(syscall.SIGCONT) }
+}
