@@ -37,6 +37,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Hosts pace starts, copies and bootstraps](host-queue.md)
 - [Hosts, apply and the files](hosts-and-files.md)
 - [Hosts that join and leave by themselves](joining.md)
+- [Running on Kubernetes](kubernetes.md)
 - [Keeping a database port from a second shard](database-ports.md)
 - [Routes by watch, and useful work under overload](routes.md)
 - [Overload, and clients that don't read](overload.md)
