@@ -820,6 +820,12 @@ type Status struct {
 	UnopenedMicros uint64 `protobuf:"varint,731,opt,name=unopened_micros,json=unopenedMicros,proto3" json:"unopened_micros,omitempty"`
 	// From a primary that has taken writes in its term: how long after it was given the record it first did.
 	OpeningMicros uint64 `protobuf:"varint,732,opt,name=opening_micros,json=openingMicros,proto3" json:"opening_micros,omitempty"`
+	// The notes that agents have left with it, if the request asks for them.
+	WaitNotes []*WaitNote `protobuf:"bytes,860,rep,name=wait_notes,json=waitNotes,proto3" json:"wait_notes,omitempty"`
+	// It is unproven, and has been shown that an earlier run had more than its disk has now. Nobody can vouch for it.
+	WentBack bool `protobuf:"varint,861,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
+	// From a primary: its database's server has stopped, and a mend would start it again in the same term.
+	Restartable   bool `protobuf:"varint,862,opt,name=restartable,proto3" json:"restartable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1400,6 +1406,100 @@ func (x *Status) GetOpeningMicros() uint64 {
 	return 0
 }
 
+func (x *Status) GetWaitNotes() []*WaitNote {
+	if x != nil {
+		return x.WaitNotes
+	}
+	return nil
+}
+
+func (x *Status) GetWentBack() bool {
+	if x != nil {
+		return x.WentBack
+	}
+	return false
+}
+
+func (x *Status) GetRestartable() bool {
+	if x != nil {
+		return x.Restartable
+	}
+	return false
+}
+
+// WaitNote says for how long an agent has seen a replica of its cell in trouble. The shard's other members keep it
+// in memory, so that the next agent goes on with those waits. Each time is 0 if that wait does not run.
+type WaitNote struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica string                 `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	// Neither it nor its host has answered.
+	AwayMs uint32 `protobuf:"varint,2,opt,name=away_ms,json=awayMs,proto3" json:"away_ms,omitempty"`
+	// Its process has run without answering.
+	SilentMs uint32 `protobuf:"varint,3,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
+	// It has had faults that a replacement would cure.
+	FailingMs     uint32 `protobuf:"varint,4,opt,name=failing_ms,json=failingMs,proto3" json:"failing_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitNote) Reset() {
+	*x = WaitNote{}
+	mi := &file_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitNote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitNote) ProtoMessage() {}
+
+func (x *WaitNote) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitNote.ProtoReflect.Descriptor instead.
+func (*WaitNote) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WaitNote) GetReplica() string {
+	if x != nil {
+		return x.Replica
+	}
+	return ""
+}
+
+func (x *WaitNote) GetAwayMs() uint32 {
+	if x != nil {
+		return x.AwayMs
+	}
+	return 0
+}
+
+func (x *WaitNote) GetSilentMs() uint32 {
+	if x != nil {
+		return x.SilentMs
+	}
+	return 0
+}
+
+func (x *WaitNote) GetFailingMs() uint32 {
+	if x != nil {
+		return x.FailingMs
+	}
+	return 0
+}
+
 // Unshared is what a database keeps that its log does not carry, and that a move of the primary would leave behind.
 type Unshared struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1413,7 +1513,7 @@ type Unshared struct {
 
 func (x *Unshared) Reset() {
 	*x = Unshared{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1525,7 @@ func (x *Unshared) String() string {
 func (*Unshared) ProtoMessage() {}
 
 func (x *Unshared) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1538,7 @@ func (x *Unshared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unshared.ProtoReflect.Descriptor instead.
 func (*Unshared) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
+	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Unshared) GetLoss() string {
@@ -1473,7 +1573,7 @@ type Bench struct {
 
 func (x *Bench) Reset() {
 	*x = Bench{}
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1585,7 @@ func (x *Bench) String() string {
 func (*Bench) ProtoMessage() {}
 
 func (x *Bench) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1598,7 @@ func (x *Bench) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bench.ProtoReflect.Descriptor instead.
 func (*Bench) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6}
+	return file_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Bench) GetTerm() uint64 {
@@ -1551,7 +1651,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1663,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1676,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Recall) GetBootId() uint64 {
@@ -1622,7 +1722,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1734,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1747,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mark) GetReplica() string {
@@ -1713,14 +1813,18 @@ type StatusRequest struct {
 	// From an agent: a record that the replica may have no other way to hear of.
 	Record *Record `protobuf:"bytes,50,opt,name=record,proto3" json:"record,omitempty"`
 	// From an agent: the replica times a small write first, and gives that time as its sync_micros.
-	TimeSync      bool `protobuf:"varint,41,opt,name=time_sync,json=timeSync,proto3" json:"time_sync,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeSync bool `protobuf:"varint,41,opt,name=time_sync,json=timeSync,proto3" json:"time_sync,omitempty"`
+	// From an agent: a note that takes the place of any about the same replica.
+	WaitNote *WaitNote `protobuf:"bytes,86,opt,name=wait_note,json=waitNote,proto3" json:"wait_note,omitempty"`
+	// From an agent: the answer is to have the notes.
+	WantsWaitNotes bool `protobuf:"varint,87,opt,name=wants_wait_notes,json=wantsWaitNotes,proto3" json:"wants_wait_notes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1836,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1849,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatusRequest) GetTarget() *Identity {
@@ -1860,6 +1964,20 @@ func (x *StatusRequest) GetTimeSync() bool {
 	return false
 }
 
+func (x *StatusRequest) GetWaitNote() *WaitNote {
+	if x != nil {
+		return x.WaitNote
+	}
+	return nil
+}
+
+func (x *StatusRequest) GetWantsWaitNotes() bool {
+	if x != nil {
+		return x.WantsWaitNotes
+	}
+	return false
+}
+
 // MendRequest makes a replica what the record of the token's term says it is,
 // and is answered with a Status. At seq 0 it announces that record.
 //
@@ -1882,7 +2000,7 @@ type MendRequest struct {
 
 func (x *MendRequest) Reset() {
 	*x = MendRequest{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2012,7 @@ func (x *MendRequest) String() string {
 func (*MendRequest) ProtoMessage() {}
 
 func (x *MendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2025,7 @@ func (x *MendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MendRequest.ProtoReflect.Descriptor instead.
 func (*MendRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10}
+	return file_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MendRequest) GetChange() *Change {
@@ -1955,7 +2073,7 @@ type FenceRequest struct {
 
 func (x *FenceRequest) Reset() {
 	*x = FenceRequest{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2085,7 @@ func (x *FenceRequest) String() string {
 func (*FenceRequest) ProtoMessage() {}
 
 func (x *FenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2098,7 @@ func (x *FenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceRequest.ProtoReflect.Descriptor instead.
 func (*FenceRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11}
+	return file_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FenceRequest) GetChange() *Change {
@@ -2034,7 +2152,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2164,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2177,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{12}
+	return file_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SyncRequest) GetChange() *Change {
@@ -2135,7 +2253,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2265,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2278,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{13}
+	return file_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LocateRequest) GetTarget() *Identity {
@@ -2212,7 +2330,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2342,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2355,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{14}
+	return file_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -2274,7 +2392,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_replica_proto_msgTypes[15]
+	mi := &file_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2404,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[15]
+	mi := &file_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2417,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{15}
+	return file_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Chunk) GetAfter() uint64 {
@@ -2348,7 +2466,7 @@ type Trace struct {
 
 func (x *Trace) Reset() {
 	*x = Trace{}
-	mi := &file_replica_proto_msgTypes[16]
+	mi := &file_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2478,7 @@ func (x *Trace) String() string {
 func (*Trace) ProtoMessage() {}
 
 func (x *Trace) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[16]
+	mi := &file_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2491,7 @@ func (x *Trace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trace.ProtoReflect.Descriptor instead.
 func (*Trace) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{16}
+	return file_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Trace) GetAct() Act {
@@ -2487,7 +2605,7 @@ const file_replica_proto_rawDesc = "" +
 	"\tsync_late\x18\x8d\x01 \x01(\bR\bsyncLate\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa1\x16\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x99\x17\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12,\n" +
 	"\x06member\x18\xe6\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x17\n" +
@@ -2575,7 +2693,17 @@ const file_replica_proto_rawDesc = "" +
 	"\afounder\x18\xd0\x05 \x01(\bR\afounder\x12\x1b\n" +
 	"\bunopened\x18\xda\x05 \x01(\bR\bunopened\x12(\n" +
 	"\x0funopened_micros\x18\xdb\x05 \x01(\x04R\x0eunopenedMicros\x12&\n" +
-	"\x0eopening_micros\x18\xdc\x05 \x01(\x04R\ropeningMicrosJ\x04\bn\x10o\"@\n" +
+	"\x0eopening_micros\x18\xdc\x05 \x01(\x04R\ropeningMicros\x125\n" +
+	"\n" +
+	"wait_notes\x18\xdc\x06 \x03(\v2\x15.cellmend.v1.WaitNoteR\twaitNotes\x12\x1c\n" +
+	"\twent_back\x18\xdd\x06 \x01(\bR\bwentBack\x12!\n" +
+	"\vrestartable\x18\xde\x06 \x01(\bR\vrestartableJ\x04\bn\x10o\"y\n" +
+	"\bWaitNote\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\tR\areplica\x12\x17\n" +
+	"\aaway_ms\x18\x02 \x01(\rR\x06awayMs\x12\x1b\n" +
+	"\tsilent_ms\x18\x03 \x01(\rR\bsilentMs\x12\x1d\n" +
+	"\n" +
+	"failing_ms\x18\x04 \x01(\rR\tfailingMs\"@\n" +
 	"\bUnshared\x12\x12\n" +
 	"\x04loss\x18\x01 \x01(\tR\x04loss\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettingsJ\x04\b\x03\x10\x04\"\x86\x01\n" +
@@ -2596,7 +2724,7 @@ const file_replica_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12(\n" +
 	"\x05token\x18\x03 \x01(\v2\x12.cellmend.v1.TokenR\x05token\x121\n" +
-	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\xc5\x04\n" +
+	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\xa3\x05\n" +
 	"\rStatusRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -2614,7 +2742,9 @@ const file_replica_proto_rawDesc = "" +
 	"\x06recall\x18\x18 \x01(\v2\x13.cellmend.v1.RecallR\x06recall\x12\x1a\n" +
 	"\bunshared\x18\x1e \x01(\bR\bunshared\x12+\n" +
 	"\x06record\x182 \x01(\v2\x13.cellmend.v1.RecordR\x06record\x12\x1b\n" +
-	"\ttime_sync\x18) \x01(\bR\btimeSync\"\xbc\x01\n" +
+	"\ttime_sync\x18) \x01(\bR\btimeSync\x122\n" +
+	"\twait_note\x18V \x01(\v2\x15.cellmend.v1.WaitNoteR\bwaitNote\x12(\n" +
+	"\x10wants_wait_notes\x18W \x01(\bR\x0ewantsWaitNotes\"\xbc\x01\n" +
 	"\vMendRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x124\n" +
 	"\vreseed_from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\n" +
@@ -2710,7 +2840,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_replica_proto_goTypes = []any{
 	(Contact)(0),          // 0: cellmend.v1.Contact
 	(Disk)(0),             // 1: cellmend.v1.Disk
@@ -2721,38 +2851,39 @@ var file_replica_proto_goTypes = []any{
 	(*Vitals)(nil),        // 6: cellmend.v1.Vitals
 	(*Follower)(nil),      // 7: cellmend.v1.Follower
 	(*Status)(nil),        // 8: cellmend.v1.Status
-	(*Unshared)(nil),      // 9: cellmend.v1.Unshared
-	(*Bench)(nil),         // 10: cellmend.v1.Bench
-	(*Recall)(nil),        // 11: cellmend.v1.Recall
-	(*Mark)(nil),          // 12: cellmend.v1.Mark
-	(*StatusRequest)(nil), // 13: cellmend.v1.StatusRequest
-	(*MendRequest)(nil),   // 14: cellmend.v1.MendRequest
-	(*FenceRequest)(nil),  // 15: cellmend.v1.FenceRequest
-	(*SyncRequest)(nil),   // 16: cellmend.v1.SyncRequest
-	(*LocateRequest)(nil), // 17: cellmend.v1.LocateRequest
-	(*Location)(nil),      // 18: cellmend.v1.Location
-	(*Chunk)(nil),         // 19: cellmend.v1.Chunk
-	(*Trace)(nil),         // 20: cellmend.v1.Trace
-	(*Member)(nil),        // 21: cellmend.v1.Member
-	(*Identity)(nil),      // 22: cellmend.v1.Identity
-	(*Token)(nil),         // 23: cellmend.v1.Token
-	(*Record)(nil),        // 24: cellmend.v1.Record
-	(*Position)(nil),      // 25: cellmend.v1.Position
-	(*Declared)(nil),      // 26: cellmend.v1.Declared
-	(*Sessions)(nil),      // 27: cellmend.v1.Sessions
-	(*Backups)(nil),       // 28: cellmend.v1.Backups
-	(*CopyProgress)(nil),  // 29: cellmend.v1.CopyProgress
-	(*Change)(nil),        // 30: cellmend.v1.Change
-	(*Refusal)(nil),       // 31: cellmend.v1.Refusal
+	(*WaitNote)(nil),      // 9: cellmend.v1.WaitNote
+	(*Unshared)(nil),      // 10: cellmend.v1.Unshared
+	(*Bench)(nil),         // 11: cellmend.v1.Bench
+	(*Recall)(nil),        // 12: cellmend.v1.Recall
+	(*Mark)(nil),          // 13: cellmend.v1.Mark
+	(*StatusRequest)(nil), // 14: cellmend.v1.StatusRequest
+	(*MendRequest)(nil),   // 15: cellmend.v1.MendRequest
+	(*FenceRequest)(nil),  // 16: cellmend.v1.FenceRequest
+	(*SyncRequest)(nil),   // 17: cellmend.v1.SyncRequest
+	(*LocateRequest)(nil), // 18: cellmend.v1.LocateRequest
+	(*Location)(nil),      // 19: cellmend.v1.Location
+	(*Chunk)(nil),         // 20: cellmend.v1.Chunk
+	(*Trace)(nil),         // 21: cellmend.v1.Trace
+	(*Member)(nil),        // 22: cellmend.v1.Member
+	(*Identity)(nil),      // 23: cellmend.v1.Identity
+	(*Token)(nil),         // 24: cellmend.v1.Token
+	(*Record)(nil),        // 25: cellmend.v1.Record
+	(*Position)(nil),      // 26: cellmend.v1.Position
+	(*Declared)(nil),      // 27: cellmend.v1.Declared
+	(*Sessions)(nil),      // 28: cellmend.v1.Sessions
+	(*Backups)(nil),       // 29: cellmend.v1.Backups
+	(*CopyProgress)(nil),  // 30: cellmend.v1.CopyProgress
+	(*Change)(nil),        // 31: cellmend.v1.Change
+	(*Refusal)(nil),       // 32: cellmend.v1.Refusal
 }
 var file_replica_proto_depIdxs = []int32{
 	5,  // 0: cellmend.v1.Vitals.links:type_name -> cellmend.v1.Link
-	21, // 1: cellmend.v1.Follower.member:type_name -> cellmend.v1.Member
-	22, // 2: cellmend.v1.Status.identity:type_name -> cellmend.v1.Identity
-	21, // 3: cellmend.v1.Status.member:type_name -> cellmend.v1.Member
-	23, // 4: cellmend.v1.Status.token:type_name -> cellmend.v1.Token
-	24, // 5: cellmend.v1.Status.record:type_name -> cellmend.v1.Record
-	25, // 6: cellmend.v1.Status.position:type_name -> cellmend.v1.Position
+	22, // 1: cellmend.v1.Follower.member:type_name -> cellmend.v1.Member
+	23, // 2: cellmend.v1.Status.identity:type_name -> cellmend.v1.Identity
+	22, // 3: cellmend.v1.Status.member:type_name -> cellmend.v1.Member
+	24, // 4: cellmend.v1.Status.token:type_name -> cellmend.v1.Token
+	25, // 5: cellmend.v1.Status.record:type_name -> cellmend.v1.Record
+	26, // 6: cellmend.v1.Status.position:type_name -> cellmend.v1.Position
 	4,  // 7: cellmend.v1.Status.settings:type_name -> cellmend.v1.Settings
 	0,  // 8: cellmend.v1.Status.contact:type_name -> cellmend.v1.Contact
 	1,  // 9: cellmend.v1.Status.disk:type_name -> cellmend.v1.Disk
@@ -2760,39 +2891,41 @@ var file_replica_proto_depIdxs = []int32{
 	2,  // 11: cellmend.v1.Status.flow:type_name -> cellmend.v1.Flow
 	6,  // 12: cellmend.v1.Status.vitals:type_name -> cellmend.v1.Vitals
 	2,  // 13: cellmend.v1.Status.primary_flow:type_name -> cellmend.v1.Flow
-	12, // 14: cellmend.v1.Status.heard:type_name -> cellmend.v1.Mark
-	26, // 15: cellmend.v1.Status.declared:type_name -> cellmend.v1.Declared
-	10, // 16: cellmend.v1.Status.bench:type_name -> cellmend.v1.Bench
-	11, // 17: cellmend.v1.Status.recall:type_name -> cellmend.v1.Recall
-	9,  // 18: cellmend.v1.Status.unshared:type_name -> cellmend.v1.Unshared
-	27, // 19: cellmend.v1.Status.sessions:type_name -> cellmend.v1.Sessions
-	28, // 20: cellmend.v1.Status.backups:type_name -> cellmend.v1.Backups
-	29, // 21: cellmend.v1.Status.copy:type_name -> cellmend.v1.CopyProgress
-	23, // 22: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
-	25, // 23: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
-	22, // 24: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
-	12, // 25: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
-	11, // 26: cellmend.v1.StatusRequest.recall:type_name -> cellmend.v1.Recall
-	24, // 27: cellmend.v1.StatusRequest.record:type_name -> cellmend.v1.Record
-	30, // 28: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
-	21, // 29: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
-	30, // 30: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
-	21, // 31: cellmend.v1.FenceRequest.peers:type_name -> cellmend.v1.Member
-	30, // 32: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
-	21, // 33: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
-	25, // 34: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
-	22, // 35: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
-	24, // 36: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
-	25, // 37: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
-	3,  // 38: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
-	22, // 39: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
-	23, // 40: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
-	31, // 41: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	13, // 14: cellmend.v1.Status.heard:type_name -> cellmend.v1.Mark
+	27, // 15: cellmend.v1.Status.declared:type_name -> cellmend.v1.Declared
+	11, // 16: cellmend.v1.Status.bench:type_name -> cellmend.v1.Bench
+	12, // 17: cellmend.v1.Status.recall:type_name -> cellmend.v1.Recall
+	10, // 18: cellmend.v1.Status.unshared:type_name -> cellmend.v1.Unshared
+	28, // 19: cellmend.v1.Status.sessions:type_name -> cellmend.v1.Sessions
+	29, // 20: cellmend.v1.Status.backups:type_name -> cellmend.v1.Backups
+	30, // 21: cellmend.v1.Status.copy:type_name -> cellmend.v1.CopyProgress
+	9,  // 22: cellmend.v1.Status.wait_notes:type_name -> cellmend.v1.WaitNote
+	24, // 23: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
+	26, // 24: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
+	23, // 25: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
+	13, // 26: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
+	12, // 27: cellmend.v1.StatusRequest.recall:type_name -> cellmend.v1.Recall
+	25, // 28: cellmend.v1.StatusRequest.record:type_name -> cellmend.v1.Record
+	9,  // 29: cellmend.v1.StatusRequest.wait_note:type_name -> cellmend.v1.WaitNote
+	31, // 30: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
+	22, // 31: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
+	31, // 32: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
+	22, // 33: cellmend.v1.FenceRequest.peers:type_name -> cellmend.v1.Member
+	31, // 34: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
+	22, // 35: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
+	26, // 36: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
+	23, // 37: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
+	25, // 38: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
+	26, // 39: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
+	3,  // 40: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
+	23, // 41: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
+	24, // 42: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
+	32, // 43: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -2811,7 +2944,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -78,7 +78,16 @@ func (r *replicaWatch) silence() time.Duration {
 		return 0
 	}
 	t, slack := r.shard.agent.Timing, r.slack()
-	return max(r.starvation.had(end.Sub(r.silentSince), t.Grown(t.Starved(), slack))-slack, 0)
+	own := max(r.starvation.had(end.Sub(r.silentSince), t.Grown(t.Starved(), slack))-slack, 0)
+	if own > 0 && !r.process.GetProcessorUse().GetRunnable() {
+		own += r.silentSince.Sub(earlier(r.silentSince, r.inherited.silent))
+	}
+	return own
+}
+
+// loadIdle is how long a process that does not listen has read none of its data.
+func (r *replicaWatch) loadIdle() time.Duration {
+	return r.hostHeard.Sub(earlier(r.loadMoved, r.inherited.silent))
 }
 
 func (r *replicaWatch) hostSilent() bool {
@@ -126,7 +135,8 @@ func (r *replicaWatch) consultHost(unknown error) (pause time.Duration) {
 		r.loadMoved = now
 	}
 	if process.GetRunning() && process.GetProgress() > r.process.GetProgress() && r.process != nil {
-		r.ailing.loads(now)
+		r.ailing.loads(process.GetProgress(), r.hostHeard, now)
+		r.inherited = waited{}
 	}
 	r.process, r.hostError, r.hostHeard = process, err, now
 	r.placed = r.placed || r.stopped() && process.GetPromise().GetBootId() == 0
@@ -246,8 +256,18 @@ func (r *replicaWatch) answersAtLast() bool {
 // expectStart forgets what the host said, and looks for the new process at once.
 func (r *replicaWatch) expectStart() {
 	r.generation, r.started = r.generation+1, r.shard.agent.Sched.Now()
+	r.ailing.earlierRuns, r.inherited.silent = max(r.ailing.earlierRuns, r.ailing.thisRun), time.Time{}
 	r.process, r.silentSince, r.redial, r.starvation = nil, time.Time{}, firstRedial, starvation{}
 	r.retry.Broadcast()
+}
+
+// quietSince is since when nothing has been heard of a missing replica's machine.
+func (r *replicaWatch) quietSince() time.Time {
+	quiet := []time.Time{earlier(r.missedSince, r.inherited.away), r.machine.HostAnswered()}
+	if host, _ := r.shard.agent.Directory.Host(r.member().GetHost()); host.Alive {
+		quiet = append(quiet, r.machine.ReplicaAnswered())
+	}
+	return slices.MaxFunc(quiet, time.Time.Compare)
 }
 
 // hostGone reports whether the replica's machine has been lost, and since when. A store's
@@ -258,11 +278,7 @@ func (r *replicaWatch) hostGone() (since time.Time, gone bool) {
 	}
 	a := r.shard.agent
 	host, _ := a.Directory.Host(r.member().GetHost())
-	quiet := []time.Time{r.missedSince, r.machine.HostAnswered()}
-	if host.Alive {
-		quiet = append(quiet, r.machine.ReplicaAnswered())
-	}
-	since = slices.MaxFunc(quiet, time.Time.Compare).Add(a.Timing.HostGone())
+	since = r.quietSince().Add(a.Timing.HostGone())
 	lately := since.Add(-a.Timing.HostGone() - a.Timing.Machine().ShortageLingers())
 	if a.verdicts.LastStarved(r.member().GetHost()).After(lately) {
 		// It fell silent when it was short of processors, and may only be shorter now. So it gets

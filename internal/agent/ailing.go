@@ -15,6 +15,8 @@ type ailing struct {
 	// stuck is set if it has found its disk full or stalled, with its log ending at position.
 	stuck    bool
 	position shard.Position
+	// thisRun is how much of its data a process that does not answer has read, and earlierRuns the most that one did before it was restarted.
+	thisRun, earlierRuns uint64
 }
 
 // hear takes the replica's own word.
@@ -38,10 +40,15 @@ func (a *ailing) begin(now time.Time) {
 	}
 }
 
-// loads notes that a process which does not answer yet has read more of its data.
-func (a *ailing) loads(now time.Time) {
-	if !a.since.IsZero() {
+// loads notes that a process which does not answer yet has read more of its data since an instant. Until it has clearly
+// read more than its earlier runs did, that only stops the clock. Otherwise each restart would begin the wait again.
+func (a *ailing) loads(progress uint64, since, now time.Time) {
+	switch a.thisRun = progress; {
+	case a.since.IsZero():
+	case progress > a.earlierRuns+a.earlierRuns/8 || since.Before(a.since):
 		a.since = now
+	default:
+		a.since = a.since.Add(now.Sub(since))
 	}
 }
 

@@ -21,8 +21,9 @@ type repairer struct {
 	*replicaWatch
 
 	// episode is set while a worker runs.
-	episode *episode
-	retries retries
+	episode  *episode
+	retries  retries
+	handover handover
 	// worked is set once the replica has been seen to work, and harmed lists the harmful remedies that it has had since it last did.
 	worked bool
 	harmed []fault.Remedy
@@ -51,7 +52,7 @@ func (r *repairer) observed() *fault.Replica {
 		Registration: r.registration, Record: record, DataBytes: r.dataBytes, Declaration: r.shard.spec().DeclarationFor(r.member().GetId()),
 		Unreachable: r.unreachable, Silence: r.silence(),
 		Unheard: r.unheard && !r.status.GetReseeding(), // one that is taking a copy does not fetch
-		Process: r.process, HostError: r.hostError, LoadIdle: r.hostHeard.Sub(r.loadMoved),
+		Process: r.process, HostError: r.hostError, LoadIdle: r.loadIdle(),
 		Joining: slices.ContainsFunc(joining(record, r.shard.spec()), r.is),
 		Stuck:   r.episode.stuck(), Up: r.heard.Sub(r.upSince),
 	}
@@ -61,6 +62,9 @@ func (r *repairer) observed() *fault.Replica {
 	}
 	if r.answering() {
 		o.Status, o.Lag = r.status, r.lag.at(r.heard)
+	}
+	if since := r.ailingSince(); !since.IsZero() {
+		o.GivenUp = r.shard.agent.Sched.Now().Sub(earlier(since, r.inherited.failing)) >= r.giveUpAfter()
 	}
 	_, o.HostGone = r.hostGone()
 	_, hopeful := r.replacements()
@@ -92,6 +96,7 @@ func (r *repairer) judge() {
 	case observed.Working():
 		r.cured()
 	}
+	r.handOver()
 }
 
 // cured notes that the replica works, whether or not it has been seen to for long.
@@ -102,7 +107,7 @@ func (r *repairer) cured() {
 	if len(r.retries) == 0 {
 		r.retries = nil
 	}
-	r.worked, r.rivals = true, 0
+	r.worked, r.rivals, r.inherited = true, 0, waited{}
 	r.creditRemedies()
 	if original := r.shard.replica(r.registration.GetReplaces()); original != nil {
 		original.creditRemedies()
@@ -124,6 +129,7 @@ func (r *repairer) work() {
 			return
 		}
 		r.see(observed, finding)
+		r.handOver()
 		if behind := finding.Behind; behind != nil && behind.Replaceable && r.beforeReplacing(observed, behind) == nil {
 			finding = behind
 		}

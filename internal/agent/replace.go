@@ -20,10 +20,13 @@ func (r *repairer) failingSince() (since time.Time, failing bool) {
 	since = r.ailingSince()
 	failing = !since.IsZero()
 	for _, c := range r.retries {
-		tried := c.attempts >= freeAttempts || c.entry.Remedy == fault.Replace && !c.present.IsZero()
+		tried := c.attempts >= freeAttempts || c.attempts > 0 && !r.inherited.failing.IsZero() || c.entry.Remedy == fault.Replace && !c.present.IsZero()
 		if c.entry.Replaceable && tried && !r.isOver(c) && (!failing || c.since.Before(since)) {
 			since, failing = c.since, true
 		}
+	}
+	if failing {
+		since = earlier(since, r.inherited.failing)
 	}
 	if failing && r.episode != nil && r.episode.copied.advanced.After(since) {
 		since = r.episode.copied.advanced // a replacement would have to begin that copy again

@@ -48,6 +48,8 @@ type replicaWatch struct {
 	revokedFor uint64
 
 	ailing ailing
+	// inherited are the waits that an earlier agent had begun.
+	inherited waited
 	// placed is set if it was seen before its first start.
 	placed bool
 	// changed wakes the repairer's worker.
@@ -189,7 +191,7 @@ func (r *replicaWatch) hear(status *api.Status) {
 		r.upSince = a.Sched.Now()
 	}
 	r.status, r.heard, r.dataBytes = status, a.Sched.Now(), status.GetDataBytes()
-	r.absence, r.redial = absence{}, firstRedial
+	r.absence, r.redial, r.inherited = absence{}, firstRedial, waited{failing: r.inherited.failing}
 	r.machine.NoteReplica()
 	a.checkLevel(r.member().GetId(), status)
 	r.hearSlack()

@@ -61,6 +61,15 @@ func processFaults(p timing.Policy) Faults {
 			ofReplica: func(r *Replica) string { return when(!r.named(), r.Hung(p)) },
 		},
 		{
+			Name: "restarts-failed", Scope: replica, Remedy: Replace, Replaceable: true,
+			Test:   fmt.Sprintf("a follower has not worked for %v, and its latest start does not answer either", p.GiveUp()),
+			Advice: "Check its disk, and read the replica's log on its host.",
+			ofReplica: func(r *Replica) string {
+				silent := r.Status == nil && r.Process.GetRunning() && r.Record != nil && !r.named()
+				return when(silent && r.GivenUp && r.Wanted() && !r.Replaced && r.Hung(p) == "", "no start has brought it back")
+			},
+		},
+		{
 			Name: "host-failing", Scope: replica, Remedy: Replace, Replaceable: true, Patience: p.Answer(),
 			Test:   "it does not answer, and its host answers with an error",
 			Advice: "The evidence has the host's error. Check its disk.",

@@ -41,6 +41,8 @@ type Replica struct {
 	HostError error
 	// LoadIdle is how long that answer has shown no progress.
 	LoadIdle time.Duration
+	// GivenUp: it has ailed for as long as a replica may, through however many runs.
+	GivenUp bool
 	// HostGone: the host has long been silent, not only to this agent, and is not drained.
 	HostGone bool
 	// Joining: the spec wants it in a cohort that no record has yet.

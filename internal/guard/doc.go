@@ -18,6 +18,7 @@
 //	detector   finds out whether the primary is silent, or its port closed
 //	confirm    asks the cohort whether a primary's term is the newest
 //	exclusion  remembers which followers a primary has stopped counting
+//	waitnote   remembers how long agents have waited for the other replicas
 //	staleness  says how old a follower's rows may be
 //	catchup    runs a term change's sync, and a reseed
 //	site       lets the replicas at a far site share one stream of the log

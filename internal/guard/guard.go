@@ -23,6 +23,7 @@ import (
 	"cellmend/internal/guard/revert"
 	"cellmend/internal/guard/staleness"
 	"cellmend/internal/guard/transfer"
+	"cellmend/internal/guard/waitnote"
 	"cellmend/internal/placement"
 	"cellmend/internal/sched"
 	"cellmend/internal/timing"
@@ -78,6 +79,7 @@ type Guard struct {
 	port      *detector.Port
 	confirmer *confirm.Confirmer
 	notes     *exclusion.Notes
+	waitNotes waitnote.Board
 	staleness *staleness.Survey
 	catchup   *catchup.Catchup
 	follower  *follower.Follower

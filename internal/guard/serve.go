@@ -110,6 +110,9 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 		g.KeepPace() // the monitor has slowed down with the rest, and would be late to find the shortage over
 	}
 	status := g.Status()
+	if request.GetWantsWaitNotes() {
+		status.WaitNotes = g.waitNotes.Read()
+	}
 	if byAgent && len(status.GetAlerts()) > 0 {
 		status.Complaint = g.db.Engine.State().Complaint
 	}
@@ -123,6 +126,7 @@ func (g *Guard) hearAgent(from transport.Peer, request *api.StatusRequest) {
 	}
 	g.memory.Check(request.GetHeard())
 	g.notes.HearAgent(from.Cell, request)
+	g.waitNotes.Post(request.GetWaitNote())
 	if after := request.GetFailoverAfterMs(); after > 0 {
 		g.SetFailoverAfter(time.Duration(after) * time.Millisecond)
 	}

@@ -33,7 +33,7 @@ func assemble(opts Options) *Guard {
 	e.Start(cmp.Or(opts.Timing, timing.Default()), opts.Queue)
 	g := &Guard{Env: e, callers: placement.NewCallers(opts.Identity, opts.Placement)}
 	w := wiring{g}
-	g.reporter.Guard, g.successor.Guard = g, g
+	g.reporter.Guard, g.successor.Guard, g.waitNotes.Env = g, g, e
 	g.promise = promise.New(e, promise.Copies{
 		Data: opts.Data, Host: opts.Host, Witness: opts.Witness,
 		DataDir: opts.DataDir, PromiseDir: opts.PromiseDir, WitnessPath: opts.WitnessPath,
