@@ -23,7 +23,7 @@ import (
 func operatorCommands() []*cobra.Command {
 	return []*cobra.Command{
 		statusCommand(), faultsCommand(), explainCommand(), historyCommand(), routesCommand(),
-		switchoverCommand(), failoverCommand(), regionCommand(), replaceCommand(),
+		switchoverCommand(), failoverCommand(), vouchCommand(), regionCommand(), replaceCommand(),
 		holdCommand(), releaseCommand(), drainCommand(), undrainCommand(),
 		rollCommand(), rebalanceCommand(), removeCommand(), backupCommand(), restoreCommand(),
 		tokenCommand(), retireCommand(), publishCommand(),

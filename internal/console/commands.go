@@ -91,6 +91,12 @@ func (c *Console) switchover(from transport.Peer, request *api.SwitchoverRequest
 
 func (c *Console) failover(from transport.Peer, request *api.FailoverRequest) (*api.Repair, error) {
 	o := order{request.GetAsker(), &api.Repair{Fault: "failover", Shard: request.GetShard()}}
+	if runs := shard.Vouched(request.GetWaiver().GetVouched()); len(runs) > 0 {
+		o.entry.Fault, o.entry.Detail = shard.VouchedCause, "vouches for the disks of "+strings.Join(runs.Replicas(), ", ")
+		return c.changeTerm(from, o, func(by string) (*api.Repair, error) {
+			return c.Agent.Vouch(request.GetShard(), by, request.GetWaiver().GetTerm(), runs)
+		})
+	}
 	waiver := repair.NewWaiver(request.GetWaiver())
 	if waiver != nil {
 		o.entry.Detail = fmt.Sprintf("accepting data loss: waives %s in term %s", strings.Join(waiver.Replicas, ", "), shard.FormatTerm(waiver.Term))

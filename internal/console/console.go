@@ -14,6 +14,7 @@ import (
 	"cellmend/internal/config"
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 	"cellmend/internal/store"
 	"cellmend/internal/transport"
 	"cellmend/internal/version"
@@ -29,6 +30,7 @@ type Agent interface {
 	Inspect(shard string) (*api.Inspection, error)
 	Switchover(shard, to, by string, grace time.Duration) (*api.Repair, error)
 	Failover(shard, by string, waiver *repair.Waiver) (*api.Repair, error)
+	Vouch(name, by string, term uint64, runs shard.Vouched) (*api.Repair, error)
 	Replace(replica, by string) (*api.Repair, error)
 	Move(shard, replica, to string, pin bool, by string) (*api.Repair, error)
 	Restart(shard, replica string, bootID uint64, by string) (*api.Repair, error)

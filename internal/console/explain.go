@@ -92,6 +92,9 @@ func explain(f *api.Fault, inspection *api.Inspection, holds repair.Holds) *api.
 		explanation.Next += " The primary has rebooted, and nothing can tell its disk from an old image of it." +
 			" If it is not one, that command keeps every write of its term, since it keeps the longest log."
 	}
+	if ids := shard.ToVouchIn(inspection).Replicas(); len(ids) > 0 && f.GetReplica() == "" && f.GetWait() == api.Wait_WAIT_REPLICAS {
+		explanation.Next += fmt.Sprintf(" If you know that the disks of %s were not put back, `cellmend vouch` goes on with no loss.", strings.Join(ids, " and "))
+	}
 	if f.GetScope() == api.Scope_SCOPE_REPORT && f.GetWait() == api.Wait_WAIT_NONE {
 		explanation.Next = "No agent acts on it: it is only reported."
 	}

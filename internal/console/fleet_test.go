@@ -358,6 +358,11 @@ func (a *scripted) Failover(string, string, *repair.Waiver) (*api.Repair, error)
 	return nil, nil
 }
 
+func (a *scripted) Vouch(string, string, uint64, shard.Vouched) (*api.Repair, error) {
+	a.t.Error("a term change was started")
+	return nil, nil
+}
+
 func (a *scripted) Replace(string, string) (*api.Repair, error) {
 	a.t.Error("a replacement was started")
 	return nil, nil

@@ -101,6 +101,7 @@ func (r *reporter) steadyStatus() *api.Status {
 		Proven:         r.promise.Proven(),
 		Unbroken:       r.promise.Unbroken(),
 		LostData:       r.promise.Lost(),
+		WentBack:       r.promise.WentBack(),
 		Reseeding:      r.catchup.Reseeding(),
 		ReseedError:    r.catchup.ReseedError(),
 		Disk:           r.diskState(),

@@ -65,6 +65,7 @@ func specValues(spec *api.Spec) map[string]string {
 		"prefer-cells": strings.Join(spec.GetPreferredCells(), ", "), "never-promote": strings.Join(spec.GetNeverPromote(), ", "),
 		"client authority": clientcert.Describe(spec.GetDeclaration().GetClientAuthority()),
 		"replace-after":    duration(spec.GetReplaceAfterMs()), "failover-after": duration(spec.GetFailoverAfterMs()),
+		"trust-reboots": fmt.Sprint(spec.GetTrustReboots()),
 	}
 }
 

@@ -73,8 +73,12 @@ type Group struct {
 	// Reads is confirmed or lease. With lease a replica answers reads by its own clock, which saves each a round trip between cells.
 	// It is not the default, since a machine that was paused with its clocks stopped may then give stale rows for up to 1.35 s.
 	// Choose it where machines are never paused like that, or such reads do no harm (journal/statement-cost.md).
-	Reads  config.Word `yaml:"reads,omitempty"`
-	Engine config.Word `yaml:"engine,omitempty"`
+	Reads config.Word `yaml:"reads,omitempty"`
+	// TrustReboots lets a majority of a shard's members go on after a power cut, without the rest. It is off by default, since
+	// a disk that was put back from an image looks the same, and acknowledged writes could then be lost. Turn it on where nobody
+	// restores or clones disks, and they keep what they have synced (journal/vouching.md).
+	TrustReboots bool        `yaml:"trust-reboots,omitempty"`
+	Engine       config.Word `yaml:"engine,omitempty"`
 	// Blocks holds the settings of its engine, under the name of the engine's kind.
 	kind.Blocks `yaml:",inline"`
 }

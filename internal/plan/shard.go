@@ -48,7 +48,7 @@ func (p *planner) shard(g Group, number int) (Shard, error) {
 		Shard: name, Group: string(g.Name), Revision: d.stored.GetRevision(), Generation: generation,
 		Slot: d.stored.GetSlot(), Slots: d.stored.GetSlots(), OriginId: d.stored.GetOriginId(),
 		Policy: g.policy(p.cfg), PreferredCells: texts(g.PreferCells), NeverPromote: g.neverPromote(p.cfg),
-		Mode: mode, ReplaceAfterMs: uint32(g.ReplaceAfter.D().Milliseconds()), Engine: g.engine(),
+		Mode: mode, ReplaceAfterMs: uint32(g.ReplaceAfter.D().Milliseconds()), Engine: g.engine(), TrustReboots: g.TrustReboots,
 	}
 	d.record = p.records[name]
 	d.Spec.HostsChecked = placement.Checked(d.record, d.stored) || d.isNew() && p.checksHosts
@@ -286,6 +286,7 @@ func (d *draft) compare() {
 	note("mode", was.GetMode() == now.GetMode())
 	note("replace-after", was.GetReplaceAfterMs() == now.GetReplaceAfterMs())
 	note("failover-after", was.GetFailoverAfterMs() == now.GetFailoverAfterMs())
+	note("trust-reboots", was.GetTrustReboots() == now.GetTrustReboots())
 	note(d.block, d.declare())
 	switch {
 	case d.isNew():

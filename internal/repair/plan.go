@@ -29,6 +29,8 @@ type Plan struct {
 	// Suspect is set if the present primary may be the cause. Its database is not kept running, and its log is done without if it can be.
 	Suspect bool
 	Waiver  *Waiver
+	// vouched are the runs that count as proven on an operator's word. It has none unless the answers need that.
+	vouched shard.Vouched
 
 	// fenced is set once the shard takes no writes for the sake of this plan, which admits its fallbacks.
 	fenced bool
@@ -132,7 +134,13 @@ func (p *Plan) joins(m *api.Member) bool { return shard.Member(p.Record, m.GetId
 
 // covered is step 2's test, with rules 5 and 6 for bootstrap and a reopened store.
 func (p *Plan) covered(answers Answers) bool {
-	standing := func(id string) shard.Standing { return p.Waiver.standing(p.Record, answers, id) }
+	standing := func(id string) shard.Standing {
+		own := p.Waiver.standing(p.Record, answers, id)
+		if p.Waiver != nil {
+			return own
+		}
+		return p.vouched.Raise(own, answers[id])
+	}
 	if p.Record == nil {
 		involved := p.Involved()
 		return shard.Count(involved, func(id string) bool { return answers.has(id) && !answers[id].GetHasClientData() }) == len(involved)
@@ -317,7 +325,7 @@ func (p *Plan) Suffice(answers Answers) bool {
 		answers = answers.without(p.Record.GetPrimary())
 		o = p.pick(answers)
 	}
-	if o == nil || o.WholeCopy || o.Team.Reason != "" && p.Record != nil {
+	if o == nil || o.WholeCopy || o.Team.Reason != "" && p.Record != nil || len(p.vouched) > 0 {
 		return false
 	}
 	if p.mayYetStay(o, answers) {

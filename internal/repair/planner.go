@@ -23,6 +23,8 @@ type Planner struct {
 	Holds Holds
 	// Tried lists the members that have lately failed as primary, or failed to become it, the latest last.
 	Tried []string
+	// Vouched are the runs that an operator's command has vouched for.
+	Vouched shard.Vouched
 }
 
 // For plans the remedy of a fault. A fault that leaves the shard down takes any team that gives it a write quorum.
@@ -138,12 +140,31 @@ func (p Planner) begin(f *fault.Finding, elective bool, team *Team) *Plan {
 	plan := &Plan{Shard: cmp.Or(p.Record.GetShard(), p.Spec.GetShard()), Record: p.Record, Cause: f.Name, Elective: elective, Suspect: f.Suspect && !p.untold()}
 	plan.heirs, plan.ordered = p.heirs(), f.Ordered || f.Remedy == fault.ChangeCohort
 	plan.seen, plan.Grace = p.Answers, p.Holds.grace(shard.Primary(p.Record))
+	plan.vouched = p.vouched()
 	plan.evacuates = f.Remedy == fault.Depose && f.Ordered
 	if f.Streaks() && p.TermAge < p.Timing.Relapse() {
 		plan.Streak = p.Record.GetStreak() + 1
 	}
 	p.offer(plan, f, team)
 	return plan
+}
+
+// vouched returns the runs that the operator has vouched for, by a command or ahead of time, if the answers need that.
+func (p Planner) vouched() shard.Vouched {
+	if len(p.Vouched) == 0 && !p.Spec.GetTrustReboots() {
+		return nil
+	}
+	needed := shard.ToVouch(p.Record, Answers(p.Answers).Fenceable())
+	if p.Spec.GetTrustReboots() || needed == nil {
+		return needed
+	}
+	return p.Vouched
+}
+
+// Vouch plans a new term under the best member, on an operator's word for some runs.
+func (p Planner) Vouch(runs shard.Vouched) *Plan {
+	p.Vouched = runs
+	return p.For(&fault.Finding{Entry: &fault.Entry{Name: shard.VouchedCause, Remedy: fault.Elect, Ordered: true, Down: true}})
 }
 
 // untold reports whether the primary has not failed to lead: it has never had its

@@ -234,6 +234,9 @@ func (c *termChange) explainChoice(entry *api.Repair, next *api.Record, fenced A
 	if o == nil || c.plan.Record == nil {
 		return
 	}
+	if ids := c.plan.vouched.Replicas(); len(ids) > 0 && c.plan.Waiver == nil {
+		entry.Detail = strings.TrimPrefix(entry.Detail+"; on the operator's word that the disks of "+strings.Join(ids, ", ")+" were not put back", "; ")
+	}
 	if o.Primary == next.GetPrimary() && o.Reason() != "" {
 		entry.Detail = strings.TrimPrefix(entry.Detail+"; "+o.Reason(), "; ")
 	}

@@ -57,6 +57,10 @@ func (k *Keeper) Recover(past Past, data engine.State) (wentBack bool) {
 	k.current = Merge(past.hosts, state.GetPromise())
 	k.current.Identity, k.current.BootId = k.Identity, k.newBootID()
 	k.files.kept = k.current
+	if !k.proven {
+		k.found, k.wentBack = &found{state.GetPromise().GetToken().GetTerm(), data.Durable}, state.GetWentBack()
+		k.checkRecord()
+	}
 	k.files.startedUnderToken = shard.CompareTokens(k.Token(), k.files.lastAccepted) > 0
 	return behind && !empty && !k.damaged
 }
@@ -94,6 +98,6 @@ func (k *Keeper) newBootID() uint64 { return k.Sched.Rand().Uint64() | 1 }
 
 // NewRun makes this a new, unproven run, so that no answer or record about the one before counts for it. The caller saves.
 func (k *Keeper) NewRun() {
-	k.proven, k.unbroken = false, false
+	k.proven, k.unbroken, k.found = false, false, nil
 	k.current = &api.Promise{Identity: k.Identity, Token: k.Token(), Record: k.Record(), BootId: k.newBootID()}
 }

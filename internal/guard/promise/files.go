@@ -75,7 +75,7 @@ func decodeState(value []byte) (*api.GuardState, error) {
 }
 
 func (k *Keeper) state() *api.GuardState {
-	return &api.GuardState{Promise: k.current, LostData: k.lost, Damaged: k.damaged, WaiverServed: k.waiverServed}
+	return &api.GuardState{Promise: k.current, LostData: k.lost, Damaged: k.damaged, WaiverServed: k.waiverServed, WentBack: k.wentBack}
 }
 
 // Save makes the present state durable: in the data directory and the host's

@@ -43,8 +43,11 @@ type Keeper struct {
 	unbroken bool
 	// waiverServed means that it has taken a whole copy since an operator waived it.
 	waiverServed bool
-	files        files
-	witness      witness
+	// found is nil once this process has been proven, or has begun another run. wentBack is that of WentBack.
+	found    *found
+	wentBack bool
+	files    files
+	witness  witness
 }
 
 // New returns a Keeper that has yet to read its files. trace takes the audit trail, and may be nil.
@@ -133,13 +136,17 @@ func (k *Keeper) Bind(next *api.Promise) {
 	if shard.Synced(k.Record(), k.ID(), k.BootID()) {
 		k.Prove()
 	}
+	k.checkRecord()
 }
 
 // RecordSince is when this run was given its record, or zero if it has had it from the start.
 func (k *Keeper) RecordSince() time.Time { return k.recordSince }
 
 // Prove marks the replica proven. It counts once a save has reached the witness.
-func (k *Keeper) Prove() { k.proven, k.lost, k.unbroken = true, false, false }
+func (k *Keeper) Prove() {
+	k.proven, k.lost, k.unbroken = true, false, false
+	k.found, k.wentBack = nil, false
+}
 
 // KeepProof undoes what NewRun did to the proof, for a run that keeps the whole log of the one before.
 func (k *Keeper) KeepProof() { k.proven = true }

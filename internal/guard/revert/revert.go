@@ -105,7 +105,11 @@ func (m *Memory) Learn(marks []*api.Mark) {
 // Check looks for a mark of this run that it has not reached.
 func (m *Memory) Check(marks []*api.Mark) {
 	for _, k := range marks {
-		if k.GetReplica() != m.Promise.ID() || k.GetBootId() != m.Promise.BootID() {
+		if k.GetReplica() != m.Promise.ID() {
+			continue
+		}
+		if k.GetBootId() != m.Promise.BootID() {
+			m.Promise.HearOfEarlierRun(shard.PositionOf(k.GetPosition()))
 			continue
 		}
 		m.Reach(m.Promise.Witnessed())

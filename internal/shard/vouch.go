@@ -1,0 +1,64 @@
+package shard
+
+import (
+	"slices"
+
+	"cellmend/api"
+)
+
+// VouchedCause is the cause in a record that `cellmend vouch` has committed.
+const VouchedCause = "vouched"
+
+// Vouched lists runs whose disks, on an operator's word, have all that they had synced (docs/protocol.md, rule 5).
+type Vouched []*api.Boot
+
+// vouchable reports whether nothing speaks against an answer but that it is unproven.
+func vouchable(s *api.Status) bool { return StandingOf(s) == Unproven && !s.GetWentBack() }
+
+// Raise returns the standing of an answer, given the one that it has without the operator's word.
+func (v Vouched) Raise(own Standing, s *api.Status) Standing {
+	named := func(b *api.Boot) bool {
+		return b.GetReplica() == s.GetIdentity().GetReplica() && b.GetBootId() == s.GetBootId()
+	}
+	if vouchable(s) && slices.ContainsFunc(v, named) {
+		return Proven
+	}
+	return own
+}
+
+// ToVouch returns the runs that an operator would have to vouch for, so that the answers cover a record.
+// It returns nil if they do as they are, or would not even then.
+func ToVouch(r *api.Record, answers map[string]*api.Status) (v Vouched) {
+	covered := func() bool {
+		return Covered(r, func(id string) Standing { return v.Raise(StandingAmong(r, answers, id), answers[id]) })
+	}
+	if r == nil || covered() {
+		return nil
+	}
+	for _, m := range r.GetCohort() {
+		if a := answers[m.GetId()]; vouchable(a) {
+			v = append(v, &api.Boot{Replica: m.GetId(), BootId: a.GetBootId()})
+		}
+	}
+	if !covered() {
+		return nil
+	}
+	return v
+}
+
+// ToVouchIn is ToVouch for an inspection.
+func ToVouchIn(shown *api.Inspection) Vouched {
+	answers := map[string]*api.Status{}
+	for _, s := range Answering(shown.GetReplicas()) {
+		answers[s.GetMember().GetId()] = s.GetStatus()
+	}
+	return ToVouch(shown.GetRecord(), answers)
+}
+
+// Replicas names the runs' replicas.
+func (v Vouched) Replicas() (ids []string) {
+	for _, b := range v {
+		ids = append(ids, b.GetReplica())
+	}
+	return ids
+}
