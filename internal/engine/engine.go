@@ -90,6 +90,8 @@ type State struct {
 	NeedsCopy bool
 	// WantsCopy comes with the condition Unready. It asks for a reseed, which would end that sooner than the engine's own means.
 	WantsCopy bool
+	// Restartable says that a primary's server has stopped, and that a Restarter could start it again.
+	Restartable bool
 	// Crowded says that the database's own clients want far more processors than it has.
 	Crowded bool
 	// BulkLoad says that a primary has lately had megabytes of log on their way to its followers.

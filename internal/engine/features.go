@@ -26,6 +26,15 @@ type Features struct {
 	MemberKeeper     MemberKeeper
 	VerifierTaker    VerifierTaker
 	Positioner       Positioner
+	Restarter        Restarter
+}
+
+// Restarter is implemented by an engine whose database is a process of its own, which can crash while the guard and the log are whole.
+type Restarter interface {
+	// RestartServer begins to start a primary's server again in the term that it leads, if State.Restartable holds. The log must keep every
+	// entry that it has ever had, and no client may be shown one before it has a write quorum. The guard makes one call at a time
+	// among this, Lead, Yield and Suspend. So it leaves the recovery running, which Yield ends. Until then Applied is 0, and a setting is drifted.
+	RestartServer(term uint64) error
 }
 
 // VerifierTaker is implemented by an engine whose database stores the fleet's password as a SCRAM verifier.

@@ -34,6 +34,13 @@ func followerFaults(p timing.Policy) Faults {
 			},
 		},
 		{
+			// A failover is quicker than any recovery, and the patience lets one go first.
+			Name: "primary-crashed", Scope: replica, Remedy: Mend, Relapses: true, Patience: p.RoundTrip,
+			Test:      "a primary's database server has stopped, its guard and log are whole, and no failover has replaced it",
+			Advice:    "If it keeps stopping, read the replica's log on its host.",
+			ofReplica: func(r *Replica) string { return when(r.leads() && r.Status.GetRestartable(), databaseDown(r.Status)) },
+		},
+		{
 			Name: "abandoned-log", Scope: replica, Remedy: SetAside,
 			Test:      "its log has entries that had not reached a site when that was promoted",
 			Advice:    "Its host keeps the data in its retired/ directory until you delete it. docs/regions.md says how to read it.",

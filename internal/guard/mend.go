@@ -64,13 +64,19 @@ func (g *Guard) mend(gr promise.Grant, asked time.Time, early *confirm.Early) er
 	}
 }
 
-// promote opens the promised term, once, and afterwards only puts the settings
-// right while the replica still leads. The caller holds the work lock.
+// promote opens the promised term, once. Afterwards it only puts the settings right, or restarts
+// a server that has crashed, while the replica still leads. The caller holds the work lock.
 func (g *Guard) promote(gr promise.Grant, asked time.Time) error {
 	record, right := g.promise.Record(), database.PrimarySettings()
 	if g.promotedTerm == record.GetTerm() {
-		if g.leader == nil || right.EqualVT(g.db.Engine.State().Settings) {
+		state := g.db.Engine.State()
+		if g.leader == nil || right.EqualVT(state.Settings) {
 			return nil
+		}
+		if state.Restartable {
+			g.Log.Warn("the database's server has stopped, and is started again in the same term")
+			defer g.Changed()
+			return g.db.Features.Restarter.RestartServer(record.GetTerm())
 		}
 		return g.db.Configure(right)
 	}

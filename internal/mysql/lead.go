@@ -18,6 +18,8 @@ type term struct {
 	intake    *intake
 	suspended bool
 	resumed   time.Time
+	// restarting says that an earlier server of this term has crashed.
+	restarting bool
 }
 
 func (t term) leading() bool { return t.marker > 0 }
@@ -52,10 +54,13 @@ func (e *Engine) Lead(number uint64) error {
 
 // Yield implements engine.Engine. A primary's server is killed, since any gentler way would commit what waits for a write quorum.
 // It dies, and starts again as a follower, in the background.
-func (e *Engine) Yield() error {
+func (e *Engine) Yield() error { return e.endTerm(term{}) }
+
+// endTerm stops whatever server has led, and leaves the log as it is.
+func (e *Engine) endTerm(next term) error {
 	var ended term
 	e.set(func() {
-		if ended, e.term = e.term, (term{}); ended.promoted && e.run != nil {
+		if ended, e.term = e.term, next; ended.promoted && e.run != nil {
 			e.run.end(errYielded)
 			e.run = nil
 		}

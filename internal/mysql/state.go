@@ -18,7 +18,7 @@ const (
 
 // Features implements engine.Engine.
 func (e *Engine) Features() engine.Features {
-	return engine.Features{Declarer: e, FileKeeper: e, Quiescer: e, RoomKeeper: e, MemberKeeper: &e.members, Pacer: e, Spooler: e}
+	return engine.Features{Declarer: e, FileKeeper: e, Quiescer: e, RoomKeeper: e, MemberKeeper: &e.members, Pacer: e, Spooler: e, Restarter: e}
 }
 
 // RoomUntil implements engine.RoomKeeper, as an index of the log.
@@ -61,6 +61,10 @@ func (e *Engine) State() engine.State {
 		// A few large transactions may take as long as many small ones, which matters once clients wait for them.
 		state.Backlogged = r.heldUp || log.End.Index > state.Applied+maxBacklog || e.term.leading() && r.roomUntil > 0
 	}
+	if state.Restartable = e.restartable(); e.restarting() {
+		state.Applied = 0
+		state.Report(engine.Unusable, restartingDrift)
+	}
 	if e.run != nil {
 		state.Crowded = e.run.crowd.Present()
 		state.Version = e.run.version
@@ -101,6 +105,11 @@ func (e *Engine) reportStop(state *engine.State) {
 // actualSettings is what was last configured, overlaid with whatever the server says is otherwise. The caller holds mu.
 func (e *Engine) actualSettings() *api.Settings {
 	r := e.run
+	if e.restarting() && e.stop.fault == nil {
+		settings := e.wanted.CloneVT()
+		settings.Drifted = []string{restartingDrift}
+		return settings
+	}
 	if e.stop.fault == nil && (r == nil || !r.drifted()) {
 		return e.wanted
 	}

@@ -34,6 +34,9 @@ func (e *Engine) actualSettings() *api.Settings {
 		settings.ReadOnly = settings.ReadOnly && s.fault != supervisor.PromotedByHand
 		return settings
 	}
+	if e.restart == restarting {
+		settings.Drifted = append(settings.Drifted, restartingDrift)
+	}
 	if s.relayFailures > maxRelayFailures {
 		settings.Drifted = append(settings.Drifted, "the server refuses its guard's replication connection")
 	}
@@ -56,7 +59,7 @@ func (e *Engine) actualSettings() *api.Settings {
 func (e *Engine) drifted() bool {
 	s := &e.server
 	standbyDrifted := !e.leading && (s.Paused == e.wanted.GetApply() || s.Conninfo != server.Conninfo)
-	return s.fault != "" || s.relayFailures > maxRelayFailures || s.Up && (s.ReadOnly || standbyDrifted)
+	return s.fault != "" || e.restart == restarting || s.relayFailures > maxRelayFailures || s.Up && (s.ReadOnly || standbyDrifted)
 }
 
 // sourceOf returns the address in a primary_conninfo, and never its password.

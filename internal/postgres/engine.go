@@ -147,6 +147,8 @@ type Engine struct {
 	changing    sync.Mutex
 	supervision task
 	leadership  task
+	// recovery restarts a primary's server. It starts the other two without that lock, so whoever stops them stops it first.
+	recovery task
 	// saving is held to change the ledger or the start of the log.
 	saving sync.Mutex
 
@@ -181,6 +183,7 @@ type Engine struct {
 	// leading runs from the start of Lead to Yield.
 	leading bool
 	stage   termStage
+	restart restartState
 	// opened is that of engine.State.
 	opened   uint64
 	relaying relaying
@@ -348,6 +351,7 @@ func (e *Engine) Close() error {
 	e.close()
 	e.changing.Lock()
 	defer e.changing.Unlock()
+	e.recovery.stop()
 	e.leadership.stop()
 	e.supervision.stop()
 	e.backups.close()

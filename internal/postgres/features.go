@@ -20,5 +20,6 @@ func (e *Engine) Features() engine.Features {
 		BackupKeeper:     e.backups,
 		VerifierTaker:    founder{e},
 		Greeter:          e.slots,
+		Restarter:        restarter{e},
 	}
 }

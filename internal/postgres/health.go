@@ -19,7 +19,7 @@ func (r reporter) reportHealth(state *engine.State) {
 		state.NeedsCopy = e.adoption == nil
 		return
 	}
-	state.Sessions = sessionCount{e}
+	state.Sessions, state.Restartable = sessionCount{e}, e.restartable()
 	if state.Version = e.home.ServerVersion(); len(e.alerts) > 0 && s.process != nil {
 		state.Complaint = s.process.ArchiveFailure()
 	}
@@ -62,6 +62,9 @@ func (r reporter) reportHealth(state *engine.State) {
 	// A standby's stopped server only needs starting, and its data is not to be replaced for that.
 	if s.fault != "" && primary {
 		stopped = fmt.Errorf("%s: %s", s.fault, state.Why(engine.Stopped))
+	}
+	if e.restart == restarting {
+		state.Applied, stopped = 0, errors.New(restartingDrift)
 	}
 	// No commit returns without the relay's sender, and no standby is rebuilt without a checkpoint.
 	if s.Frozen != "" && (!primary || strings.Contains(s.Frozen, "walsender") || strings.Contains(s.Frozen, "checkpointer")) {

@@ -64,6 +64,7 @@ func (e *Engine) Yield() error {
 }
 
 func (e *Engine) demote() error {
+	e.recovery.stop()
 	e.leadership.stop()
 	if v := e.look(); !v.Led && v.Data == sound {
 		return nil // it never left recovery
@@ -79,7 +80,7 @@ func (e *Engine) standBy() error {
 			return err
 		}
 	}
-	e.set(func() { e.server = serverState{} })
+	e.set(func() { e.server, e.restart = serverState{}, notRestarting })
 	e.supervision.start(e.life, runner{e}.supervise)
 	return nil
 }

@@ -144,15 +144,15 @@ func (r runner) diagnose(ctx context.Context, said error) error {
 // no fault, diverged data is as pg_rewind needs it. The fallback may be nil.
 func (r runner) run(ctx context.Context, fallback *settings.Fallback) (fault supervisor.Fault, err error) {
 	e := r.e
-	var failed bool
-	if e.get(func() { failed = e.starts.Failed > 0 }); failed || errors.Is(e.home.CheckFiles(currentData), fs.ErrPermission) {
+	var failed, inPlace bool
+	if e.get(func() { failed, inPlace = e.starts.Failed > 0, e.restart == restarting }); failed || errors.Is(e.home.CheckFiles(currentData), fs.ErrPermission) {
 		_ = e.home.RestoreModes(currentData) // the server says what is still wrong
 	}
 	if err := r.signalStandby(); err != nil {
 		return supervisor.Exited, err
 	}
 	// Only a promotion removes this file.
-	if _, err := e.home.Stat(filepath.Join(currentData, standbyFile)); errors.Is(err, fs.ErrNotExist) {
+	if _, err := e.home.Stat(filepath.Join(currentData, standbyFile)); errors.Is(err, fs.ErrNotExist) && !inPlace {
 		return e.giveUpData(errors.New("its data is missing, or was promoted by hand"))
 	}
 	clones, err := e.rebuilder.ReadyForReplay(ctx)
@@ -162,10 +162,10 @@ func (r runner) run(ctx context.Context, fallback *settings.Fallback) (fault sup
 			defer files.Close()
 		}
 	}
-	if errors.Is(err, integrity.ErrUnfit) {
+	if errors.Is(err, integrity.ErrUnfit) && !inPlace { // a primary's data is given up only once its term is over
 		return e.giveUpData(err)
 	}
-	if err == nil && e.rebuilder.SpareReplay(ctx) {
+	if err == nil && !inPlace && e.rebuilder.SpareReplay(ctx) {
 		return "", nil
 	}
 	if err == nil {
@@ -192,6 +192,11 @@ func (r runner) run(ctx context.Context, fallback *settings.Fallback) (fault sup
 			time.Sleep(time.Second)
 		}
 	}()
+	if inPlace {
+		if err := (restarter{e}).beginRecovery(process); err != nil {
+			return supervisor.Exited, errors.Join(err, listener.Close())
+		}
+	}
 	if len(process.Raised) > 0 {
 		e.opts.Log.Warn("settings were raised to what a standby and its guard need", "settings", process.Raised)
 	}

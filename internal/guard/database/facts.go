@@ -19,16 +19,16 @@ type Facts struct {
 
 // flags are the facts that compare with ==, so that a new one can't be left out of the comparison.
 type flags struct {
-	Disk                                                    api.Disk
-	opened                                                  uint64
-	version                                                 string
-	hasClientData, backlogged, starting, wantsCopy, founder bool
+	Disk                                                                 api.Disk
+	opened                                                               uint64
+	version                                                              string
+	hasClientData, backlogged, starting, wantsCopy, founder, restartable bool
 }
 
 // FactsOf picks the facts out of a state.
 func FactsOf(state engine.State) Facts {
 	return Facts{
-		flags{state.Disk, state.Opened, state.Version, state.HasClientData, state.Backlogged, state.Applied == 0, state.WantsCopy, state.Founder},
+		flags{state.Disk, state.Opened, state.Version, state.HasClientData, state.Backlogged, state.Applied == 0, state.WantsCopy, state.Founder, state.Restartable},
 		state.Settings, state.Conditions, state.Alerts, state.Slots,
 	}
 }
@@ -81,6 +81,6 @@ func (f Facts) Describe(status *api.Status) {
 	status.FillingDisk, status.OutOfRoom = f.Why(engine.FillingDisk), f.Why(engine.OutOfRoom)
 	status.HasClientData, status.Starting, status.Backlogged = f.hasClientData, f.starting, status.GetBacklogged() || f.backlogged
 	status.DatabaseVersion, status.ClientsWait = f.version, f.Why(engine.ClientsWait)
-	status.Founder = f.founder
+	status.Founder, status.Restartable = f.founder, f.restartable
 	status.Settings, status.Alerts, status.Slots = f.Settings, f.alerts, f.slots
 }

@@ -68,7 +68,7 @@ func (t *truth) couldFollow(c *copyState) bool {
 // couldServe reports whether the shard could take writes, under its primary or after a term change.
 func (t *truth) couldServe() bool {
 	acknowledges := func(c *copyState) bool { return c.diskWorks() && t.follows(c) || t.couldFollow(c) && !t.leftBehind(c) }
-	return t.fit() && (t.primary.rightAsPrimary() || t.couldMend(t.primary)) && t.hasFollowers(t.primary, acknowledges) ||
+	return (t.fit() && t.primary.rightAsPrimary() || t.fitButForServer() && t.couldMend(t.primary)) && t.hasFollowers(t.primary, acknowledges) ||
 		t.couldChangeTerm(func([]*copyState) bool { return true })
 }
 

@@ -25,6 +25,7 @@ type watchedEngine struct {
 	promotion time.Duration
 	// prepared is the restore whose data this run has ready, or nil.
 	prepared *restoration
+	server   server
 }
 
 func (e *watchedEngine) State() engine.State {
@@ -35,6 +36,7 @@ func (e *watchedEngine) State() engine.State {
 	if e.damage != "" {
 		state.Report(engine.Unusable, e.damage)
 	}
+	e.reportServer(&state)
 	if e.replica.ailment != nil {
 		e.replica.ailment(&state)
 	}
@@ -43,7 +45,7 @@ func (e *watchedEngine) State() engine.State {
 
 func (e *watchedEngine) Features() engine.Features {
 	features := e.DB.Features()
-	features.FileKeeper = e
+	features.FileKeeper, features.Restarter = e, e
 	if e.replica.shard.shape.Breaks {
 		features.BackupKeeper = backupKeeper{e}
 	}
@@ -78,12 +80,12 @@ func (e *watchedEngine) Lead(term uint64) error {
 }
 
 func (e *watchedEngine) Yield() error {
-	e.leading = false
+	e.stopLeading()
 	return e.DB.Yield()
 }
 
 func (e *watchedEngine) Suspend() error {
-	e.leading = false
+	e.stopLeading()
 	return e.DB.Suspend()
 }
 

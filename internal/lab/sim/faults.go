@@ -131,7 +131,7 @@ func (s strike) land() {
 	f.newFault()
 	var heal func()
 	f.disturb(func() {
-		for _, kind := range []func() func(){s.onReplica, s.onDisk, s.onData, s.onMachine, s.onAgent, s.onNetwork, s.onStore, s.onEveryStore, s.asOperator, s.asAilment, s.onLinks, s.onControl, s.onProcessors, s.onRegion, s.asBreaker} {
+		for _, kind := range []func() func(){s.onReplica, s.onDisk, s.onData, s.onMachine, s.onAgent, s.onNetwork, s.onStore, s.onEveryStore, s.asOperator, s.asAilment, s.onLinks, s.onControl, s.onProcessors, s.onRegion, s.asBreaker, s.asCrash} {
 			if undo := kind(); undo != nil {
 				heal = undo
 			}

@@ -48,6 +48,8 @@ type Shape struct {
 	Spares, FullHosts bool
 	// Adopts has the agents take the engine for one whose replicas may hold adopted data.
 	Adopts bool `json:",omitempty"`
+	// TrustReboots is that of the spec.
+	TrustReboots bool `json:",omitempty"`
 	// Breaks gives the engine backups to restore.
 	Breaks bool `json:",omitempty"`
 	// Up to Latency is added to each packet, and about SyncTime to each sync.

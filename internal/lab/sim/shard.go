@@ -55,7 +55,7 @@ func (sh *simShard) create() error {
 	free := slices.Clone(sh.machines)
 	sh.spec = &api.Spec{
 		Shard: sh.name, Revision: 1, Generation: 1, Engine: engineName, Slots: 1, ReplaceAfterMs: 2000, HostsChecked: true,
-		Policy: &api.Policy{Durability: shape.Durability, K: shape.K},
+		Policy: &api.Policy{Durability: shape.Durability, K: shape.K}, TrustReboots: shape.TrustReboots,
 	}
 	if shape.Durability == api.Durability_DURABILITY_CROSS_REGION {
 		sh.spec.Policy.Regions = spannedRegions()

@@ -12,6 +12,9 @@ const rackOfShards = 30
 
 // Generate makes the scenario of a seed.
 func Generate(seed uint64) Scenario {
+	if seed >= FirstCrashSeed {
+		return crashScenario(seed)
+	}
 	if seed >= FirstBreakSeed {
 		return breakScenario(seed)
 	}

@@ -99,7 +99,9 @@ func (t *truth) leads() bool {
 }
 
 // fit reports whether the primary leads, and nothing on its own machine keeps it from serving.
-func (t *truth) fit() bool {
+func (t *truth) fit() bool { return t.fitButForServer() && !t.primary.engine.server.down }
+
+func (t *truth) fitButForServer() bool {
 	return t.leads() && t.primary.diskWorks() && !t.primary.stillLost() && !t.primary.machine.portsBlocked
 }
 

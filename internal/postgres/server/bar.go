@@ -30,7 +30,8 @@ func (p *Process) BarPromotion() error {
 	return p.home.MakeData(filepath.Join(p.data, fmt.Sprint(draftPrefix, p.startup)))
 }
 
-func (p *Process) allowPromotion() error {
+// AllowPromotion undoes BarPromotion for good. A primary's recovery needs that too, since it may make a segment as it ends.
+func (p *Process) AllowPromotion() error {
 	p.bar.mu.Lock()
 	defer p.bar.mu.Unlock()
 	p.bar.settled = true

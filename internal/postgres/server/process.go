@@ -212,7 +212,7 @@ const promoteFile = "promote"
 // Promote asks a standby to replay the WAL that it has and open a new timeline,
 // as pg_ctl does, but without its polling.
 func (p *Process) Promote() error {
-	if err := p.allowPromotion(); err != nil {
+	if err := p.AllowPromotion(); err != nil {
 		return err
 	}
 	if err := p.home.WriteFile(filepath.Join(p.data, promoteFile), nil, 0o644); err != nil {

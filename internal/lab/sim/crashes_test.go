@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/agent"
+	"cellmend/internal/shard"
+	"cellmend/internal/transport"
+)
+
+func TestCrashesAndBlackoutsAmidOtherFaultsLoseNothing(t *testing.T) {
+	summary := Sweep{From: FirstCrashSeed, Seeds: 100, Workers: min(runtime.GOMAXPROCS(0), 4)}.Run(t.Context())
+	for _, f := range summary.Failures {
+		t.Errorf("seed %d violates %s: %s", f.Seed, f.Check, f.Detail)
+	}
+	for _, state := range []State{ServerRestarted, RecoveryCut} {
+		if summary.Reached[state] == 0 {
+			t.Errorf("no seed reached: %s", state)
+		}
+	}
+}
+
+const quickRecovery, longRecovery = 0, 2
+
+func TestCrashedServerGoesOnInItsTermWhileTheGlobalStoreIsDown(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.load.start(requestEvery)
+		s.hit(GlobalOutage, "a1", 0)
+		for range 5 {
+			s.hit(CrashServer, "a1", quickRecovery)
+			s.writesWithin(3 * time.Second)
+		}
+		s.expect(s.term() == 1, "the term changed")
+	})
+}
+
+func TestFailoverOvertakesALongRecoveryOnceItCan(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.load.start(requestEvery)
+		s.hitFor(GlobalOutage, "a1", 0, 1500*time.Millisecond)
+		s.hit(CrashServer, "a1", longRecovery)
+		s.until(4*time.Second, "another primary serves", s.servesAfter(1))
+		s.expect(s.judge.result.Reached[RecoveryCut], "no recovery had begun")
+	})
+}
+
+// The followers have a write that the primary has yet to hear them acknowledge, so its log must keep that too.
+func TestRestartedServerKeepsTheEntriesThatHadNoQuorumYet(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.hit(GlobalOutage, "a1", 0)
+		end, muted := s.position("a1"), true
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			return nil, muted && p.Method == "FetchRequest" && end.Before(s.position("b1"))
+		})
+		s.write(s.primary(), 20*time.Millisecond)
+		s.hit(CrashServer, "a1", quickRecovery)
+		s.until(2*time.Second, "the server restarts", func() bool { return s.judge.result.Reached[ServerRestarted] })
+		muted = false
+		s.load.start(requestEvery)
+		s.writesWithin(5 * time.Second)
+	})
+}
+
+func (s story) vouch(near string) (runs shard.Vouched, outcome error) {
+	ended := false
+	s.replica(near).machine.cell.agents[0].command(func(a *agent.Agent) (entry *api.Repair, _ error) {
+		var seen *api.Inspection
+		if seen, outcome = a.Inspect(firstShard); outcome == nil {
+			runs = shard.ToVouchIn(seen)
+			entry, outcome = a.Vouch(firstShard, operatorName, seen.GetRecord().GetTerm(), runs)
+		}
+		ended = true
+		return entry, outcome
+	})
+	s.until(time.Minute, "the command ends", func() bool { return ended })
+	return runs, outcome
+}
+
+func trusting(cells string) Shape {
+	shape := spread(cells)
+	shape.TrustReboots = true
+	return shape
+}
+
+func TestMajorityThatReturnsWaitsUntilAnOperatorVouches(t *testing.T) {
+	for _, off := range []string{"a1", "b1"} {
+		tell(t, spread("abc"), func(s story) {
+			s.hit(Blackout, off, 0)
+			s.run(20 * time.Second)
+			s.expect(s.term() == 1, "it went on with nobody's word")
+			runs, err := s.vouch("c1")
+			s.expect(err == nil && len(runs) == 2, "vouching for %v: %v", runs, err)
+			s.mustWrite()
+		})
+	}
+}
+
+func TestMajorityThatReturnsGoesOnIfItsGroupTrustsReboots(t *testing.T) {
+	for _, off := range []string{"a1", "b1"} {
+		tell(t, trusting("abc"), func(s story) {
+			s.hit(Blackout, off, 0)
+			s.until(10*time.Second, "the shard serves", s.servesAfter(1))
+		})
+	}
+}
+
+// Only a1 and b1 have the last write. a1 is then lost, and b1 comes back without it.
+func TestNobodyCanVouchForADiskThatIsEmptyOrKnownToBeOld(t *testing.T) {
+	for _, evidence := range []string{"empty", "an agent's mark", "a record"} {
+		t.Run(strings.ReplaceAll(evidence, " ", "_"), func(t *testing.T) {
+			tell(t, trusting("abc"), func(s story) {
+				if evidence == "a record" {
+					s.hit(Failover, "c1", 0)
+					s.until(5*time.Second, "a new term", s.servesAfter(1))
+					s.run(time.Second)
+				}
+				primary, term := s.primary().id(), s.term()
+				others := slices.DeleteFunc([]string{"a1", "b1", "c1"}, func(id string) bool { return id == primary })
+				old, behind := others[0], others[1]
+				if !shard.Synced(s.judge.newest(), old, s.replica(old).status().GetBootId()) {
+					old, behind = behind, old
+				}
+				s.hit(Misconfigure, behind, fetchOff)
+				s.hit(KillAgents, behind, 0)
+				s.mustWrite()
+				s.run(3 * time.Second)
+				s.mustWrite()
+				s.hit(PowerOff, primary, 0)
+				if evidence == "a record" {
+					s.hitFor(KillAgents, old, 0, time.Second)
+					s.hit(Reboot, behind, 0)
+				}
+				if evidence == "empty" {
+					s.hit(EmptyDisk, old, 0)
+					s.hit(Reboot, old, 0)
+				} else {
+					s.replica(old).images = s.replica(old).images[:1]
+					s.hit(OldMachine, old, 0)
+				}
+				s.run(20 * time.Second)
+				status := s.replica(old).status()
+				s.expect(s.term() == term && (status.GetWentBack() || status.GetLostData()), "it went on from %s: %v", old, status)
+			})
+		})
+	}
+}

@@ -1,0 +1,113 @@
+package postgres
+
+import (
+	"fmt"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"cellmend/internal/engine"
+)
+
+// crash kills one backend of a primary, which ends its whole server.
+func (n *node) crash() {
+	n.t.Helper()
+	pid, err := strconv.Atoi(n.inside("select pg_backend_pid()"))
+	must(n.t, err)
+	must(n.t, syscall.Kill(pid, syscall.SIGKILL))
+	eventually(n.t, "it can be restarted", func() bool { return n.state().Restartable })
+}
+
+func (n *node) restartInPlace() {
+	n.t.Helper()
+	must(n.t, n.do(func() error { return restarter{n.engine}.RestartServer(n.state().End.Term) }))
+}
+
+func (n *node) awaitRestarted() {
+	n.t.Helper()
+	eventually(n.t, "it takes writes again", func() bool { s := n.state(); return s.Opened == s.End.Term && s.Applied > 0 })
+}
+
+func TestCrashedPrimaryGoesOnInItsTermWithCommitsThatOnlyTheLogHad(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newGatedPair(t)
+	term, rows := a.state().End.Term, 0
+	for _, row := range []string{
+		insert("short"),
+		// The server has written the first pages of this one's records, so pg_wal ends within a record.
+		"insert into t select string_agg(md5(n::text), '') from generate_series(1, 600) n",
+	} {
+		rows += commitUnwritten(a, row)
+		a.crash()
+		a.restartInPlace()
+		if a.awaitRestarted(); a.run(countRows) != fmt.Sprint(rows) {
+			t.Fatalf("the primary came back with %s of %d rows", a.run(countRows), rows)
+		}
+		eventually(t, "the buffers are found", func() bool { reads, _ := a.engine.commits.ReadsMemory(); return reads })
+	}
+	query(t, a.connect(), insert("next"))
+	eventually(t, "the standby has every row", func() bool { return b.run(countRows) == fmt.Sprint(rows+1) })
+	if now := b.state().End.Term; now != term {
+		t.Errorf("the log went from term %d to %d", term, now)
+	}
+}
+
+func TestCrashedPrimaryShowsNothingUntilItsLogHasAWriteQuorum(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	conn := a.connect()
+	stop()
+	end := a.state().End.Index
+	heard := begin(t, conn, insert("waiting"))
+	eventually(t, "the log has it", func() bool { return a.state().Durable.Index > end })
+	a.crash()
+	if answer := <-heard; answer != "error" {
+		t.Fatalf("the client heard %q", answer)
+	}
+	a.restartInPlace()
+	// A follower's start takes about as long as the primary's would.
+	b.restart(a, func(string) {})
+	eventually(t, "the follower's server answers", func() bool { return b.state().Applied > 0 })
+	var started bool
+	if a.engine.get(func() { started = a.engine.server.process != nil }); started || a.state().Why(engine.Unusable) == "" {
+		t.Fatal("the server was started on a commit that no follower has")
+	}
+	replicate(a, b)
+	a.awaitRestarted()
+	a.shows("waiting")
+}
+
+func TestCrashedPrimaryGivesOutNoIDOrSequenceValueTwice(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	query(t, a.connect(), "create sequence s; select nextval('s')")
+	a.checkpoint()
+	open := a.connect()
+	query(t, open, "begin")
+	value, id := query(t, open, "select nextval('s')"), query(t, open, "select pg_current_xact_id()")
+	a.crash()
+	a.restartInPlace()
+	a.awaitRestarted()
+	if fresh := a.run("select nextval('s') > " + value + " and pg_current_xact_id() > '" + id + "' and pg_xact_status('" + id + "') = 'aborted'"); fresh != "t" {
+		t.Errorf("value %s or transaction %s was given out again", value, id)
+	}
+}
+
+func TestPrimaryThatYieldsAmidItsRestartFollowsTheNext(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	query(t, a.connect(), insert("kept"))
+	a.crash()
+	a.restartInPlace()
+	eventually(t, "its server has been started", func() (started bool) {
+		a.engine.get(func() { started = a.engine.server.process != nil })
+		return started
+	})
+	must(t, a.do(a.engine.Yield))
+	stop()
+	b.catchUp(a)
+	b.lead(2)
+	replicate(b, a)
+	query(t, b.connect(), insert("next"))
+	eventually(t, "the old primary has both rows", func() bool { return a.run(countRows) == "2" })
+}
