@@ -59,10 +59,10 @@ func (r *repairer) handOver() {
 	request, w := glance(), r.waits()
 	changed := w.away.IsZero() != h.noted.away.IsZero() || w.silent.IsZero() != h.noted.silent.IsZero() || w.failing.IsZero() != h.noted.failing.IsZero()
 	switch age := now.Sub(h.notedAt); {
-	case !h.read && !r.worked && age >= a.Timing.Pause:
-		request.WantsWaitNotes = true
-	case !h.read && !r.worked:
-		return
+	case !h.read && !r.worked && !r.placed: // its trouble may be older than this agent's watch
+		if request.WantsWaitNotes = true; age < a.Timing.Pause || r.answering() && !r.mayBeReplaced() {
+			return
+		}
 	case changed && (age >= a.Timing.Pause || !lasting), w != waited{} && age >= a.Timing.WaitNoteEvery():
 		request.WaitNote = &api.WaitNote{Replica: r.member().GetId()}
 	default:
@@ -85,6 +85,16 @@ func (r *repairer) handOver() {
 		}
 		r.shard.judge()
 	})
+}
+
+// mayBeReplaced reports whether the replica has a fault that ends in its replacement, if it lasts.
+func (r *repairer) mayBeReplaced() bool {
+	for _, c := range r.retries {
+		if c.entry.Replaceable {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *repairer) millisSince(instant time.Time) uint32 {
