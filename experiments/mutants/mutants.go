@@ -154,6 +154,23 @@ func mutants() []mutant {
 		{"restore-break", "the note of a restore that a later term change finishes", []edit{
 			{"internal/shard/breaks.go", "if last > LastBreak(old) &&", "if false &&"},
 		}},
+		{"vouch-unasked", "the need for an operator's word before a rebooted disk counts", []edit{
+			{"internal/repair/planner.go", "if len(p.Vouched) == 0 && !p.Spec.GetTrustReboots() {", "if len(p.Vouched) == 0 {\nreturn shard.ToVouch(p.Record, Answers(p.Answers).Fenceable())\n}\nif false {"},
+		}},
+		{"vouch-old", "the refusal to vouch for a disk that is known to be old", []edit{
+			{"internal/shard/vouch.go", " && !s.GetWentBack()", ""},
+		}},
+		{"vouch-empty", "the refusal to vouch for a disk that has lost data", []edit{
+			{"internal/shard/vouch.go", "StandingOf(s) == Unproven && !s.GetWentBack()", "s != nil && !s.GetProven()"},
+		}},
+		{"restart-tail", "the rule that a restarted server's log keeps the entries that its recovery would lack", []edit{
+			{"internal/guard/mend.go", "			defer g.Changed()\n", "defer g.Changed()\n_ = g.db.Engine.Cut(min(g.leader.End(), max(g.leader.Committed(), 1)))\n"},
+			{"internal/guard/leader/leader.go", "// End is the last index of its log.\n", "func (l *Leader) Committed() uint64 { return l.commit }\n"},
+		}},
+		{"restart-guard", "the rule that only the run which has led all along goes on in its term", []edit{
+			{"internal/guard/promise/keeper.go", " && shard.Synced(record, k.ID(), k.BootID())\n}", " && (k.proven || shard.Synced(record, k.ID(), k.BootID()))\n}"},
+			{"internal/fault/follower_faults.go", "!r.Status.GetLeading() && synced", "!r.Status.GetLeading() && (synced || r.Status.GetProven())"},
+		}},
 		{"seal", "the reopening by the restore command; agents may still notice", []edit{unsealed}},
 		{"reopening", "all reopening of a restored store", []edit{
 			unsealed,
