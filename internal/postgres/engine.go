@@ -137,6 +137,8 @@ type Engine struct {
 	sequences atomic.Pointer[sequences.Pass]
 	logins    *loginSteps
 	pulse     child.Pulse
+	// appendTold is when the guard last looked at the state after an append. The turn guards it.
+	appendTold time.Time
 	// guarded is set by Serve. Until then the guard is still opening.
 	guarded atomic.Bool
 	// life ends at Close.
@@ -164,6 +166,7 @@ type Engine struct {
 	adoptedPrimary bool
 	// end is the last record in the log. Only a primary's can be past what is durable.
 	end, commit wal.LSN
+	terms       knownTerms
 	// replayLimit bounds what the server's data may reflect. It is fed no further.
 	replayLimit wal.LSN
 	readers     readers
@@ -391,12 +394,18 @@ func (e *Engine) await(ctx context.Context, done func() bool) error {
 }
 
 // outside does a guard's request without the turn, and notes a full or damaged disk.
-func (e *Engine) outside(work func() error) (err error) {
+func (e *Engine) outside(work func() error) error {
+	err := e.quietlyOutside(work)
+	e.gate.Changed()
+	return err
+}
+
+// quietlyOutside is outside, but leaves it to the caller to tell the guard.
+func (e *Engine) quietlyOutside(work func() error) (err error) {
 	e.opts.Sched.Outside(func() { err = e.checkSync(work()) })
 	if errors.Is(err, syscall.ENOSPC) {
 		e.set(func() { e.disk = max(e.disk, api.Disk_DISK_FULL) })
 	}
-	e.gate.Changed()
 	return err
 }
 

@@ -22,6 +22,9 @@ import (
 const (
 	// maxSpan bounds a chunk with its padding: the longest record, and a switch in the largest segment.
 	maxSpan = 3 << 30
+	// A chunk of a few commits moves only the log's end, which the guard reads for itself. To look at the whole state
+	// costs a tenth of the append, so after chunks of up to routineBytes the guard does that only every routineLook.
+	routineBytes, routineLook = 64 << 10, 100 * time.Millisecond
 )
 
 var errShortChunk = errors.New("the chunk is cut short")
@@ -137,7 +140,7 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 	if from != v.end || last < from+wal.LSN(len(trimmed)) || last-from > maxSpan || v.Led {
 		return fmt.Errorf("a chunk from %s to %s does not continue a follower's log that ends at %s", from, last, v.end)
 	}
-	return e.outside(func() error {
+	err = e.quietlyOutside(func() error {
 		records := append(slices.Clip(trimmed), make([]byte, int(last-from)-len(trimmed))...)
 		if end, err := v.SegmentSize.Scan(records, from, last); err != nil || end != last {
 			return errors.Join(fmt.Errorf("the chunk's records end at %s, not %s", end, last), err)
@@ -178,6 +181,12 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 		e.get(func() { e.end = last; e.archive.SetMark(head.Archived) }) // nothing waits for a follower's end
 		return nil
 	})
+	routine := err == nil && len(head.Eras) == 0 && head.Slots == nil && !v.Founding && last-from <= routineBytes
+	if now := time.Now(); !routine || now.Sub(e.appendTold) >= routineLook {
+		e.appendTold = now
+		e.gate.Changed()
+	}
+	return err
 }
 
 // setBusy gives the start of a write that the guard may find stalled, or the zero time once that has ended.

@@ -1,6 +1,12 @@
 package postgres
 
-import "cellmend/internal/engine"
+import (
+	"slices"
+
+	"cellmend/internal/engine"
+	"cellmend/internal/postgres/wal"
+	"cellmend/internal/shard"
+)
 
 // State implements engine.Engine.
 func (e *Engine) State() engine.State {
@@ -45,7 +51,7 @@ func (r reporter) positions() (at engine.Positions) {
 	if e.ledger == nil {
 		return at
 	}
-	at.End, at.Durable, at.Terms = e.ledger.position(e.end), e.ledger.position(e.durable()), e.ledger.termsUpTo(e.end)
+	at.End, at.Durable, at.Terms = e.ledger.position(e.end), e.ledger.position(e.durable()), e.terms.upTo(e.ledger, e.end)
 	switch {
 	case e.server.fault != "" || e.ledger.Data != sound:
 	case !e.server.Up:
@@ -59,6 +65,20 @@ func (r reporter) positions() (at engine.Positions) {
 		at.Applied, at.Awaited = uint64(min(e.server.Replayed, e.end)), uint64(min(e.server.feed.awaited, e.end))
 	}
 	return at
+}
+
+// knownTerms spares each write the making of its log's list of terms, which nobody modifies.
+type knownTerms struct {
+	ledger *ledger
+	eras   int
+	terms  []shard.Position
+}
+
+func (k *knownTerms) upTo(l *ledger, end wal.LSN) []shard.Position {
+	if eras := len(l.erasUpTo(end)); k.ledger != l || k.eras != eras {
+		*k = knownTerms{l, eras, slices.Clip(l.termsUpTo(end))}
+	}
+	return k.terms
 }
 
 // reportLog fills in what the log says of a replica that has one.

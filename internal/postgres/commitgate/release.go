@@ -44,15 +44,17 @@ func (g *Gate) Release(ctx context.Context, answer Answer) (primary bool, err er
 // coverWAL waits until the records that an answer may rest on have a write quorum: the commits that the server
 // shows, and with values the draws too. Such a record need not even have left the server's buffers.
 func (g *Gate) coverWAL(ctx context.Context, answer Answer) error {
-	var log Log
-	var seen memory
-	if log, _ = g.now(); !log.Led || answer.Begins {
+	log, _ := g.now()
+	if !log.Led || answer.Begins {
 		return nil // a standby's server writes nothing, and a BEGIN has read nothing
 	}
 	// A session from before a suspension waits here until the server can be asked to flush.
-	if err := g.await(ctx, func() bool { log, seen = g.log, g.memory; return g.Serving() || !log.Leading }); err != nil {
-		return err
+	if !g.Serving() {
+		if err := g.await(ctx, func() bool { return g.Serving() || !g.log.Leading }); err != nil {
+			return err
+		}
 	}
+	log, seen := g.now()
 	drawn, unsure := everything, everything
 	var unlogged wal.Commits
 	if seen.draws != nil && (!answer.Values || !outrun(seen.transactions, &log.Drawing)) {
@@ -69,8 +71,10 @@ func (g *Gate) coverWAL(ctx context.Context, answer Answer) error {
 		unlogged, unsure = seen.draws.Commits()
 	}
 	// The log tells what the buffers could not.
-	if err := g.bringIn(ctx, unsure); err != nil {
-		return err
+	if unsure > log.End {
+		if err := g.bringIn(ctx, unsure); err != nil {
+			return err
+		}
 	}
 	if err := g.coverShown(ctx, unlogged); err != nil || !answer.Values {
 		return err
