@@ -48,13 +48,6 @@ func (p Postgres) Connect(_ context.Context, cell string) (Client, error) {
 	return routedClient{p.connect(cell)}, nil
 }
 
-// Visit implements Visitable. The cell must have a gateway.
-func (p Postgres) Visit(cell string, number int, dialled func()) Client {
-	gateways := p.Gateways(cell)
-	p.Connections, p.dialled = Connections{Most: 1}, dialled
-	return routedClient{&pgGatewayClient{database: p, cell: cell, gateways: gateways[number%len(gateways):][:1], pools: map[string]*pgDirect{}}}
-}
-
 // Dial implements Database.
 func (p Postgres) Dial(replica *api.Member, cell string) Direct {
 	return p.dial(replica.GetDbAddr(), cell)
@@ -75,23 +68,37 @@ type pgDirect struct {
 func (p Postgres) dial(addr, cell string, options ...string) *pgDirect {
 	d := &pgDirect{addr: addr}
 	d.life, d.close = context.WithCancel(context.Background())
-	conninfo, err := server.Remote(addr, "drill")
-	var config *pgxpool.Config
-	if err == nil {
-		config, err = pgxpool.ParseConfig(conninfo)
+	config, err := p.config(addr, cell, options...)
+	if d.err = err; err == nil {
+		d.pool, d.err = pgxpool.NewWithConfig(d.life, config)
 	}
-	if d.err = err; err != nil {
-		return d
+	return d
+}
+
+func (p Postgres) config(addr, cell string, options ...string) (*pgxpool.Config, error) {
+	conninfo, err := server.Remote(addr, "drill")
+	if err != nil {
+		return nil, err
+	}
+	config, err := pgxpool.ParseConfig(conninfo)
+	if err != nil {
+		return nil, err
 	}
 	for _, option := range options {
 		config.ConnConfig.RuntimeParams["options"] += " -c " + option
 	}
-	dialer := Servers(p).dialer(cell)
 	size := Servers(p).connections(cell)
 	config.MinConns, config.MaxConns = int32(size.Least), int32(size.most())
-	config.ConnConfig.Password, config.ConnConfig.DialFunc = p.Password, dialer.DialContext
-	d.pool, d.err = pgxpool.NewWithConfig(d.life, config)
-	return d
+	config.ConnConfig.Password, config.ConnConfig.DialFunc = p.Password, Servers(p).dialer(cell).DialContext
+	return config, nil
+}
+
+// refusedByStandby marks the error of a write that has surely not been made.
+func refusedByStandby(err error) error {
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == readOnlyError {
+		return fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	return err
 }
 
 // use gives a request a connection. A failure to get one is a refusal.
@@ -117,10 +124,7 @@ func (d *pgDirect) write(ctx context.Context, result *int64, sql string, args ..
 		} else {
 			err = conn.QueryRow(ctx, sql, args...).Scan(result)
 		}
-		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == readOnlyError {
-			return fmt.Errorf("%w: %w", ErrRefused, err)
-		}
-		return err
+		return refusedByStandby(err)
 	})
 }
 
