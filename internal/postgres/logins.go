@@ -112,7 +112,7 @@ func (p timedPort) Admit(ctx context.Context, client port.Client) (gate port.Gat
 		return nil, ctx.Err()
 	}
 	feedPacer{p.e}.Hurry()
-	err = p.e.logins.rules.Pass(func() error { watched.Gate, err = p.portReplica.Admit(ctx, client); return err })
+	err = p.e.logins.rules.Pass(func() error { watched.Gate, err = p.portReplica.Admit(p.e.judging(ctx, client), client); return err })
 	return watched, err
 }
 

@@ -130,6 +130,49 @@ func TestAPooledSessionKeepsItsStateAndNoOtherSeesIt(t *testing.T) {
 	}
 }
 
+func TestLoginsReadNoCatalogUntilOneChanges(t *testing.T) {
+	t.Parallel()
+	a, _, admin, _ := newPooledPair(t)
+	expires := func(after string) {
+		query(t, admin, fmt.Sprintf("do $$ begin execute format('alter role app valid until %%L', now() + '%s'); end $$", after))
+	}
+	settle := func() {
+		eventually(t, "answers are shared", func() bool { _, shared := a.engine.rolesUnchangedSince(t.Context(), false); return shared })
+		query(t, a.pooled(""), "select 1")
+	}
+	settle()
+	// A login that read these would wait.
+	query(t, admin, "begin; lock pg_db_role_setting, pg_authid")
+	_, err := a.dialPooled("")
+	query(t, admin, "rollback")
+	must(t, err)
+
+	for _, c := range [][3]string{
+		{"alter role app nologin", "28000", "alter role app login"},
+		{"set synchronous_commit = off; alter role app password 'other'", "28P01", "reset all; alter role app password 'secret'"},
+		{"revoke connect on database postgres from public", "42501", "grant connect on database postgres to public"},
+	} {
+		settle()
+		query(t, admin, c[0])
+		if _, err := a.dialPooled(""); firstOr(nil, err) != c[1] {
+			t.Errorf("after %s, a login gave %v", c[0], err)
+		}
+		query(t, admin, c[2])
+	}
+
+	expires("4 s")
+	eventually(t, "the password has expired", func() bool {
+		expired := query(t, admin, "select rolvaliduntil < now() from pg_authid where rolname = 'app'") == "t"
+		conn, err := a.dialPooled("")
+		if err == nil {
+			if must(t, conn.Close(t.Context())); expired {
+				t.Fatal("an expired password was taken")
+			}
+		}
+		return expired
+	})
+}
+
 func TestARunOfDDLNeedsOneBackendWhichNoOtherSessionGets(t *testing.T) {
 	t.Parallel()
 	a, _, _, _ := newPooledPair(t)

@@ -23,7 +23,7 @@ import (
 // before the promotion are given up. New ones wait at the server's entrance, which also has a way in for when that pass is stuck.
 const sequencesPatience = time.Second
 
-// accountQuery gives a row if the server would let a role log in to a database, given the password, and no trigger would judge that.
+// accountQuery gives a row if the server would let a role log in to a database, given the password before it expires, and no trigger would judge that.
 // The second column stands for all that a backend keeps from its login, and for the rights to what that asks for.
 // The texts are in hex, so that no client's becomes SQL.
 const accountQuery = server.Briefly + `select rolpassword, concat(r.oid, ' ', d.oid, ' ', rolsuper, ' ', (
@@ -39,11 +39,11 @@ const accountQuery = server.Briefly + `select rolpassword, concat(r.oid, ' ', d.
 	) end, ' ', (
 		select string_agg(parname, ' ' order by parname) from pg_parameter_acl
 		where position(textsend(parname) in asked) > 0 and has_parameter_privilege(r.oid, parname, 'set')
-	)), d.oid, rolsuper
+	)), d.oid, rolsuper, extract(epoch from coalesce(rolvaliduntil, 'infinity'))
 	from pg_authid r, pg_database d, decode('%x', 'hex') asked
 	where rolname = convert_from('\x%x', current_setting('server_encoding'))::name
 		and datname = convert_from('\x%x', current_setting('server_encoding'))::name
-		and rolcanlogin and coalesce(rolvaliduntil > clock_timestamp(), true) and rolpassword is not null
+		and rolcanlogin and rolpassword is not null
 		and datallowconn and datconnlimit >= -1 and (rolsuper or rolconnlimit <> 0 and datconnlimit <> 0)
 		and has_database_privilege(r.oid, d.oid, 'connect') and to_jsonb(d) ->> 'dathasloginevt' is distinct from 'true'`
 
@@ -60,7 +60,7 @@ func (m moves) Account(ctx context.Context, client port.Client) (*port.Account, 
 		config.Size = max(config.Size, leftOver)
 	}
 	query := fmt.Sprintf(accountQuery, askedSettings(client.Parameters), user, database)
-	row, err := e.access.AskForLogin(e.judging(ctx, client), query)
+	row, err := e.askAccount(e.judging(ctx, client), query)
 	if err != nil && client.Attached {
 		return nil, err
 	}
@@ -73,12 +73,24 @@ func (m moves) Account(ctx context.Context, client port.Client) (*port.Account, 
 		m.awaitSequences(ctx, uint32(id))
 	}
 	return &port.Account{Login: login, Verifier: row[0], CheckUnchanged: func(ctx context.Context) error {
-		now, err := e.access.AskForLogin(ctx, query)
+		now, err := e.askAccount(e.judging(ctx, port.Client{}), query)
 		if err == nil && (now == nil || now[1] != login.Identity) {
 			err = fmt.Errorf("%w: the session's role or database, or their default settings, have changed since it logged in", pgwire.ErrForbidden)
 		}
 		return err
 	}}, ctx.Err()
+}
+
+// askAccount gives no row for a password that has expired.
+func (e *Engine) askAccount(ctx context.Context, query string) ([]string, error) {
+	row, err := e.access.AskForLogin(ctx, query)
+	if row == nil {
+		return nil, err
+	}
+	if until, unread := strconv.ParseFloat(row[4], 64); unread != nil || until*1e6 <= float64(time.Now().UnixMicro()) {
+		return nil, unread
+	}
+	return row, err
 }
 
 // askedSettings returns a text that has the name of each setting and role that a login asks for, in lower case.
@@ -115,18 +127,21 @@ func (m moves) awaitSequences(ctx context.Context, database uint32) {
 	}
 }
 
-// judging returns the context under which a client is judged. One that is only coming back may get recent answers from the catalog.
+// judging returns the context under which a client is judged. It gets earlier answers from the catalog while that is known to be unchanged.
 func (e *Engine) judging(ctx context.Context, client port.Client) context.Context {
-	if !client.Attached {
-		return ctx
+	return access.UnchangedSince(ctx, func() (time.Time, bool) { return e.rolesUnchangedSince(ctx, client.Attached) }, client.Attached)
+}
+
+func (e *Engine) rolesUnchangedSince(ctx context.Context, returning bool) (shown time.Time, unchanged bool) {
+	// The server shows a commit that does not wait there before the log has it.
+	hurried, end := context.WithCancel(ctx)
+	if end(); !returning && e.commits.LogChanges(hurried) != nil {
+		return shown, false
 	}
 	var changing bool
-	var shown time.Time
+	e.get(func() { changing, shown = e.news.catalog != 0, e.news.shown })
 	// A commit that has its quorum is shown a moment later, once its backend has woken.
-	if e.get(func() { changing, shown = e.news.catalog != 0, e.news.shown }); changing || time.Since(shown) < access.RecentFor {
-		return ctx
-	}
-	return access.UnchangedSince(ctx, shown)
+	return shown, !changing && time.Since(shown) >= access.RecentFor
 }
 
 // holdersFile is for SQL to read, and the guard never does. It is outside the data, so that no backup or copy has it.

@@ -31,9 +31,15 @@ func LoginNames(client port.Client) (user, database string) {
 	return user, cmp.Or(cut(client.Parameters["database"]), user)
 }
 
-// AskForLogin runs a login's query on the guard's session, as logins.Questions does.
+// AskForLogin runs a login's query on the guard's session, as logins.Questions does. Under a context from UnchangedSince,
+// the query must read only catalogs that all databases share.
 func (k *Keeper) AskForLogin(ctx context.Context, query string) ([]string, error) {
-	return k.recent.ask(ctx, query, k.questions.Ask)
+	return k.recent.ask(ctx, query, keptFor, k.questions.Ask)
+}
+
+// AskOfServer is AskForLogin for what can change with no commit.
+func (k *Keeper) AskOfServer(ctx context.Context, query string) ([]string, error) {
+	return k.recent.ask(ctx, query, passingAge(ctx), k.questions.Ask)
 }
 
 // Permit returns why a client may not go on to show its password. It notes if its certificate is enough.

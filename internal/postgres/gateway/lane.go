@@ -60,6 +60,8 @@ type lane struct {
 	growing bool
 	// warmed has what ends each replica's warm link.
 	warmed map[string]context.CancelFunc
+	// warmth is the most backends that those have asked for.
+	warmth uint8
 }
 
 // joinLane returns the lane of a session that is about to be admitted. That must end in a call of leave.

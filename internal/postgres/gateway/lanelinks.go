@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net"
@@ -115,21 +116,21 @@ func (n *lane) dialled(s *pooledSession, connected *link, place upstream.Place, 
 // tryLink makes a connection a link, and has the replica judge the session on it. That leaves the link free, or else with a refusal.
 // It reads only what never changes once a session is pooled.
 func (s *pooledSession) tryLink(member *api.Member, conn net.Conn) (*link, error) {
-	l, err := s.offer(member, conn, pgwire.AttachAside)
+	l, err := s.offer(member, conn, pgwire.AttachAside, nil)
 	if err == nil && l.refusal == nil {
 		_, err = conn.Write(pgwire.Aside(pgwire.DetachAside))
 	}
 	return l, err
 }
 
-// offer sends the session's login to a replica, with no state and a key of no client's, and waits for the answer.
-func (s *pooledSession) offer(member *api.Member, conn net.Conn, subject byte) (*link, error) {
+// offer sends the session's login to a replica, with a key of no client's, and waits for the answer.
+func (s *pooledSession) offer(member *api.Member, conn net.Conn, subject byte, state []byte) (*link, error) {
 	l, err := newLink(member, conn)
 	if err != nil {
 		return nil, err
 	}
 	visit := s.visit(member)
-	visit.CancelKey = []byte(rand.Text())
+	visit.CancelKey, visit.State = []byte(rand.Text()), state
 	if _, err := conn.Write(slices.Concat(pgwire.LinkPacket(), visit.Aside(subject))); err != nil {
 		return nil, err
 	}
@@ -155,12 +156,14 @@ func (n *lane) keepWarm() {
 	}
 	n.step(func() {
 		gone := maps.Clone(n.warmed)
+		n.warmth = max(n.warmth, warmthFor(n.sessions.Len()))
+		backends := n.warmth
 		for _, member := range at.Record.GetCohort() {
-			key := member.GetId() + " " + member.GetDbAddr()
+			key := fmt.Sprint(member.GetId(), " ", member.GetDbAddr(), " ", backends)
 			if delete(gone, key); n.warmed[key] == nil {
 				ctx, stop := context.WithCancel(n.ctx)
 				n.warmed[key] = stop
-				n.spawn(func(context.Context) { n.warm(ctx, member) })
+				n.spawn(func(context.Context) { n.warm(ctx, member, backends) })
 			}
 		}
 		for key, stop := range gone {
@@ -170,8 +173,21 @@ func (n *lane) keepWarm() {
 	})
 }
 
+// warmthFor is how many backends are kept ready for a lane's sessions. Each costs every replica a process, so a small lane has few.
+// It goes in a few steps, since each needs new warm links.
+func warmthFor(sessions int) uint8 {
+	const some, many = 32, 2000
+	switch {
+	case sessions >= many:
+		return 8
+	case sessions >= some:
+		return fewLinks
+	}
+	return 2
+}
+
 // warm keeps a warm link to one replica until ctx ends. The newest session's ticket is the likeliest to be of the present password.
-func (n *lane) warm(ctx context.Context, member *api.Member) {
+func (n *lane) warm(ctx context.Context, member *api.Member, backends uint8) {
 	for pause := retryPause; ; pause = min(2*pause, longestWarmPause) {
 		var s *pooledSession
 		n.step(func() {
@@ -181,7 +197,7 @@ func (n *lane) warm(ctx context.Context, member *api.Member) {
 		})
 		if giveBack, taken := n.gateway.places.takeWarmFile(); taken {
 			began := time.Now()
-			if s != nil && s.holdWarm(ctx, member) && time.Since(began) > tendEvery {
+			if s != nil && s.holdWarm(ctx, member, backends) && time.Since(began) > tendEvery {
 				pause = retryPause
 			}
 			giveBack()
@@ -193,7 +209,7 @@ func (n *lane) warm(ctx context.Context, member *api.Member) {
 }
 
 // holdWarm returns once a warm link has failed or ended, and reports whether the replica had taken it.
-func (s *pooledSession) holdWarm(ctx context.Context, member *api.Member) (taken bool) {
+func (s *pooledSession) holdWarm(ctx context.Context, member *api.Member, backends uint8) (taken bool) {
 	dialling, cancel := context.WithTimeout(ctx, upstream.AttemptTimeout)
 	defer cancel()
 	raw, err := s.Dialer.DialContext(dialling, "tcp", member.GetDbAddr())
@@ -208,7 +224,7 @@ func (s *pooledSession) holdWarm(ctx context.Context, member *api.Member) (taken
 	if err != nil {
 		return false
 	}
-	l, err := s.offer(member, conn, pgwire.WarmAside)
+	l, err := s.offer(member, conn, pgwire.WarmAside, pgwire.WarmState(backends))
 	if err != nil || l.refusal != nil {
 		return false
 	}

@@ -75,7 +75,20 @@ type Attachment struct {
 	Introduction, Startup []byte
 	// CancelKey is the body of the login's BackendKeyData. It stays the same at every replica.
 	CancelKey []byte
-	State     []byte
+	// State is the session's, or for a warm link from WarmState.
+	State []byte
+}
+
+// WarmState asks a port to keep some backends ready.
+func WarmState(backends uint8) []byte { return []byte{backends} }
+
+// WarmBackends is how many a warm link asks for.
+func (a Attachment) WarmBackends() int {
+	const unsaid = 4
+	if len(a.State) == 0 {
+		return unsaid
+	}
+	return int(a.State[0])
 }
 
 // Aside returns the whole message, whose subject is AttachAside or WarmAside.

@@ -20,8 +20,6 @@ const (
 	// A spoiled backend waits this long for its session, so that a run of DDL needs only one.
 	spoiledFor = 250 * time.Millisecond
 	tendEvery  = 250 * time.Millisecond
-	// mostWarm is how many backends wait for a login that has no session here yet.
-	mostWarm = 4
 	// refreshEvery bounds how often a pool with no work reads its database's code again.
 	refreshEvery = 5 * time.Second
 )
@@ -121,8 +119,10 @@ type kind struct {
 	// greeting is what a new backend last reported, or nil.
 	greeting []setting
 	// users counts its sessions and those who keep it warm, and left is when the last of them went.
-	users, warmers, backends int
-	left                     time.Time
+	users, backends int
+	left            time.Time
+	// warmers has how many backends each of the latter wants.
+	warmers []int
 	// No backend is opened before restUntil, since the last try failed.
 	restUntil time.Time
 }
@@ -175,15 +175,16 @@ func (p *Pools) Flush() {
 }
 
 // Warm keeps some backends ready for a login until ctx ends. It returns once there is one.
-func (p *Pools) Warm(ctx context.Context, login Login) error {
+func (p *Pools) Warm(ctx context.Context, login Login, backends int) error {
 	p.mu.Lock()
 	k := p.join(login)
-	k.warmers++
+	k.warmers = append(k.warmers, backends)
 	p.mu.Unlock()
 	context.AfterFunc(ctx, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		k.warmers--
+		i := slices.Index(k.warmers, backends)
+		k.warmers = slices.Delete(k.warmers, i, i+1)
 		k.leave()
 	})
 	_, err := p.greet(ctx, k)
@@ -292,7 +293,7 @@ func (g *pool) refresh(now time.Time) {
 	if g.current() != nil || g.opening > 0 || len(g.idle) == 0 || now.Sub(g.refreshed) < refreshEvery {
 		return
 	}
-	if b := g.idle[0]; b.kind.warmers > 0 && now.Sub(b.idleSince) > time.Second && now.After(b.kind.restUntil) {
+	if b := g.idle[0]; len(b.kind.warmers) > 0 && now.Sub(b.idleSince) > time.Second && now.After(b.kind.restUntil) {
 		g.idle, g.refreshed = slices.Delete(g.idle, 0, 1), now
 		g.close(b)
 		g.open(b.kind, nil)
@@ -301,10 +302,10 @@ func (g *pool) refresh(now time.Time) {
 
 // warmCount is how many backends a kind is to have with no demand. It leaves room for the other kinds.
 func (g *pool) warmCount(k *kind) int {
-	if k.warmers == 0 {
+	if len(k.warmers) == 0 {
 		return 0
 	}
-	return min(mostWarm, max(1, g.config.Size/len(g.kinds)))
+	return min(slices.Max(k.warmers), max(1, g.config.Size/len(g.kinds)))
 }
 
 func (g *pool) closeIdle(due func(*backend) bool) {

@@ -231,7 +231,7 @@ func (g *pool) open(k *kind, w *waiter) {
 
 // fail takes the error of a login. The kind's waiters go on with the backends that it has, as a plain server's sessions would.
 func (g *pool) fail(k *kind, err error) {
-	if g.uncount(k); k.backends > 0 || k.warmers > 0 {
+	if g.uncount(k); k.backends > 0 || len(k.warmers) > 0 {
 		k.restUntil = time.Now().Add(openRest)
 	}
 	if k.backends > 0 {

@@ -171,7 +171,7 @@ func (s *portSession) warm(attachment pgwire.Attachment) error {
 	if err != nil {
 		return err
 	}
-	return s.port.Pools.Warm(s.ctx, login)
+	return s.port.Pools.Warm(s.ctx, login, attachment.WarmBackends())
 }
 
 // begin opens a session that has been judged, as if its login had just ended.

@@ -21,24 +21,29 @@ const (
 	lockRetry = 100 * time.Millisecond
 )
 
-// defaultsQuery gives the synchronous_commit that a role has in a database, if one is set for either, when the
-// server last read its files, and whether any default is remote_apply. A role's setting outranks a database's.
+// defaultsQuery gives the synchronous_commit that a role has in a database, if one is set for either,
+// and whether any default is remote_apply. A role's setting outranks a database's.
 // It takes their names in hex, so that no client's text becomes SQL, and as bytes, since each may be in any database's encoding.
 const defaultsQuery = server.Briefly + `with defaults as (select s, setrole, setdatabase
 		from pg_db_role_setting left join pg_authid r on r.oid = setrole left join pg_database d on d.oid = setdatabase, unnest(setconfig) s
 		where (setrole = 0 or textsend(rolname) = '\x%[1]x')
 			and (setdatabase = 0 or textsend(datname) = '\x%[2]x'))
 	select (select lower(split_part(s, '=', 2)) from defaults where s ~* '^synchronous_commit=' order by setrole = 0, setdatabase = 0 limit 1),
-		pg_conf_load_time(),
 		exists (select from pg_db_role_setting, unnest(setconfig) s where lower(s) = 'synchronous_commit=` + applyCommit + `')`
 
+// loadedQuery says when the server last read its files.
+const loadedQuery = "select extract(epoch from pg_conf_load_time())"
+
 // filedQuery gives the synchronous_commit of the configuration files. It is too slow for every login.
+// It takes the answer to loadedQuery, so that its own answer from before that time can't serve.
 const filedQuery = `select (select lower(setting) from pg_show_all_file_settings()
-	where lower(name) = 'synchronous_commit' order by seqno desc limit 1)`
+	where lower(name) = 'synchronous_commit' order by seqno desc limit 1), %s`
 
 // LoginAsker runs a query on behalf of a client that is logging in.
 type LoginAsker interface {
 	AskForLogin(ctx context.Context, query string) ([]string, error)
+	// AskOfServer is for what can change with no commit.
+	AskOfServer(ctx context.Context, query string) ([]string, error)
 }
 
 // CommitDefaults finds the sessions for which the operator has set synchronous_commit to remote_apply.
@@ -82,14 +87,14 @@ func (c *CommitDefaults) Wait(ctx context.Context, user, database string) (Wait,
 		return InServer, errors.New("a catalog of roles or their settings is locked")
 	}
 	if err == nil {
-		c.readFiles(ctx, row[1])
+		err = c.readFiles(ctx)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// After an error the guard's role may be what is wrong, and only a client can put that right.
 	known := err == nil
 	if known {
-		c.someApply = row[2] == "t" || c.filed == applyCommit
+		c.someApply = row[1] == "t" || c.filed == applyCommit
 	}
 	switch {
 	case !known && c.someApply, known && cmp.Or(row[0], c.filed) == applyCommit:
@@ -110,17 +115,22 @@ func (c *CommitDefaults) askUnlocked(ctx context.Context, query string) (row []s
 	}
 }
 
-// readFiles brings filed up to date with a server that last read its files at that time. If it can't, the last answer stands.
-func (c *CommitDefaults) readFiles(ctx context.Context, loaded string) {
+// readFiles brings filed up to date. If the server can't read its files, the last answer stands.
+func (c *CommitDefaults) readFiles(ctx context.Context) error {
+	loaded, err := c.asker.AskOfServer(ctx, loadedQuery)
+	if err != nil {
+		return err
+	}
 	c.mu.Lock()
-	known := c.loaded == loaded
+	known := c.loaded == loaded[0]
 	c.mu.Unlock()
 	if known {
-		return
+		return nil
 	}
-	if row, err := c.asker.AskForLogin(ctx, filedQuery); err == nil {
+	if row, err := c.asker.AskOfServer(ctx, fmt.Sprintf(filedQuery, loaded[0])); err == nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.filed, c.loaded = row[0], loaded
+		c.filed, c.loaded = row[0], loaded[0]
 	}
+	return nil
 }
