@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// RestoreStep is a part of a restore that leaves the replica's present data as it is, and so needs no token.
+// RestoreStep is a part of a restore or an upgrade that leaves the replica's present data as it is, and so needs no token.
 type RestoreStep int32
 
 const (
@@ -35,6 +35,16 @@ const (
 	RestoreStep_RESTORE_STEP_CANCEL RestoreStep = 3
 	// Delete the data that earlier restores replaced.
 	RestoreStep_RESTORE_STEP_DISCARD_OLD RestoreStep = 4
+	// Upgrade a copy of the present data, and delete it.
+	RestoreStep_RESTORE_STEP_REHEARSE RestoreStep = 5
+	// Make a copy that follows the log, for a ConvertRequest. It is deleted unless this is repeated every few seconds.
+	RestoreStep_RESTORE_STEP_STAGE RestoreStep = 6
+	// Stop either of those two, and delete the copy.
+	RestoreStep_RESTORE_STEP_UNSTAGE RestoreStep = 7
+	// For a primary: gather the statistics that an upgrade has left behind.
+	RestoreStep_RESTORE_STEP_ANALYZE RestoreStep = 8
+	// For a primary that has a copy staged, and holds its clients: look again for what can't be carried over, and complete the archive.
+	RestoreStep_RESTORE_STEP_CLOSE RestoreStep = 9
 )
 
 // Enum value maps for RestoreStep.
@@ -45,6 +55,11 @@ var (
 		2: "RESTORE_STEP_PREPARE",
 		3: "RESTORE_STEP_CANCEL",
 		4: "RESTORE_STEP_DISCARD_OLD",
+		5: "RESTORE_STEP_REHEARSE",
+		6: "RESTORE_STEP_STAGE",
+		7: "RESTORE_STEP_UNSTAGE",
+		8: "RESTORE_STEP_ANALYZE",
+		9: "RESTORE_STEP_CLOSE",
 	}
 	RestoreStep_value = map[string]int32{
 		"RESTORE_STEP_ASK":         0,
@@ -52,6 +67,11 @@ var (
 		"RESTORE_STEP_PREPARE":     2,
 		"RESTORE_STEP_CANCEL":      3,
 		"RESTORE_STEP_DISCARD_OLD": 4,
+		"RESTORE_STEP_REHEARSE":    5,
+		"RESTORE_STEP_STAGE":       6,
+		"RESTORE_STEP_UNSTAGE":     7,
+		"RESTORE_STEP_ANALYZE":     8,
+		"RESTORE_STEP_CLOSE":       9,
 	}
 )
 
@@ -98,7 +118,9 @@ type Backups struct {
 	// It keeps data that a restore has replaced.
 	KeepsOldData bool `protobuf:"varint,6,opt,name=keeps_old_data,json=keepsOldData,proto3" json:"keeps_old_data,omitempty"`
 	// It has prepared data for a restore that has not been made.
-	Prepared      bool `protobuf:"varint,7,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	Prepared bool `protobuf:"varint,7,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	// The major upgrade that made its data's version, if one did.
+	Upgraded      *Upgraded `protobuf:"bytes,8,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +204,91 @@ func (x *Backups) GetPrepared() bool {
 	return false
 }
 
+func (x *Backups) GetUpgraded() *Upgraded {
+	if x != nil {
+		return x.Upgraded
+	}
+	return nil
+}
+
+// Upgraded is a major upgrade that has been made.
+type Upgraded struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FromVersion  uint32                 `protobuf:"varint,1,opt,name=from_version,json=fromVersion,proto3" json:"from_version,omitempty"`
+	ToVersion    uint32                 `protobuf:"varint,2,opt,name=to_version,json=toVersion,proto3" json:"to_version,omitempty"`
+	AtUnixMicros int64                  `protobuf:"varint,3,opt,name=at_unix_micros,json=atUnixMicros,proto3" json:"at_unix_micros,omitempty"`
+	// The term of the upgraded log, and where that began.
+	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Upgraded) Reset() {
+	*x = Upgraded{}
+	mi := &file_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Upgraded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Upgraded) ProtoMessage() {}
+
+func (x *Upgraded) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Upgraded.ProtoReflect.Descriptor instead.
+func (*Upgraded) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Upgraded) GetFromVersion() uint32 {
+	if x != nil {
+		return x.FromVersion
+	}
+	return 0
+}
+
+func (x *Upgraded) GetToVersion() uint32 {
+	if x != nil {
+		return x.ToVersion
+	}
+	return 0
+}
+
+func (x *Upgraded) GetAtUnixMicros() int64 {
+	if x != nil {
+		return x.AtUnixMicros
+	}
+	return 0
+}
+
+func (x *Upgraded) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Upgraded) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Restored is a restore that has been made.
 type Restored struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -195,7 +302,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_backup_proto_msgTypes[1]
+	mi := &file_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +314,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[1]
+	mi := &file_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +327,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{1}
+	return file_backup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Restored) GetPoint() *RestorePoint {
@@ -250,14 +357,16 @@ type RestorePoint struct {
 	// With 0, it is the end of the archive.
 	UnixMicros int64 `protobuf:"varint,1,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
 	// For the end of the archive: a missing segment ends it, even if later ones are there.
-	StopsAtGap    bool `protobuf:"varint,3,opt,name=stops_at_gap,json=stopsAtGap,proto3" json:"stops_at_gap,omitempty"`
+	StopsAtGap bool `protobuf:"varint,3,opt,name=stops_at_gap,json=stopsAtGap,proto3" json:"stops_at_gap,omitempty"`
+	// Unless it is 0, the moment is that of the upgrade of this term, and the data is what the replicas kept then.
+	BeforeUpgrade uint64 `protobuf:"varint,2,opt,name=before_upgrade,json=beforeUpgrade,proto3" json:"before_upgrade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestorePoint) Reset() {
 	*x = RestorePoint{}
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +378,7 @@ func (x *RestorePoint) String() string {
 func (*RestorePoint) ProtoMessage() {}
 
 func (x *RestorePoint) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +391,7 @@ func (x *RestorePoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePoint.ProtoReflect.Descriptor instead.
 func (*RestorePoint) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{2}
+	return file_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RestorePoint) GetUnixMicros() int64 {
@@ -297,6 +406,13 @@ func (x *RestorePoint) GetStopsAtGap() bool {
 		return x.StopsAtGap
 	}
 	return false
+}
+
+func (x *RestorePoint) GetBeforeUpgrade() uint64 {
+	if x != nil {
+		return x.BeforeUpgrade
+	}
+	return 0
 }
 
 // Backup is one that the repository has.
@@ -319,7 +435,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +447,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +460,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{3}
+	return file_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Backup) GetLabel() string {
@@ -418,7 +534,7 @@ type BackupWork struct {
 
 func (x *BackupWork) Reset() {
 	*x = BackupWork{}
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +546,7 @@ func (x *BackupWork) String() string {
 func (*BackupWork) ProtoMessage() {}
 
 func (x *BackupWork) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +559,7 @@ func (x *BackupWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupWork.ProtoReflect.Descriptor instead.
 func (*BackupWork) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{4}
+	return file_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BackupWork) GetStep() string {
@@ -480,7 +596,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +608,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +621,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{5}
+	return file_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackupRequest) GetTarget() *Identity {
@@ -546,7 +662,7 @@ type BackupReport struct {
 
 func (x *BackupReport) Reset() {
 	*x = BackupReport{}
-	mi := &file_backup_proto_msgTypes[6]
+	mi := &file_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +674,7 @@ func (x *BackupReport) String() string {
 func (*BackupReport) ProtoMessage() {}
 
 func (x *BackupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[6]
+	mi := &file_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +687,7 @@ func (x *BackupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupReport.ProtoReflect.Descriptor instead.
 func (*BackupReport) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{6}
+	return file_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BackupReport) GetBackups() []*Backup {
@@ -617,13 +733,15 @@ type RestoreStepRequest struct {
 	// Where the record's list of breaks is whole. A term before that may have been a waiver's, unless it is among the ordinary ones.
 	Watched       *Watched `protobuf:"bytes,7,opt,name=watched,proto3" json:"watched,omitempty"`
 	OrdinaryTerms []uint64 `protobuf:"varint,8,rep,packed,name=ordinary_terms,json=ordinaryTerms,proto3" json:"ordinary_terms,omitempty"`
+	// The major version that an upgrade leads to. It is 0 in the steps of a restore.
+	Version       uint32 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreStepRequest) Reset() {
 	*x = RestoreStepRequest{}
-	mi := &file_backup_proto_msgTypes[7]
+	mi := &file_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +753,7 @@ func (x *RestoreStepRequest) String() string {
 func (*RestoreStepRequest) ProtoMessage() {}
 
 func (x *RestoreStepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[7]
+	mi := &file_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +766,7 @@ func (x *RestoreStepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStepRequest.ProtoReflect.Descriptor instead.
 func (*RestoreStepRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{7}
+	return file_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestoreStepRequest) GetTarget() *Identity {
@@ -707,6 +825,13 @@ func (x *RestoreStepRequest) GetOrdinaryTerms() []uint64 {
 	return nil
 }
 
+func (x *RestoreStepRequest) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // PastWaiver is a term that a waiver began, and when, by its agent's clock.
 type PastWaiver struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -718,7 +843,7 @@ type PastWaiver struct {
 
 func (x *PastWaiver) Reset() {
 	*x = PastWaiver{}
-	mi := &file_backup_proto_msgTypes[8]
+	mi := &file_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +855,7 @@ func (x *PastWaiver) String() string {
 func (*PastWaiver) ProtoMessage() {}
 
 func (x *PastWaiver) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[8]
+	mi := &file_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +868,7 @@ func (x *PastWaiver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWaiver.ProtoReflect.Descriptor instead.
 func (*PastWaiver) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{8}
+	return file_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PastWaiver) GetTerm() uint64 {
@@ -776,13 +901,19 @@ type Preparation struct {
 	RevokedLogins   []string `protobuf:"bytes,20,rep,name=revoked_logins,json=revokedLogins,proto3" json:"revoked_logins,omitempty"`
 	ReturningLogins []string `protobuf:"bytes,9,rep,name=returning_logins,json=returningLogins,proto3" json:"returning_logins,omitempty"`
 	LoginsCompared  bool     `protobuf:"varint,10,opt,name=logins_compared,json=loginsCompared,proto3" json:"logins_compared,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The rest are for the steps of an upgrade. This is the major version of the present data.
+	Version uint32 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	// How long a rehearsal took over the part that an upgrade does behind the fence.
+	ConvertMs uint64 `protobuf:"varint,6,opt,name=convert_ms,json=convertMs,proto3" json:"convert_ms,omitempty"`
+	// What the operator must see to afterwards.
+	Notes         []string `protobuf:"bytes,7,rep,name=notes,proto3" json:"notes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Preparation) Reset() {
 	*x = Preparation{}
-	mi := &file_backup_proto_msgTypes[9]
+	mi := &file_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +925,7 @@ func (x *Preparation) String() string {
 func (*Preparation) ProtoMessage() {}
 
 func (x *Preparation) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[9]
+	mi := &file_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +938,7 @@ func (x *Preparation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preparation.ProtoReflect.Descriptor instead.
 func (*Preparation) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{9}
+	return file_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Preparation) GetWork() *BackupWork {
@@ -866,6 +997,27 @@ func (x *Preparation) GetLoginsCompared() bool {
 	return false
 }
 
+func (x *Preparation) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Preparation) GetConvertMs() uint64 {
+	if x != nil {
+		return x.ConvertMs
+	}
+	return 0
+}
+
+func (x *Preparation) GetNotes() []string {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
+}
+
 // Prepared describes recovered data.
 type Prepared struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -875,6 +1027,8 @@ type Prepared struct {
 	Branch string `protobuf:"bytes,3,opt,name=branch,proto3" json:"branch,omitempty"`
 	// When its last transaction ended, or 0 if that is not known.
 	LastCommitUnixMicros int64 `protobuf:"varint,4,opt,name=last_commit_unix_micros,json=lastCommitUnixMicros,proto3" json:"last_commit_unix_micros,omitempty"`
+	// It is the present data in a later major version, and has no point.
+	Upgraded bool `protobuf:"varint,5,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
 	// The term of the last restore that its maker knows of, or 0. Indexes compare only among logs that go on from the same one.
 	LastRestore   uint64 `protobuf:"varint,6,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -883,7 +1037,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_backup_proto_msgTypes[10]
+	mi := &file_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1049,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[10]
+	mi := &file_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1062,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{10}
+	return file_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Prepared) GetPoint() *RestorePoint {
@@ -939,11 +1093,215 @@ func (x *Prepared) GetLastCommitUnixMicros() int64 {
 	return 0
 }
 
+func (x *Prepared) GetUpgraded() bool {
+	if x != nil {
+		return x.Upgraded
+	}
+	return false
+}
+
 func (x *Prepared) GetLastRestore() uint64 {
 	if x != nil {
 		return x.LastRestore
 	}
 	return 0
+}
+
+// ConvertRequest has a fenced replica turn its staged copy into upgraded data, which is then prepared. It is answered with a Preparation,
+// once that is done or after wait_ms.
+type ConvertRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Change *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	// That of the request which staged the copy.
+	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The end of the shard's log, which the replica must have.
+	Until *Position `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
+	// The one member that converts the catalog. The others take that from it, so that all have the same.
+	Source        *Member `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
+	WaitMs        uint32  `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConvertRequest) Reset() {
+	*x = ConvertRequest{}
+	mi := &file_backup_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConvertRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConvertRequest) ProtoMessage() {}
+
+func (x *ConvertRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConvertRequest.ProtoReflect.Descriptor instead.
+func (*ConvertRequest) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ConvertRequest) GetChange() *Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *ConvertRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ConvertRequest) GetUntil() *Position {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *ConvertRequest) GetSource() *Member {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *ConvertRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+// CatalogRequest asks that member for a CatalogPiece.
+type CatalogRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	// That of the ConvertRequest's token.
+	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogRequest) Reset() {
+	*x = CatalogRequest{}
+	mi := &file_backup_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogRequest) ProtoMessage() {}
+
+func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogRequest.ProtoReflect.Descriptor instead.
+func (*CatalogRequest) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CatalogRequest) GetTarget() *Identity {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *CatalogRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CatalogRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+// CatalogPiece is a part of the upgraded data's files, less those of the tables, in the engine's own encoding.
+type CatalogPiece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is empty while the conversion goes on.
+	Data          []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Last          bool   `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogPiece) Reset() {
+	*x = CatalogPiece{}
+	mi := &file_backup_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogPiece) ProtoMessage() {}
+
+func (x *CatalogPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogPiece.ProtoReflect.Descriptor instead.
+func (*CatalogPiece) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CatalogPiece) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *CatalogPiece) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
 }
 
 // InstallRequest has a fenced replica put its prepared data in place, as a log of the token's term, and keep the old data aside.
@@ -961,7 +1319,7 @@ type InstallRequest struct {
 
 func (x *InstallRequest) Reset() {
 	*x = InstallRequest{}
-	mi := &file_backup_proto_msgTypes[11]
+	mi := &file_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1331,7 @@ func (x *InstallRequest) String() string {
 func (*InstallRequest) ProtoMessage() {}
 
 func (x *InstallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[11]
+	mi := &file_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1344,7 @@ func (x *InstallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallRequest.ProtoReflect.Descriptor instead.
 func (*InstallRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{11}
+	return file_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InstallRequest) GetChange() *Change {
@@ -1027,7 +1385,7 @@ type OutlineRequest struct {
 
 func (x *OutlineRequest) Reset() {
 	*x = OutlineRequest{}
-	mi := &file_backup_proto_msgTypes[12]
+	mi := &file_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1397,7 @@ func (x *OutlineRequest) String() string {
 func (*OutlineRequest) ProtoMessage() {}
 
 func (x *OutlineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[12]
+	mi := &file_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1410,7 @@ func (x *OutlineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutlineRequest.ProtoReflect.Descriptor instead.
 func (*OutlineRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{12}
+	return file_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OutlineRequest) GetTarget() *Identity {
@@ -1075,7 +1433,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_backup_proto_msgTypes[13]
+	mi := &file_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1445,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[13]
+	mi := &file_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1458,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{13}
+	return file_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Outline) GetTerms() []byte {
@@ -1121,7 +1479,7 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\"\x88\x02\n" +
+	"\fbackup.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\"\xbb\x02\n" +
 	"\aBackups\x12\x19\n" +
 	"\bevery_ms\x18\x01 \x01(\x04R\aeveryMs\x12)\n" +
 	"\x11last_good_unix_ms\x18\x02 \x01(\x03R\x0elastGoodUnixMs\x12(\n" +
@@ -1129,16 +1487,25 @@ const file_backup_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x121\n" +
 	"\brestored\x18\x05 \x01(\v2\x15.cellmend.v1.RestoredR\brestored\x12$\n" +
 	"\x0ekeeps_old_data\x18\x06 \x01(\bR\fkeepsOldData\x12\x1a\n" +
-	"\bprepared\x18\a \x01(\bR\bprepared\"u\n" +
+	"\bprepared\x18\a \x01(\bR\bprepared\x121\n" +
+	"\bupgraded\x18\b \x01(\v2\x15.cellmend.v1.UpgradedR\bupgraded\"\x9c\x01\n" +
+	"\bUpgraded\x12!\n" +
+	"\ffrom_version\x18\x01 \x01(\rR\vfromVersion\x12\x1d\n" +
+	"\n" +
+	"to_version\x18\x02 \x01(\rR\ttoVersion\x12$\n" +
+	"\x0eat_unix_micros\x18\x03 \x01(\x03R\fatUnixMicros\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\"u\n" +
 	"\bRestored\x12/\n" +
 	"\x05point\x18\x01 \x01(\v2\x19.cellmend.v1.RestorePointR\x05point\x12$\n" +
 	"\x0eat_unix_micros\x18\x02 \x01(\x03R\fatUnixMicros\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"Q\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"x\n" +
 	"\fRestorePoint\x12\x1f\n" +
 	"\vunix_micros\x18\x01 \x01(\x03R\n" +
 	"unixMicros\x12 \n" +
 	"\fstops_at_gap\x18\x03 \x01(\bR\n" +
-	"stopsAtGap\"\xe7\x01\n" +
+	"stopsAtGap\x12%\n" +
+	"\x0ebefore_upgrade\x18\x02 \x01(\x04R\rbeforeUpgrade\"\xe7\x01\n" +
 	"\x06Backup\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x12\n" +
 	"\x04full\x18\x02 \x01(\bR\x04full\x12\"\n" +
@@ -1161,7 +1528,7 @@ const file_backup_proto_rawDesc = "" +
 	"\abackups\x18\x01 \x03(\v2\x13.cellmend.v1.BackupR\abackups\x12+\n" +
 	"\x04work\x18\x02 \x01(\v2\x17.cellmend.v1.BackupWorkR\x04work\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12\x16\n" +
-	"\x06listed\x18\x04 \x01(\bR\x06listed\"\xf8\x02\n" +
+	"\x06listed\x18\x04 \x01(\bR\x06listed\"\x92\x03\n" +
 	"\x12RestoreStepRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12,\n" +
 	"\x04step\x18\x02 \x01(\x0e2\x18.cellmend.v1.RestoreStepR\x04step\x12\x0e\n" +
@@ -1170,11 +1537,12 @@ const file_backup_proto_rawDesc = "" +
 	"\vdeclaration\x18\x05 \x01(\v2\x18.cellmend.v1.DeclarationR\vdeclaration\x121\n" +
 	"\awaivers\x18\x06 \x03(\v2\x17.cellmend.v1.PastWaiverR\awaivers\x12.\n" +
 	"\awatched\x18\a \x01(\v2\x14.cellmend.v1.WatchedR\awatched\x12%\n" +
-	"\x0eordinary_terms\x18\b \x03(\x04R\rordinaryTerms\"9\n" +
+	"\x0eordinary_terms\x18\b \x03(\x04R\rordinaryTerms\x12\x18\n" +
+	"\aversion\x18\t \x01(\rR\aversion\"9\n" +
 	"\n" +
 	"PastWaiver\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
-	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"\xc4\x02\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"\x93\x03\n" +
 	"\vPreparation\x12+\n" +
 	"\x04work\x18\x01 \x01(\v2\x17.cellmend.v1.BackupWorkR\x04work\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x121\n" +
@@ -1184,13 +1552,31 @@ const file_backup_proto_rawDesc = "" +
 	"\x0erevoked_logins\x18\x14 \x03(\tR\rrevokedLogins\x12)\n" +
 	"\x10returning_logins\x18\t \x03(\tR\x0freturningLogins\x12'\n" +
 	"\x0flogins_compared\x18\n" +
-	" \x01(\bR\x0eloginsCompared\"\xc3\x01\n" +
+	" \x01(\bR\x0eloginsCompared\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\rR\aversion\x12\x1d\n" +
+	"\n" +
+	"convert_ms\x18\x06 \x01(\x04R\tconvertMs\x12\x14\n" +
+	"\x05notes\x18\a \x03(\tR\x05notes\"\xdf\x01\n" +
 	"\bPrepared\x12/\n" +
 	"\x05point\x18\x01 \x01(\v2\x19.cellmend.v1.RestorePointR\x05point\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\tR\x06branch\x125\n" +
-	"\x17last_commit_unix_micros\x18\x04 \x01(\x03R\x14lastCommitUnixMicros\x12!\n" +
-	"\flast_restore\x18\x06 \x01(\x04R\vlastRestore\"\xb0\x01\n" +
+	"\x17last_commit_unix_micros\x18\x04 \x01(\x03R\x14lastCommitUnixMicros\x12\x1a\n" +
+	"\bupgraded\x18\x05 \x01(\bR\bupgraded\x12!\n" +
+	"\flast_restore\x18\x06 \x01(\x04R\vlastRestore\"\xc0\x01\n" +
+	"\x0eConvertRequest\x12+\n" +
+	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12+\n" +
+	"\x05until\x18\x03 \x01(\v2\x15.cellmend.v1.PositionR\x05until\x12+\n" +
+	"\x06source\x18\x04 \x01(\v2\x13.cellmend.v1.MemberR\x06source\x12\x17\n" +
+	"\await_ms\x18\x05 \x01(\rR\x06waitMs\"k\n" +
+	"\x0eCatalogRequest\x12-\n" +
+	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"6\n" +
+	"\fCatalogPiece\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\bR\x04last\"\xb0\x01\n" +
 	"\x0eInstallRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x121\n" +
 	"\bprepared\x18\x02 \x01(\v2\x15.cellmend.v1.PreparedR\bprepared\x12\x18\n" +
@@ -1200,13 +1586,18 @@ const file_backup_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\";\n" +
 	"\aOutline\x12\x14\n" +
 	"\x05terms\x18\x01 \x01(\fR\x05terms\x12\x1a\n" +
-	"\barchived\x18\x02 \x01(\x04R\barchived*\x8e\x01\n" +
+	"\barchived\x18\x02 \x01(\x04R\barchived*\x8d\x02\n" +
 	"\vRestoreStep\x12\x14\n" +
 	"\x10RESTORE_STEP_ASK\x10\x00\x12\x18\n" +
 	"\x14RESTORE_STEP_ARCHIVE\x10\x01\x12\x18\n" +
 	"\x14RESTORE_STEP_PREPARE\x10\x02\x12\x17\n" +
 	"\x13RESTORE_STEP_CANCEL\x10\x03\x12\x1c\n" +
-	"\x18RESTORE_STEP_DISCARD_OLD\x10\x04B\x0eZ\fcellmend/apib\x06proto3"
+	"\x18RESTORE_STEP_DISCARD_OLD\x10\x04\x12\x19\n" +
+	"\x15RESTORE_STEP_REHEARSE\x10\x05\x12\x16\n" +
+	"\x12RESTORE_STEP_STAGE\x10\x06\x12\x18\n" +
+	"\x14RESTORE_STEP_UNSTAGE\x10\a\x12\x18\n" +
+	"\x14RESTORE_STEP_ANALYZE\x10\b\x12\x16\n" +
+	"\x12RESTORE_STEP_CLOSE\x10\tB\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once
@@ -1221,51 +1612,62 @@ func file_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_backup_proto_goTypes = []any{
 	(RestoreStep)(0),           // 0: cellmend.v1.RestoreStep
 	(*Backups)(nil),            // 1: cellmend.v1.Backups
-	(*Restored)(nil),           // 2: cellmend.v1.Restored
-	(*RestorePoint)(nil),       // 3: cellmend.v1.RestorePoint
-	(*Backup)(nil),             // 4: cellmend.v1.Backup
-	(*BackupWork)(nil),         // 5: cellmend.v1.BackupWork
-	(*BackupRequest)(nil),      // 6: cellmend.v1.BackupRequest
-	(*BackupReport)(nil),       // 7: cellmend.v1.BackupReport
-	(*RestoreStepRequest)(nil), // 8: cellmend.v1.RestoreStepRequest
-	(*PastWaiver)(nil),         // 9: cellmend.v1.PastWaiver
-	(*Preparation)(nil),        // 10: cellmend.v1.Preparation
-	(*Prepared)(nil),           // 11: cellmend.v1.Prepared
-	(*InstallRequest)(nil),     // 12: cellmend.v1.InstallRequest
-	(*OutlineRequest)(nil),     // 13: cellmend.v1.OutlineRequest
-	(*Outline)(nil),            // 14: cellmend.v1.Outline
-	(*Identity)(nil),           // 15: cellmend.v1.Identity
-	(*Declaration)(nil),        // 16: cellmend.v1.Declaration
-	(*Watched)(nil),            // 17: cellmend.v1.Watched
-	(*Change)(nil),             // 18: cellmend.v1.Change
+	(*Upgraded)(nil),           // 2: cellmend.v1.Upgraded
+	(*Restored)(nil),           // 3: cellmend.v1.Restored
+	(*RestorePoint)(nil),       // 4: cellmend.v1.RestorePoint
+	(*Backup)(nil),             // 5: cellmend.v1.Backup
+	(*BackupWork)(nil),         // 6: cellmend.v1.BackupWork
+	(*BackupRequest)(nil),      // 7: cellmend.v1.BackupRequest
+	(*BackupReport)(nil),       // 8: cellmend.v1.BackupReport
+	(*RestoreStepRequest)(nil), // 9: cellmend.v1.RestoreStepRequest
+	(*PastWaiver)(nil),         // 10: cellmend.v1.PastWaiver
+	(*Preparation)(nil),        // 11: cellmend.v1.Preparation
+	(*Prepared)(nil),           // 12: cellmend.v1.Prepared
+	(*ConvertRequest)(nil),     // 13: cellmend.v1.ConvertRequest
+	(*CatalogRequest)(nil),     // 14: cellmend.v1.CatalogRequest
+	(*CatalogPiece)(nil),       // 15: cellmend.v1.CatalogPiece
+	(*InstallRequest)(nil),     // 16: cellmend.v1.InstallRequest
+	(*OutlineRequest)(nil),     // 17: cellmend.v1.OutlineRequest
+	(*Outline)(nil),            // 18: cellmend.v1.Outline
+	(*Identity)(nil),           // 19: cellmend.v1.Identity
+	(*Declaration)(nil),        // 20: cellmend.v1.Declaration
+	(*Watched)(nil),            // 21: cellmend.v1.Watched
+	(*Change)(nil),             // 22: cellmend.v1.Change
+	(*Position)(nil),           // 23: cellmend.v1.Position
+	(*Member)(nil),             // 24: cellmend.v1.Member
 }
 var file_backup_proto_depIdxs = []int32{
-	2,  // 0: cellmend.v1.Backups.restored:type_name -> cellmend.v1.Restored
-	3,  // 1: cellmend.v1.Restored.point:type_name -> cellmend.v1.RestorePoint
-	15, // 2: cellmend.v1.BackupRequest.target:type_name -> cellmend.v1.Identity
-	4,  // 3: cellmend.v1.BackupReport.backups:type_name -> cellmend.v1.Backup
-	5,  // 4: cellmend.v1.BackupReport.work:type_name -> cellmend.v1.BackupWork
-	15, // 5: cellmend.v1.RestoreStepRequest.target:type_name -> cellmend.v1.Identity
-	0,  // 6: cellmend.v1.RestoreStepRequest.step:type_name -> cellmend.v1.RestoreStep
-	3,  // 7: cellmend.v1.RestoreStepRequest.point:type_name -> cellmend.v1.RestorePoint
-	16, // 8: cellmend.v1.RestoreStepRequest.declaration:type_name -> cellmend.v1.Declaration
-	9,  // 9: cellmend.v1.RestoreStepRequest.waivers:type_name -> cellmend.v1.PastWaiver
-	17, // 10: cellmend.v1.RestoreStepRequest.watched:type_name -> cellmend.v1.Watched
-	5,  // 11: cellmend.v1.Preparation.work:type_name -> cellmend.v1.BackupWork
-	11, // 12: cellmend.v1.Preparation.prepared:type_name -> cellmend.v1.Prepared
-	3,  // 13: cellmend.v1.Prepared.point:type_name -> cellmend.v1.RestorePoint
-	18, // 14: cellmend.v1.InstallRequest.change:type_name -> cellmend.v1.Change
-	11, // 15: cellmend.v1.InstallRequest.prepared:type_name -> cellmend.v1.Prepared
-	15, // 16: cellmend.v1.OutlineRequest.target:type_name -> cellmend.v1.Identity
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	3,  // 0: cellmend.v1.Backups.restored:type_name -> cellmend.v1.Restored
+	2,  // 1: cellmend.v1.Backups.upgraded:type_name -> cellmend.v1.Upgraded
+	4,  // 2: cellmend.v1.Restored.point:type_name -> cellmend.v1.RestorePoint
+	19, // 3: cellmend.v1.BackupRequest.target:type_name -> cellmend.v1.Identity
+	5,  // 4: cellmend.v1.BackupReport.backups:type_name -> cellmend.v1.Backup
+	6,  // 5: cellmend.v1.BackupReport.work:type_name -> cellmend.v1.BackupWork
+	19, // 6: cellmend.v1.RestoreStepRequest.target:type_name -> cellmend.v1.Identity
+	0,  // 7: cellmend.v1.RestoreStepRequest.step:type_name -> cellmend.v1.RestoreStep
+	4,  // 8: cellmend.v1.RestoreStepRequest.point:type_name -> cellmend.v1.RestorePoint
+	20, // 9: cellmend.v1.RestoreStepRequest.declaration:type_name -> cellmend.v1.Declaration
+	10, // 10: cellmend.v1.RestoreStepRequest.waivers:type_name -> cellmend.v1.PastWaiver
+	21, // 11: cellmend.v1.RestoreStepRequest.watched:type_name -> cellmend.v1.Watched
+	6,  // 12: cellmend.v1.Preparation.work:type_name -> cellmend.v1.BackupWork
+	12, // 13: cellmend.v1.Preparation.prepared:type_name -> cellmend.v1.Prepared
+	4,  // 14: cellmend.v1.Prepared.point:type_name -> cellmend.v1.RestorePoint
+	22, // 15: cellmend.v1.ConvertRequest.change:type_name -> cellmend.v1.Change
+	23, // 16: cellmend.v1.ConvertRequest.until:type_name -> cellmend.v1.Position
+	24, // 17: cellmend.v1.ConvertRequest.source:type_name -> cellmend.v1.Member
+	19, // 18: cellmend.v1.CatalogRequest.target:type_name -> cellmend.v1.Identity
+	22, // 19: cellmend.v1.InstallRequest.change:type_name -> cellmend.v1.Change
+	12, // 20: cellmend.v1.InstallRequest.prepared:type_name -> cellmend.v1.Prepared
+	19, // 21: cellmend.v1.OutlineRequest.target:type_name -> cellmend.v1.Identity
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -1281,7 +1683,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

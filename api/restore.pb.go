@@ -257,6 +257,94 @@ func (x *RestoreRequest) GetData() *Prepared {
 	return nil
 }
 
+// UpgradeRequest has a shard's members convert the copies that they have staged, and serve those. It is answered with a Repair.
+type UpgradeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Asker *Asker                 `protobuf:"bytes,1,opt,name=asker,proto3" json:"asker,omitempty"`
+	Shard string                 `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// These are as in the requests that staged the copies.
+	Id      uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
+	Version uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// How long each open transaction may still take, or 0 for the default.
+	GraceMs uint32 `protobuf:"varint,5,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`
+	// If the conversion takes longer than this, the shard goes on with its old data.
+	LimitMs       uint64 `protobuf:"varint,6,opt,name=limit_ms,json=limitMs,proto3" json:"limit_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeRequest) Reset() {
+	*x = UpgradeRequest{}
+	mi := &file_restore_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeRequest) ProtoMessage() {}
+
+func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
+func (*UpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UpgradeRequest) GetAsker() *Asker {
+	if x != nil {
+		return x.Asker
+	}
+	return nil
+}
+
+func (x *UpgradeRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *UpgradeRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *UpgradeRequest) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *UpgradeRequest) GetGraceMs() uint32 {
+	if x != nil {
+		return x.GraceMs
+	}
+	return 0
+}
+
+func (x *UpgradeRequest) GetLimitMs() uint64 {
+	if x != nil {
+		return x.LimitMs
+	}
+	return 0
+}
+
 var File_restore_proto protoreflect.FileDescriptor
 
 const file_restore_proto_rawDesc = "" +
@@ -279,7 +367,14 @@ const file_restore_proto_rawDesc = "" +
 	"\flast_restore\x18\x04 \x01(\x04R\vlastRestore\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12)\n" +
 	"\x05shown\x18\x06 \x01(\v2\x13.cellmend.v1.WaiverR\x05shown\x12)\n" +
-	"\x04data\x18\a \x01(\v2\x15.cellmend.v1.PreparedR\x04dataB\x0eZ\fcellmend/apib\x06proto3"
+	"\x04data\x18\a \x01(\v2\x15.cellmend.v1.PreparedR\x04data\"\xb0\x01\n" +
+	"\x0eUpgradeRequest\x12(\n" +
+	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\rR\aversion\x12\x19\n" +
+	"\bgrace_ms\x18\x05 \x01(\rR\agraceMs\x12\x19\n" +
+	"\blimit_ms\x18\x06 \x01(\x04R\alimitMsB\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_restore_proto_rawDescOnce sync.Once
@@ -293,35 +388,37 @@ func file_restore_proto_rawDescGZIP() []byte {
 	return file_restore_proto_rawDescData
 }
 
-var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_restore_proto_goTypes = []any{
 	(*RelayBackupRequest)(nil),      // 0: cellmend.v1.RelayBackupRequest
 	(*RelayRestoreStepRequest)(nil), // 1: cellmend.v1.RelayRestoreStepRequest
 	(*RestoreRequest)(nil),          // 2: cellmend.v1.RestoreRequest
-	(*Asker)(nil),                   // 3: cellmend.v1.Asker
-	(*Member)(nil),                  // 4: cellmend.v1.Member
-	(*BackupRequest)(nil),           // 5: cellmend.v1.BackupRequest
-	(*RestoreStepRequest)(nil),      // 6: cellmend.v1.RestoreStepRequest
-	(*RestorePoint)(nil),            // 7: cellmend.v1.RestorePoint
-	(*Waiver)(nil),                  // 8: cellmend.v1.Waiver
-	(*Prepared)(nil),                // 9: cellmend.v1.Prepared
+	(*UpgradeRequest)(nil),          // 3: cellmend.v1.UpgradeRequest
+	(*Asker)(nil),                   // 4: cellmend.v1.Asker
+	(*Member)(nil),                  // 5: cellmend.v1.Member
+	(*BackupRequest)(nil),           // 6: cellmend.v1.BackupRequest
+	(*RestoreStepRequest)(nil),      // 7: cellmend.v1.RestoreStepRequest
+	(*RestorePoint)(nil),            // 8: cellmend.v1.RestorePoint
+	(*Waiver)(nil),                  // 9: cellmend.v1.Waiver
+	(*Prepared)(nil),                // 10: cellmend.v1.Prepared
 }
 var file_restore_proto_depIdxs = []int32{
-	3,  // 0: cellmend.v1.RelayBackupRequest.asker:type_name -> cellmend.v1.Asker
-	4,  // 1: cellmend.v1.RelayBackupRequest.replica:type_name -> cellmend.v1.Member
-	5,  // 2: cellmend.v1.RelayBackupRequest.request:type_name -> cellmend.v1.BackupRequest
-	3,  // 3: cellmend.v1.RelayRestoreStepRequest.asker:type_name -> cellmend.v1.Asker
-	4,  // 4: cellmend.v1.RelayRestoreStepRequest.replica:type_name -> cellmend.v1.Member
-	6,  // 5: cellmend.v1.RelayRestoreStepRequest.request:type_name -> cellmend.v1.RestoreStepRequest
-	3,  // 6: cellmend.v1.RestoreRequest.asker:type_name -> cellmend.v1.Asker
-	7,  // 7: cellmend.v1.RestoreRequest.point:type_name -> cellmend.v1.RestorePoint
-	8,  // 8: cellmend.v1.RestoreRequest.shown:type_name -> cellmend.v1.Waiver
-	9,  // 9: cellmend.v1.RestoreRequest.data:type_name -> cellmend.v1.Prepared
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 0: cellmend.v1.RelayBackupRequest.asker:type_name -> cellmend.v1.Asker
+	5,  // 1: cellmend.v1.RelayBackupRequest.replica:type_name -> cellmend.v1.Member
+	6,  // 2: cellmend.v1.RelayBackupRequest.request:type_name -> cellmend.v1.BackupRequest
+	4,  // 3: cellmend.v1.RelayRestoreStepRequest.asker:type_name -> cellmend.v1.Asker
+	5,  // 4: cellmend.v1.RelayRestoreStepRequest.replica:type_name -> cellmend.v1.Member
+	7,  // 5: cellmend.v1.RelayRestoreStepRequest.request:type_name -> cellmend.v1.RestoreStepRequest
+	4,  // 6: cellmend.v1.RestoreRequest.asker:type_name -> cellmend.v1.Asker
+	8,  // 7: cellmend.v1.RestoreRequest.point:type_name -> cellmend.v1.RestorePoint
+	9,  // 8: cellmend.v1.RestoreRequest.shown:type_name -> cellmend.v1.Waiver
+	10, // 9: cellmend.v1.RestoreRequest.data:type_name -> cellmend.v1.Prepared
+	4,  // 10: cellmend.v1.UpgradeRequest.asker:type_name -> cellmend.v1.Asker
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_restore_proto_init() }
@@ -338,7 +435,7 @@ func file_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restore_proto_rawDesc), len(file_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

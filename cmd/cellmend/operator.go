@@ -25,7 +25,7 @@ func operatorCommands() []*cobra.Command {
 		statusCommand(), faultsCommand(), explainCommand(), historyCommand(), routesCommand(),
 		switchoverCommand(), failoverCommand(), vouchCommand(), regionCommand(), replaceCommand(),
 		holdCommand(), releaseCommand(), drainCommand(), undrainCommand(),
-		rollCommand(), rebalanceCommand(), removeCommand(), backupCommand(), restoreCommand(),
+		rollCommand(), rebalanceCommand(), removeCommand(), backupCommand(), restoreCommand(), upgradeCommand(),
 		tokenCommand(), retireCommand(), publishCommand(),
 	}
 }

@@ -17,8 +17,9 @@ import (
 
 // restoreFlags are those of the command restore.
 type restoreFlags struct {
-	to                                                           string
-	yes, again, lost, stopAtGap, prepareOnly, cancel, discardOld bool
+	consent
+	to                                                      string
+	again, lost, stopAtGap, prepareOnly, cancel, discardOld bool
 }
 
 func restoreCommand() *cobra.Command {
@@ -65,11 +66,7 @@ func (f *restoreFlags) run(ctx context.Context, op *operation, job *upkeep.Job, 
 		told, err := job.CancelRestores(ctx, shards)
 		return op.conclude(map[string][]string{"cancelled": told}, "No restore of "+name+" is prepared.", err)
 	case f.discardOld:
-		if err := f.confirm(ctx, op, name, "This deletes for good the data that "+name+" had before it was restored."); err != nil {
-			return err
-		}
-		had, err := job.DiscardOld(ctx, shards)
-		return op.conclude(map[string][]string{"discarded": had}, fmt.Sprintf("Deleted the old data of %d replicas.", len(had)), err)
+		return f.discardOldData(ctx, op, job, name, shards)
 	}
 	point, err := parsePoint(f.to, time.Now())
 	if err != nil {
@@ -114,7 +111,18 @@ func (f *restoreFlags) restore(ctx context.Context, op *operation, job *upkeep.R
 	return op.conclude(report, fmt.Sprintf(summary, name, to), nil)
 }
 
-func (f *restoreFlags) confirm(ctx context.Context, op *operation, name, warning string) error {
+// consent is the operator's, to a step that gives up data.
+type consent struct{ yes bool }
+
+func (f consent) discardOldData(ctx context.Context, op *operation, job *upkeep.Job, name string, shards []string) error {
+	if err := f.confirm(ctx, op, name, "This deletes for good the data that "+name+" had before it was restored or upgraded."); err != nil {
+		return err
+	}
+	had, err := job.DiscardOld(ctx, shards)
+	return op.conclude(map[string][]string{"discarded": had}, fmt.Sprintf("Deleted the old data of %d replicas.", len(had)), err)
+}
+
+func (f consent) confirm(ctx context.Context, op *operation, name, warning string) error {
 	if f.yes {
 		return nil
 	}

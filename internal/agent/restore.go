@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"slices"
 
 	"cellmend/api"
@@ -28,4 +29,16 @@ func (a *Agent) RestoreShard(request *api.RestoreRequest, by string) (*api.Repai
 	return entry, a.ledger.record(entry, func() error {
 		return a.Restore(entry, a.planner(seen), a.attempt(seen), request, unlisted...)
 	})
+}
+
+// UpgradeShard has a shard's members convert the copies that they have staged, and serve those.
+func (a *Agent) UpgradeShard(request *api.UpgradeRequest, by string) (*api.Repair, error) {
+	name := request.GetShard()
+	if err := a.mayChangeTerm(name); err != nil {
+		return nil, err
+	}
+	seen := a.inspector.inspectAll(name, a.Timing.Answer())
+	entry := &api.Repair{Fault: shard.UpgradeCause, Scope: api.Scope_SCOPE_SHARD, Shard: name, By: by}
+	entry.Detail = fmt.Sprint("to ", request.GetVersion())
+	return entry, a.ledger.record(entry, func() error { return a.Upgrade(entry, a.planner(seen), a.attempt(seen), request) })
 }

@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"cellmend/api"
@@ -11,13 +12,14 @@ import (
 	"cellmend/internal/transport"
 )
 
-// backupAPI serves the commands backup and restore.
+// backupAPI serves the commands backup, restore and upgrade.
 type backupAPI struct{ *Console }
 
 func (c backupAPI) register(mux *transport.Mux) {
 	transport.Handle(mux, c.relayBackup, transport.RoleOperator)
 	transport.Handle(mux, c.relayRestoreStep, transport.RoleOperator)
 	transport.Handle(mux, c.restore, transport.RoleOperator)
+	transport.Handle(mux, c.upgrade, transport.RoleOperator)
 }
 
 // relayed is an operator's request that an agent only passes on to a replica.
@@ -64,6 +66,13 @@ func (c backupAPI) restore(from transport.Peer, request *api.RestoreRequest) (*a
 	entry := &api.Repair{Fault: shard.RestoreCause, Shard: request.GetShard(), Detail: "to " + request.GetPoint().Words()}
 	return c.changeTerm(from, order{request.GetAsker(), entry}, func(by string) (*api.Repair, error) {
 		return c.Agent.RestoreShard(request, by)
+	})
+}
+
+func (c backupAPI) upgrade(from transport.Peer, request *api.UpgradeRequest) (*api.Repair, error) {
+	entry := &api.Repair{Fault: shard.UpgradeCause, Shard: request.GetShard(), Detail: fmt.Sprint("to ", request.GetVersion())}
+	return c.changeTerm(from, order{request.GetAsker(), entry}, func(by string) (*api.Repair, error) {
+		return c.Agent.UpgradeShard(request, by)
 	})
 }
 

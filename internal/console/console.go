@@ -36,6 +36,7 @@ type Agent interface {
 	Restart(shard, replica string, bootID uint64, by string) (*api.Repair, error)
 	Remove(shard, by string, lost bool) (*api.Repair, error)
 	RestoreShard(request *api.RestoreRequest, by string) (*api.Repair, error)
+	UpgradeShard(request *api.UpgradeRequest, by string) (*api.Repair, error)
 	Obey(hold *api.Hold)
 	TimePause(open *api.Repair, limit time.Duration) *api.Repair
 }

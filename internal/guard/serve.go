@@ -25,6 +25,8 @@ func (g *Guard) Register(mux *transport.Mux) {
 	transport.Handle(mux, g.serveBackup, agent)
 	transport.Handle(mux, g.serveRestoreStep, agent)
 	transport.Handle(mux, g.serveInstall, agent)
+	transport.Handle(mux, g.serveConvert, agent)
+	transport.Handle(mux, admitting(g, g.serveCatalog), host)
 	transport.Handle(mux, admitting(g, g.serveOutline), host)
 	transport.Handle(mux, g.serveShowPlacement, host)
 	transport.Handle(mux, admitting(g, g.serveConfirm), host)

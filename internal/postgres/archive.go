@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"cellmend/internal/postgres/archive"
+	"cellmend/internal/postgres/restore"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/shard"
 )
@@ -46,10 +47,12 @@ func (v view) forArchive() archive.Log {
 		return archive.Log{}
 	}
 	return archive.Log{
-		Timelines: v.ledger, Files: v.log, Size: v.SegmentSize, System: v.System, Origin: v.Eras[0].Begin, End: v.end,
+		Timelines: v.ledger, Files: v.log, Size: v.SegmentSize, System: v.firstSystem(), Origin: v.Eras[0].Begin, End: v.end,
 		Led: v.Led, Sound: v.Data == sound, Stored: v.Archived, Rewrites: v.rewrites,
 	}
 }
+
+func (l *ledger) firstSystem() uint64 { return append(restore.FormerSystems(l.Restores), l.System)[0] }
 
 // TimelineAt implements archive.Timelines.
 func (l *ledger) TimelineAt(end wal.LSN) uint32 { return l.eraAt(end).Timeline }

@@ -9,6 +9,7 @@ import (
 	"cellmend/internal/postgres/backups"
 	"cellmend/internal/postgres/pgbackrest"
 	"cellmend/internal/postgres/restore"
+	"cellmend/internal/postgres/upgrade"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -18,6 +19,7 @@ type backupKeeper struct {
 	taker *backups.Keeper
 	// preparer serves an operator's restore, and reseeder a reseed from a backup.
 	preparer, reseeder *restore.Preparer
+	upgrader           *upgrade.Upgrader
 	old                restore.OldData
 }
 
@@ -31,12 +33,16 @@ func newBackupKeeper(e *Engine) *backupKeeper {
 	// Agents pace the reseeds. A restore has turns of its own, so that it never waits behind hours of backups.
 	how.Dir, how.TurnFile, how.ReadsLogins = "restoring", filepath.Join(hostDir, "restore-turns"), true
 	k.preparer = restore.Open(e.life, how)
+	k.upgrader = upgrade.Open(e.life, upgrade.Options{
+		Replica: upgradedReplica{k}, Home: e.home, Data: currentData, Programs: e.opts.Programs, FreeSpace: e.opts.FreeSpace, Log: e.opts.Log,
+	})
 	return k
 }
 
 func (k *backupKeeper) close() {
 	k.preparer.Close()
 	k.reseeder.Close()
+	k.upgrader.Close()
 }
 
 func (k *backupKeeper) run(ctx context.Context) {
@@ -50,11 +56,21 @@ func (k *backupKeeper) run(ctx context.Context) {
 func (k *backupKeeper) Backups() *api.Backups {
 	status := cmp.Or(k.taker.Status().CloneVT(), new(api.Backups))
 	status.KeepsOldData, status.Prepared = k.old.Kept(), k.preparer.Result() != nil
-	k.e.get(func() {
-		if made := k.e.ledger.lastRestore(); made.Term != 0 {
-			status.Restored = &api.Restored{Point: &api.RestorePoint{UnixMicros: made.To}, AtUnixMicros: made.At, Term: made.Term}
+	var book *ledger
+	k.e.get(func() { book = k.e.ledger })
+	last := book.lastRestore()
+	if last.Term == 0 {
+		return status
+	}
+	if status.Restored = (&api.Restored{AtUnixMicros: last.At, Term: last.Term}); last.Upgrade == (restore.Upgrade{}) {
+		status.Restored.Point = &api.RestorePoint{UnixMicros: last.To}
+	}
+	if made := restore.LastUpgrade(book.Restores); made.Term != 0 {
+		status.Upgraded = &api.Upgraded{
+			FromVersion: uint32(made.Upgrade.From), ToVersion: uint32(made.Upgrade.To),
+			AtUnixMicros: made.At, Term: made.Term, Index: uint64(made.Upgrade.Begin),
 		}
-	})
+	}
 	return status
 }
 
@@ -70,6 +86,7 @@ func (k *backupKeeper) Snapshot() (now backups.Snapshot) {
 	now.Timeline, now.Restores = v.cluster().Lineage.Timeline, v.cluster().Lineage.Restores
 	now.SegmentSize = v.forArchive().Size
 	now.Archived = func(from wal.LSN) []string { return v.forArchive().Past(from, v.archived) }
+	now.FormerSystems = restore.FormerSystems(v.cluster().Lineage.Restores)
 	now.Took = func(b pgbackrest.Backup) bool {
 		return v.ledger != nil && b.Timeline >= v.lastRestore().Timeline && b.Timeline == v.TimelineAt(b.Stop)
 	}

@@ -34,7 +34,7 @@
 //   - settings, unlogged and objects carry out what a fleet file declares, and script runs an operator's SQL on every shard.
 //   - sequences and collation check a promoted server. slots and subscriptions keep logical replication going through a failover.
 //   - archive, pgbackrest, backups and restore keep the WAL archive and the backups. room stops writes before kept WAL fills the
-//     disks.
+//     disks. upgrade converts the data to a later major version.
 //   - survey and adopt take a plain server's data in, and hand it back.
 //
 // # Turns and locks

@@ -131,7 +131,7 @@ func (m moves) RedeemTicket(ctx context.Context, client port.Client, sealed stri
 func (m moves) checkUnbrokenSince(term uint64) error {
 	record, err := m.record()
 	var restored uint64
-	m.e.get(func() { restored = m.e.ledger.lastRestore().Term })
+	m.e.get(func() { restored = m.e.ledger.lastLoss() })
 	if err == nil && max(restored, shard.LastBreak(record)) > term {
 		return fmt.Errorf("%w: the shard has been restored, or has given up writes, since it logged in", pgwire.ErrForbidden)
 	}

@@ -23,13 +23,17 @@ const (
 // RestoreStep implements engine.BackupKeeper.
 func (k *backupKeeper) RestoreStep(request *api.RestoreStepRequest) (report *api.Preparation, err error) {
 	k.e.opts.Sched.Outside(func() {
-		if request.GetStep() == api.RestoreStep_RESTORE_STEP_DISCARD_OLD {
+		switch {
+		case request.GetStep() == api.RestoreStep_RESTORE_STEP_DISCARD_OLD:
 			report, err = new(api.Preparation), k.old.Discard()
-		} else {
-			report, err = k.preparer.Step(k.e.life, request)
-		}
-		if report.GetPrepared() != nil {
-			k.compareLogins(report)
+		case request.GetVersion() != 0:
+			report, err = k.upgrader.Step(k.e.life, request)
+		case request.GetPoint().GetBeforeUpgrade() != 0:
+			report = k.offerWayBack(request.GetPoint())
+		default:
+			if report, err = k.preparer.Step(k.e.life, request); report.GetPrepared() != nil {
+				k.compareLogins(k.preparer.Result(), report)
+			}
 		}
 	})
 	return report, err
@@ -42,16 +46,22 @@ func (k *backupKeeper) Install(term uint64, request *api.InstallRequest) error {
 		if e.look().lastRestore().Term == term {
 			return nil
 		}
-		return k.preparer.Take(request.GetPrepared(), func(result *restore.Result, dir string) error {
+		return k.takePrepared(term, request.GetPrepared(), func(result *restore.Result, dir string) error {
 			bequest, err := k.preparer.Inherit(result, request.GetLineage())
 			if err != nil {
 				return err
 			}
 			made := restore.Made{To: result.Point, At: request.GetAtUnixMicros(), Term: term}
-			e.opts.Log.Warn("restored data takes the place of the present data", "to", request.GetPrepared().GetPoint().Words())
+			if k.noteUpgrade(&made, result); result.Upgrade == nil {
+				e.opts.Log.Warn("restored data takes the place of the present data", "to", request.GetPrepared().GetPoint().Words())
+			}
 			book, mark := restoredLedger(result, bequest.Lineage, made), e.archive.Mark()
 			book.Secret, book.Revoked = bequest.Secret, bequest.Revoked
 			book.Archived.Repository, book.Archived.Folder, book.Archived.Spared = mark.Repository, mark.Folder, mark.Spared
+			// Data that comes from no repository may be that of a shard with no archive.
+			if made.FormerSystem != 0 && !mark.Kept() {
+				book.Archived = archive.Mark{}
+			}
 			if err := e.home.Put(filepath.Join(dir, ledgerFile), book.encode()); err != nil {
 				return err
 			}
@@ -63,15 +73,23 @@ func (k *backupKeeper) Install(term uint64, request *api.InstallRequest) error {
 // restoredLedger begins a history. All of its log has the restore's term, and its next timeline is above any that the old one may have used.
 func restoredLedger(result *restore.Result, lineage restore.Lineage, made restore.Made) *ledger {
 	taken := max(lineage.Timeline, lineage.Archived)
+	// A recovery looks for the latest timeline until a number has no history file. Such a gap keeps it from another cluster's.
+	if made.FormerSystem != 0 {
+		taken++
+	}
 	made.Timeline = max(timelineAfter(lineage.Timeline, lineage.Term, made.Term), taken+1)
 	made.Left = lineage.Timeline
 	book := &ledger{
-		System: result.Cluster.System, SegmentSize: result.SegmentSize, Ancestry: result.Ancestry + made.Comment(),
+		System: result.Cluster.System, SegmentSize: result.SegmentSize, Ancestry: result.Ancestry,
 		Sealed: result.End, Reviewed: result.End, Data: sound, Restores: lineage.With(made),
 		// The old history's timelines look skipped from this one. The archive must keep their true history files.
 		Archived: archive.Mark{Segment: result.SegmentSize.Floor(result.End), Timeline: taken, Checked: true},
 	}
 	copy(book.Archived.Forks[:], lineage.Forks)
+	// Another cluster's WAL has a folder of its own in the repository, where no backup of the old history is looked for.
+	if made.FormerSystem == 0 {
+		book.Ancestry += made.Comment()
+	}
 	for _, branch := range result.Branches {
 		book.Eras = append(book.Eras, era{Term: made.Term, Timeline: branch.Timeline, Begin: branch.Begin})
 	}

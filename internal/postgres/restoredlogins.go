@@ -28,8 +28,7 @@ const revokeRetry, revokePoll = time.Second, 50 * time.Millisecond
 
 // compareLogins finds the revoked logins that the prepared data would bring back, and adds them to a report. Without present data, none is known.
 // An agent asks for a report just before it fences the shard, so a revocation also counts if it came after the preparation.
-func (k *backupKeeper) compareLogins(report *api.Preparation) {
-	result := k.preparer.Result()
+func (k *backupKeeper) compareLogins(result *restore.Result, report *api.Preparation) {
 	if result == nil || result.Logins == nil || !k.e.access.HasReplayedChanges() {
 		return
 	}

@@ -23,8 +23,15 @@ func (holds Holds) grace(primary *api.Member) time.Duration {
 // quiesce has the primary that an elective change moves hold new transactions, and returns once the open ones have ended.
 // It changes no promise and no log, so the fence is as safe without it.
 func (c *termChange) quiesce(entry *api.Repair, planned *api.Record) error {
+	if planned.GetPrimary() == c.plan.Record.GetPrimary() {
+		return nil
+	}
+	return c.endTransactions(entry, planned)
+}
+
+func (c *termChange) endTransactions(entry *api.Repair, planned *api.Record) error {
 	old := shard.Primary(c.plan.Record)
-	if planned.GetPrimary() == old.GetId() || !c.seen[old.GetId()].GetQuiesces() {
+	if !c.seen[old.GetId()].GetQuiesces() {
 		return nil
 	}
 	defer c.watch.lap("transactions")

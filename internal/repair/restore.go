@@ -146,7 +146,7 @@ func (r *restore) checkPrepared(order *api.RestoreRequest) error {
 			return errors.New("the shard has been restored meanwhile")
 		}
 	}
-	preparations := r.askPreparations(members)
+	preparations := r.askPreparations(members, &api.RestoreStepRequest{Point: order.GetPoint()})
 	for _, m := range members {
 		said := preparations[m.GetId()]
 		otherData := order.GetData() != nil && !order.GetData().Same(said.GetPrepared())
@@ -179,11 +179,12 @@ func bestLineage(highest *api.Member, members []*api.Member, seen Answers, prepa
 
 func (r *restore) isReady(id string) bool { return r.ready[id] }
 
-func (r *restore) askPreparations(members []*api.Member) map[string]*api.Preparation {
+func (r *restore) askPreparations(members []*api.Member, about *api.RestoreStepRequest) map[string]*api.Preparation {
 	preparations := map[string]*api.Preparation{}
 	r.clocks = map[string]time.Duration{}
 	r.round(members, func(m *api.Member) (*api.Status, error) {
-		said, question := new(api.Preparation), &api.RestoreStepRequest{Target: shard.Identity(r.Fleet, r.plan.Shard, m)}
+		said, question := new(api.Preparation), about.CloneVT()
+		question.Target = shard.Identity(r.Fleet, r.plan.Shard, m)
 		err := r.Net.Call(Endpoint(m), question, said, r.stepDeadline())
 		if err == nil {
 			preparations[m.GetId()] = said

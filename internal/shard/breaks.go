@@ -68,7 +68,10 @@ func NoteBreaks(old, next *api.Record, primary *api.Status, lossless bool) {
 		}
 	}
 	// A restore that was cut short takes effect in whichever term goes on from its log.
-	last := max(LastBreak(old), primary.GetBackups().GetRestored().GetTerm())
+	last := LastBreak(old)
+	if b := primary.GetBackups(); b.GetRestored().GetTerm() != b.GetUpgraded().GetTerm() { // a major upgrade gives nothing up
+		last = max(last, b.GetRestored().GetTerm())
+	}
 	if last > LastBreak(old) && last < next.GetTerm() {
 		breaks = append(breaks, &api.Break{Term: last})
 	}

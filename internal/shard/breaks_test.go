@@ -37,6 +37,14 @@ func TestARestoreThatAFailoverFinishesIsABreak(t *testing.T) {
 	}
 }
 
+func TestAMajorUpgradeIsNoBreak(t *testing.T) {
+	next := &api.Record{Term: 3, Cause: "open-term"}
+	upgraded := &api.Backups{Restored: &api.Restored{Term: 2}, Upgraded: &api.Upgraded{Term: 2}}
+	if NoteBreaks(&api.Record{Term: 2, Cause: UpgradeCause}, next, &api.Status{Backups: upgraded}, true); LastBreak(next) != 0 {
+		t.Errorf("the breaks are %v", Breaks(next))
+	}
+}
+
 func TestAPromotionThatLostNothingIsNoBreak(t *testing.T) {
 	record := after(&api.Record{Term: 1}, WaivedCause, 10, false)
 	for _, cause := range []string{PromotedCause, MovedBackCause, WaivedCause, "primary-dead"} {

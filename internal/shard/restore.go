@@ -12,6 +12,12 @@ import (
 // RestoreCause is the cause in a record whose log was restored from a backup, and the name of that command in the history.
 const RestoreCause = "restore"
 
+// UpgradeCause is the same for a major upgrade.
+const UpgradeCause = "upgrade"
+
+// UpgradeGivenUpCause is the cause in the record of a shard that was fenced for an upgrade, and kept its old data.
+const UpgradeGivenUpCause = "upgrade-given-up"
+
 // ErrTakesWrites refuses a restore to the end of the archive, for a shard whose primary serves.
 var ErrTakesWrites = errors.New("it takes writes, so it has more than its archive does: give a time")
 

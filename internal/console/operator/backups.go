@@ -29,3 +29,9 @@ func (c *Client) Restore(ctx context.Context, request *api.RestoreRequest) (*api
 	request.Asker = c.asker()
 	return change[api.Repair](ctx, c, anyCell, request)
 }
+
+// Upgrade has a shard's members convert the copies that they have staged, and serve those. It fills in the request's asker.
+func (c *Client) Upgrade(ctx context.Context, request *api.UpgradeRequest) (*api.Repair, error) {
+	request.Asker = c.asker()
+	return change[api.Repair](ctx, c, anyCell, request)
+}

@@ -46,7 +46,7 @@ func (p *page) groupBackups(o *api.Overview) {
 
 func (p *page) restoreLeftovers(old, prepared []string, shard string) {
 	if len(old) > 0 {
-		p.line("Data from before a restore is kept on %s: `cellmend restore %s --discard-old` deletes it.", some(old), shard)
+		p.line("Data from before a restore or an upgrade is kept on %s: `cellmend restore %s --discard-old` deletes it.", some(old), shard)
 	}
 	if len(prepared) > 0 {
 		p.line("A restore is prepared on %s: `cellmend restore %s --cancel` frees its room.", some(prepared), shard)
@@ -81,7 +81,10 @@ func (p *page) shardBackups(r *api.ShardReport) {
 	if own.GetFailure() != "" {
 		p.line("Backups are FAILING: %s", own.GetFailure())
 	}
-	if made := own.GetRestored(); made != nil {
+	if made := own.GetUpgraded(); made != nil {
+		p.line("It was upgraded from version %d to %d, at %s.", made.GetFromVersion(), made.GetToVersion(), second(made.GetAtUnixMicros()/1000))
+	}
+	if made := own.GetRestored(); made.GetPoint() != nil {
 		p.line("It was restored to %s, at %s.", made.GetPoint().Words(), second(made.GetAtUnixMicros()/1000))
 	}
 	p.restoreLeftovers(old, prepared, r.GetShard())

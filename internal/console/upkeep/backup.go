@@ -40,13 +40,18 @@ func (j *Job) ShardsOf(ctx context.Context, name string) (shards []string, err e
 
 // eachShard does some work for every shard, whatever becomes of the others', and returns the results in the same order.
 func eachShard[T any](shards []string, do func(name string) (T, error)) ([]T, error) {
+	return someAtOnce(shardsAtOnce, shards, do)
+}
+
+// someAtOnce is eachShard, with so many at a time.
+func someAtOnce[T any](limit int, shards []string, do func(name string) (T, error)) ([]T, error) {
 	var running errgroup.Group
-	running.SetLimit(shardsAtOnce)
+	running.SetLimit(limit)
 	results, failures := make([]T, len(shards)), make([]string, len(shards))
 	for i, name := range shards {
 		running.Go(func() (err error) {
 			if results[i], err = do(name); err != nil {
-				failures[i] = name + ": " + strings.ReplaceAll(err.Error(), "\n", "; ")
+				failures[i] = failureOf(name, err)
 			}
 			return err
 		})
@@ -59,6 +64,10 @@ func eachShard[T any](shards []string, do func(name string) (T, error)) ([]T, er
 		failures = append(failures[:few], fmt.Sprintf("%d more shards failed", len(failures)-few))
 	}
 	return results, errors.New(strings.Join(failures, ". "))
+}
+
+func failureOf(name string, err error) string {
+	return name + ": " + strings.ReplaceAll(err.Error(), "\n", "; ")
 }
 
 // follower tells of replicas' work as it goes from step to step, and counts its progress for a wait.

@@ -110,14 +110,17 @@ func (j *Job) awaitShard(ctx context.Context, name string, test func(*api.ShardR
 }
 
 // each does a few steps at a time, and begins no more once one has failed. It returns those that it did.
-func each[T any](steps []T, do func(T) error) ([]T, error) {
+func each[T any](steps []T, do func(T) error) ([]T, error) { return eachOf(atOnce, steps, do) }
+
+// eachOf is each, with so many at a time.
+func eachOf[T any](limit int, steps []T, do func(T) error) ([]T, error) {
 	var (
 		running errgroup.Group
 		failed  atomic.Bool
 		mu      sync.Mutex
 	)
 	done := []T{}
-	running.SetLimit(atOnce)
+	running.SetLimit(limit)
 	for _, step := range steps {
 		running.Go(func() error {
 			if failed.Load() {

@@ -21,8 +21,9 @@ type Timelines interface {
 // Log is a replica's log at one instant. It is zero if the replica has none.
 type Log struct {
 	Timelines
-	Files  *wal.Log
-	Size   wal.SegmentSize
+	Files *wal.Log
+	Size  wal.SegmentSize
+	// System identifies the shard's first cluster. An upgrade makes another, which goes on in the same folder, on later timelines.
 	System uint64
 	// Origin is where the cluster was made or adopted. End is that of the last record, and Commit that of the last with a write quorum.
 	Origin, End, Commit wal.LSN

@@ -27,7 +27,9 @@ const maxRequests = 16
 type Snapshot struct {
 	// Serving says that it is a primary with a write quorum.
 	Serving bool
-	System  uint64
+	// System identifies its cluster, and FormerSystems those that the shard had before an upgrade.
+	System        uint64
+	FormerSystems []uint64
 	// Took reports whether a backup is of the present history, and not from before a restore, or of writes that a waiver gave up.
 	Took func(pgbackrest.Backup) bool
 	// Timeline is the primary's, and Restores are those that the shard has had, oldest first.

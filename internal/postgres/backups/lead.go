@@ -111,7 +111,11 @@ func (r *round) run(ctx context.Context) error {
 		err = errMissing // a new one in its place would leave a gap in the old one's WAL
 	case contents.System == 0:
 		err = r.repository().Create(ctx)
-	case contents.System != now.System:
+	case contents.System == now.System:
+	case slices.Contains(now.FormerSystems, contents.System) || slices.Contains(contents.Former, now.System):
+		// The shard has been upgraded or has gone back, or a site that had missed its upgrade has been promoted.
+		contents, err = pgbackrest.Contents{}, r.repository().Upgrade(ctx)
+	default:
 		err = errForeign
 	}
 	if err != nil {

@@ -53,26 +53,31 @@ const abortLoop = `do $$ declare at pg_lsn; begin for n in 1..%d / 64 loop
 // that client of another's commit. No client has heard of an ID that is over MaxUnlogged past the last stride with a write quorum.
 // It calls step as it gets on.
 func (g *Gate) PassOverTransactions(ctx context.Context, step func()) error {
-	err := g.abortTransactions(ctx, step)
+	return PassOverTransactions(ctx, g.opts.Session, step)
+}
+
+// PassOverTransactions is the Gate's method, for a promoted copy that has no Gate.
+func PassOverTransactions(ctx context.Context, session *server.Session, step func()) error {
+	err := abortTransactions(ctx, session, step)
 	if !server.OutOfIDs(err) {
 		return err
 	}
 	// A standby learns only from a checkpoint that the limit on IDs has moved on. Any vacuum works the limit out anew.
-	if _, err := g.opts.Session.Row(ctx, "vacuum (skip_locked) pg_catalog.pg_am"); err != nil {
+	if _, err := session.Row(ctx, "vacuum (skip_locked) pg_catalog.pg_am"); err != nil {
 		return err
 	}
-	return g.abortTransactions(ctx, step)
+	return abortTransactions(ctx, session, step)
 }
 
 // abortTransactions draws and aborts as many IDs as a client may have heard of beyond the log.
-func (g *Gate) abortTransactions(ctx context.Context, step func()) error {
+func abortTransactions(ctx context.Context, session *server.Session, step func()) error {
 	// The probes share the session, and take their turns between batches.
 	const batch = 256
 	var err error
 	for left := wal.Stride + MaxUnlogged; left > 0 && err == nil; left -= batch {
 		// A database may have dropped the language.
-		if _, err = g.opts.Session.Row(ctx, fmt.Sprintf(abortLoop, min(left, batch))); err != nil {
-			_, err = g.opts.Session.Row(ctx, strings.Repeat("begin; select pg_current_xact_id(); rollback;", min(left, batch)))
+		if _, err = session.Row(ctx, fmt.Sprintf(abortLoop, min(left, batch))); err != nil {
+			_, err = session.Row(ctx, strings.Repeat("begin; select pg_current_xact_id(); rollback;", min(left, batch)))
 		}
 		step()
 	}

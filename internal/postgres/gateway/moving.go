@@ -342,11 +342,17 @@ func (s *movingSession) leave() {
 	if s.hold != nil {
 		planned = s.superseded.Done()
 	}
+	idle := len(s.waiting) == 0
 	s.pump.Go(func() {
 		moved, err := s.mover.Move(s.pump.Context(), ticket, state, planned)
 		s.pump.Step(func() error {
 			if s.moving = false; err == nil {
 				return s.arrive(moved)
+			}
+			// A planned move can outlast the gateway's patience, as a major upgrade may. That counts only against a request which has waited.
+			if late, is := errors.AsType[refusal](err); is && late.code == pgwire.CannotConnectNow && planned != nil && idle && !s.closing {
+				s.leave()
+				return nil
 			}
 			s.portLeft = true
 			s.stay(err)

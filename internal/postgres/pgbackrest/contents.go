@@ -38,6 +38,8 @@ func (b Backup) Sound() bool { return !b.Damaged && !b.Unchecked }
 type Contents struct {
 	// System identifies that cluster. It is 0 until the repository has been created.
 	System uint64
+	// Former identifies the clusters that it had before, as it does after a major upgrade.
+	Former []uint64
 	// Backups are oldest first.
 	Backups []Backup
 	// archive is the folder of the cluster's WAL.
@@ -125,6 +127,9 @@ func (i info) contents() (contents Contents, err error) {
 	}
 	db := i.DB[len(i.DB)-1]
 	contents.System, contents.archive = db.System, fmt.Sprintf("%s-%d", db.Version, db.ID)
+	for _, former := range i.DB[:len(i.DB)-1] {
+		contents.Former = append(contents.Former, former.System)
+	}
 	for _, b := range i.Backup {
 		if b.Type == "full" {
 			contents.fulls = append(contents.fulls, b.Label)

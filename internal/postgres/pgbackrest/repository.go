@@ -120,6 +120,11 @@ func (r Repository) Create(ctx context.Context) error {
 	return r.do(ctx, "stanza-create", r.Home.GuardEnv(r.Data), r.onServer())
 }
 
+// Upgrade has the repository go on with the running primary's cluster, in place of its last one, whose backups stay until they expire.
+func (r Repository) Upgrade(ctx context.Context) error {
+	return r.do(ctx, "stanza-upgrade", r.Home.GuardEnv(r.Data), r.onServer())
+}
+
 // A backup's checkNote says whether it has been approved. One without the note, as one that was taken by hand, needs no approval.
 const checkNote, checkPending, checkPassed = "cellmend-check-1", "pending", "passed"
 

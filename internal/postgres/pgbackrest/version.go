@@ -8,7 +8,7 @@ import (
 )
 
 // Supports returns nil if the installed pgBackRest knows the PostgreSQL whose programs are in a directory.
-// Tests and drills ask. A replica does not, since pgBackRest's own error says as much.
+// An upgrade asks beforehand. A backup does not, since pgBackRest's own error says as much.
 func Supports(ctx context.Context, programs string) error {
 	var major, release int
 	ask := func(format string, number *int, program, arg string) error {

@@ -8,8 +8,8 @@ import (
 	"cellmend/internal/postgres/pgbackrest"
 )
 
-// job is a step that goes on in the background. A nil one has never begun.
-type job struct {
+// Job is a step that goes on in the background. A nil one has never begun.
+type Job struct {
 	Progress pgbackrest.Progress
 
 	id     uint64
@@ -21,9 +21,9 @@ type job struct {
 	ended   chan struct{}
 }
 
-// begin starts the work that a request asks for, and names its first step.
-func begin(ctx context.Context, request *api.RestoreStepRequest, step string, work func(context.Context, *job) error) *job {
-	j := &job{id: request.GetId(), point: request.GetPoint(), past: pastIn(request), ended: make(chan struct{})}
+// Begin starts the work that a request asks for, and names its first step.
+func Begin(ctx context.Context, request *api.RestoreStepRequest, step string, work func(context.Context, *Job) error) *Job {
+	j := &Job{id: request.GetId(), point: request.GetPoint(), past: pastIn(request), ended: make(chan struct{})}
 	ctx, j.cancel = context.WithCancel(ctx)
 	j.Progress.Begin(step)
 	go func() {
@@ -35,10 +35,10 @@ func begin(ctx context.Context, request *api.RestoreStepRequest, step string, wo
 }
 
 // Serves reports whether it was begun for the request with that id.
-func (j *job) Serves(id uint64) bool { return j != nil && j.id == id }
+func (j *Job) Serves(id uint64) bool { return j != nil && j.id == id }
 
 // Running reports whether it has begun, and not ended.
-func (j *job) Running() bool {
+func (j *Job) Running() bool {
 	if j == nil {
 		return false
 	}
@@ -50,8 +50,11 @@ func (j *job) Running() bool {
 	}
 }
 
+// Cancel is Stop, without the wait.
+func (j *Job) Cancel() { j.cancel() }
+
 // Stop returns once it has ended.
-func (j *job) Stop() {
+func (j *Job) Stop() {
 	if j != nil {
 		j.cancel()
 		<-j.ended
@@ -59,7 +62,7 @@ func (j *job) Stop() {
 }
 
 // Report gives its work, or else any failure.
-func (j *job) Report() *api.Preparation {
+func (j *Job) Report() *api.Preparation {
 	report := new(api.Preparation)
 	if j.Running() {
 		report.Work = j.Progress.Work()

@@ -17,7 +17,7 @@ const (
 	maxMade = 64
 )
 
-// Made is a restore that has been made.
+// Made is a restore that has been made. An upgrade begins a new history in the same way, and so counts as one.
 type Made struct {
 	// To is its point, and At when it was made, in microseconds of Unix time.
 	To int64 `json:"to"`
@@ -27,6 +27,42 @@ type Made struct {
 	Timeline uint32 `json:"timeline"`
 	// Left is the last timeline of the history that it ended.
 	Left uint32 `json:"left"`
+	// FormerSystem identifies the cluster of that history, if it was another. It is after an upgrade, and after the way back from one.
+	FormerSystem uint64 `json:"former_system,omitempty"`
+	// Upgrade is zero unless it was one. It then has no point.
+	Upgrade Upgrade `json:"upgrade,omitzero"`
+}
+
+// Upgrade says what a major upgrade has converted.
+type Upgrade struct {
+	// From and To are major versions.
+	From int `json:"from"`
+	To   int `json:"to"`
+	// The old log ended at OldEnd, and the new one took its first write at Begin.
+	OldEnd wal.LSN `json:"old_end"`
+	Begin  wal.LSN `json:"begin"`
+}
+
+// LastUpgrade returns the upgrade that made the present cluster, or zero if none did.
+func LastUpgrade(made []Made) Made {
+	for _, m := range slices.Backward(made) {
+		if m.Upgrade != (Upgrade{}) {
+			return m
+		} else if m.FormerSystem != 0 {
+			break
+		}
+	}
+	return Made{}
+}
+
+// FormerSystems identifies the clusters that the shard has had before its present one, oldest first.
+func FormerSystems(made []Made) (systems []uint64) {
+	for _, m := range made {
+		if m.FormerSystem != 0 {
+			systems = append(systems, m.FormerSystem)
+		}
+	}
+	return systems
 }
 
 // Last returns the latest of some restores, or zero.

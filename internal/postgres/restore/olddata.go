@@ -20,7 +20,7 @@ const (
 	trashDir = "discarded"
 )
 
-// OldData is the data that restores have replaced. It stays until an operator lets it go.
+// OldData is the data that restores and upgrades have replaced. It stays until an operator lets it go.
 type OldData struct {
 	Home *server.Home
 	// moving is held to add to the folder, or to take it away.
@@ -31,12 +31,17 @@ type OldData struct {
 // Kept reports whether there is any. It does not wait.
 func (o *OldData) Kept() bool { return o.kept.Load() }
 
+// Before returns the directory of the data that the restore or the upgrade of a term replaced.
+func (o *OldData) Before(term uint64) string {
+	return filepath.Join(oldDir, strconv.FormatUint(term, 10))
+}
+
 // Replace puts the data of the restore of a term in the place of the current data, in one durable step, and keeps that.
 // The new data first takes the name that the old will have, so that the old never has one that would be tidied away.
 func (o *OldData) Replace(from, current string, term uint64) error {
 	o.moving.Lock()
 	defer o.moving.Unlock()
-	home, kept := o.Home, filepath.Join(oldDir, strconv.FormatUint(term, 10))
+	home, kept := o.Home, o.Before(term)
 	if present, err := home.Exists(current); !present {
 		return errors.Join(err, home.Rename(from, current), home.Sync("."))
 	}

@@ -41,6 +41,9 @@ type Result struct {
 	ArchiveEnd archiveEnd `json:"archive_end,omitzero"`
 	// Logins are those that the data admits, or nil if that is not known.
 	Logins server.Logins `json:"roles,omitempty"`
+	// Upgrade is set for data that an upgrade has converted, and BeforeUpgrade is the term of one that kept the data. Neither is ever stored.
+	Upgrade       *Upgrade `json:"-"`
+	BeforeUpgrade uint64   `json:"-"`
 
 	// revoked is guarded by the Preparer's mu.
 	revoked Revoked
@@ -49,13 +52,13 @@ type Result struct {
 // Timeline is the one on which the log ends.
 func (r *Result) Timeline() uint32 { return r.Branches[len(r.Branches)-1].Timeline }
 
-// message describes it for an agent. That of nil is nil.
-func (r *Result) message() *api.Prepared {
+// Message describes it for an agent. That of nil is nil.
+func (r *Result) Message() *api.Prepared {
 	if r == nil {
 		return nil
 	}
 	return &api.Prepared{
-		Point: &api.RestorePoint{UnixMicros: r.Point},
+		Point: &api.RestorePoint{UnixMicros: r.Point, BeforeUpgrade: r.BeforeUpgrade}, Upgraded: r.Upgrade != nil,
 		Index: uint64(r.End), LastCommitUnixMicros: r.LastCommit, LastRestore: Last(r.Cluster.Lineage.Restores).Term,
 		Branch: fmt.Sprintf("timeline %d of cluster %d", r.Timeline(), r.Cluster.System),
 	}
@@ -101,7 +104,7 @@ type Preparer struct {
 	opts Options
 	// stepping guards the jobs, and is held to take the result.
 	stepping             sync.Mutex
-	archiving, preparing *job
+	archiving, preparing *Job
 
 	// mu guards the result, and is never held across I/O.
 	mu     sync.Mutex
@@ -116,7 +119,7 @@ func Open(life context.Context, opts Options) *Preparer {
 		p.result = nil
 	}
 	if left, _ := opts.Home.Exists(opts.Dir); left && p.result == nil {
-		p.preparing = begin(life, nil, "deleting an unfinished restore", func(context.Context, *job) error { return p.discard() })
+		p.preparing = Begin(life, nil, "deleting an unfinished restore", func(context.Context, *Job) error { return p.discard() })
 	}
 	return p
 }
@@ -153,8 +156,8 @@ func (p *Preparer) Step(life context.Context, request *api.RestoreStepRequest) (
 		}
 		if !p.archiving.Serves(request.GetId()) {
 			p.archiving.Stop()
-			archive := func(ctx context.Context, _ *job) error { return p.opts.Replica.Archive(ctx) }
-			p.archiving = begin(life, request, "archiving its last WAL", archive)
+			archive := func(ctx context.Context, _ *Job) error { return p.opts.Replica.Archive(ctx) }
+			p.archiving = Begin(life, request, "archiving its last WAL", archive)
 		}
 		return p.report(p.archiving), nil
 	case api.RestoreStep_RESTORE_STEP_PREPARE:
@@ -176,13 +179,13 @@ func (p *Preparer) plan(request *api.RestoreStepRequest) (*backupplan.Shard, err
 	return plan, nil
 }
 
-func (p *Preparer) report(j *job) *api.Preparation {
+func (p *Preparer) report(j *Job) *api.Preparation {
 	report := j.Report()
 	if report.GetWork() != nil {
 		return report
 	}
 	result := p.Result()
-	report.Prepared, report.Lineage, report.NowUnixMicros = result.message(), p.bequest(result).Encode(), time.Now().UnixMicro()
+	report.Prepared, report.Lineage, report.NowUnixMicros = result.Message(), p.bequest(result).Encode(), time.Now().UnixMicro()
 	return report
 }
 
@@ -208,7 +211,7 @@ func (p *Preparer) prepare(life context.Context, request *api.RestoreStepRequest
 	last.Stop()
 	var earlier *Result
 	p.locked(func() { earlier, p.result = p.result, nil })
-	p.preparing = begin(life, request, "reading the repository", func(ctx context.Context, j *job) error {
+	p.preparing = Begin(life, request, "reading the repository", func(ctx context.Context, j *Job) error {
 		if point.Latest() && earlier != nil && p.stillLatest(ctx, plan, j, earlier) {
 			p.locked(func() { p.result = earlier })
 			return nil
@@ -225,7 +228,7 @@ func (p *Preparer) prepare(life context.Context, request *api.RestoreStepRequest
 }
 
 // newRecovery opens the Preparer's own home, which the caller closes.
-func (p *Preparer) newRecovery(plan *backupplan.Shard, j *job) (*recovery, error) {
+func (p *Preparer) newRecovery(plan *backupplan.Shard, j *Job) (*recovery, error) {
 	home, err := server.OpenHome(p.opts.Home.Path(p.opts.Dir), p.opts.Programs)
 	if err != nil {
 		return nil, err
@@ -237,7 +240,7 @@ func (p *Preparer) newRecovery(plan *backupplan.Shard, j *job) (*recovery, error
 }
 
 // stillLatest reports whether data that was prepared up to the end of the archive is known to reach that still.
-func (p *Preparer) stillLatest(ctx context.Context, plan *backupplan.Shard, j *job, earlier *Result) bool {
+func (p *Preparer) stillLatest(ctx context.Context, plan *backupplan.Shard, j *Job, earlier *Result) bool {
 	r, err := p.newRecovery(plan, j)
 	if err != nil {
 		return false
@@ -246,7 +249,7 @@ func (p *Preparer) stillLatest(ctx context.Context, plan *backupplan.Shard, j *j
 	return r.endsAsBefore(ctx, earlier)
 }
 
-func (p *Preparer) recover(ctx context.Context, plan *backupplan.Shard, j *job) error {
+func (p *Preparer) recover(ctx context.Context, plan *backupplan.Shard, j *Job) error {
 	if err := p.discard(); err != nil {
 		return err
 	}
@@ -282,13 +285,18 @@ func (p *Preparer) forget() error {
 	return errors.Join(p.opts.Home.Remove(name), p.opts.Home.Sync(p.opts.Dir))
 }
 
+// NotPrepared refuses an order to put data in place.
+func NotPrepared() error {
+	return api.Refuse(api.Code_CODE_INVALID, "this replica has not prepared that data")
+}
+
 // Take passes use the prepared data and its name in the replica's home, if that is the data which is wanted. It is then prepared no longer.
 func (p *Preparer) Take(wanted *api.Prepared, use func(result *Result, dir string) error) error {
 	p.stepping.Lock()
 	defer p.stepping.Unlock()
 	result := p.Result()
-	if result == nil || !result.message().Same(wanted) {
-		return api.Refuse(api.Code_CODE_INVALID, "this replica has not prepared that data")
+	if result == nil || !result.Message().Same(wanted) {
+		return NotPrepared()
 	}
 	p.preparing.Stop()
 	p.preparing = nil

@@ -96,9 +96,11 @@ func (r *recovery) run(ctx context.Context) (*Result, error) {
 	return result, err
 }
 
-// checkRoom fails unless the disk can take so many more bytes, and still has some to spare.
-func (r *recovery) checkRoom(bytes uint64) error {
-	free, err := r.opts.FreeSpace(r.home.Name())
+func (r *recovery) checkRoom(bytes uint64) error { return CheckRoom(r.opts.FreeSpace, r.home, bytes) }
+
+// CheckRoom fails unless a home's disk can take so many more bytes, and still has some to spare.
+func CheckRoom(freeSpace func(dir string) (uint64, error), home *server.Home, bytes uint64) error {
+	free, err := freeSpace(home.Name())
 	if needed := bytes + spareRoom; err == nil && free < needed {
 		return fmt.Errorf("the new data needs %d MiB more beside the present data, and the disk has %d MiB free", needed>>20, free>>20)
 	}

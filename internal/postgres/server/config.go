@@ -57,12 +57,21 @@ func (d *Dir) MayAskNoPassword() bool { return d.passwordless.Load() }
 // arguments returns a server's command line, whose settings no file and no
 // ALTER SYSTEM overrides.
 func (d *Dir) arguments(data string, more []string) []string {
-	pinned := append(Fixed(d.Version(data)),
-		"config_file="+d.Arg(configFile), "hba_file="+d.Arg(filepath.Join(data, hbaFile)), "data_directory="+d.Arg(data),
-		"ident_file="+d.Arg(filepath.Join(data, "pg_ident.conf")), "external_pid_file="+inherited+"/run/postmaster",
-		"listen_addresses=", "port=5432", "unix_socket_directories="+inherited+"/run", "unix_socket_group=", "unix_socket_permissions=0777", "ssl=off")
-	args := []string{"-D", d.Arg(data)}
-	for _, setting := range append(pinned, more...) {
+	return append([]string{"-D", d.Arg(data)}, options(Fixed(d.Version(data)), places(d, data), more)...)
+}
+
+// places returns the settings that say where a server's files and sockets are.
+func places(d *Dir, data string) []string {
+	return []string{
+		"config_file=" + d.Arg(configFile), "hba_file=" + d.Arg(filepath.Join(data, hbaFile)), "data_directory=" + d.Arg(data),
+		"ident_file=" + d.Arg(filepath.Join(data, "pg_ident.conf")), "external_pid_file=" + inherited + "/run/postmaster",
+		"listen_addresses=", "port=5432", "unix_socket_directories=" + SocketDir, "unix_socket_group=", "unix_socket_permissions=0777", "ssl=off",
+	}
+}
+
+// options gives settings as a server's command line has them.
+func options(settings ...[]string) (args []string) {
+	for _, setting := range slices.Concat(settings...) {
 		args = append(args, "-c", setting)
 	}
 	return args

@@ -115,7 +115,7 @@ type controlReading struct {
 
 // controlFields runs pg_controldata, unless the file is as it was the last time. The caller must not change the result.
 func (l *Launcher) controlFields(ctx context.Context, data string) (map[string]string, error) {
-	l.suit(ctx, data)
+	programs := l.suit(ctx, data)
 	read := func() []byte {
 		content, _ := l.ReadFile(filepath.Join(data, "global/pg_control")) // the program says what is wrong
 		return content
@@ -124,9 +124,9 @@ func (l *Launcher) controlFields(ctx context.Context, data string) (map[string]s
 	if last := l.control.Load(); last != nil && bytes.Equal(last.file, before) {
 		return last.fields, nil
 	}
-	var out bytes.Buffer
-	err := l.Run(ctx, &out, "pg_controldata", l.Arg(data))
-	found := fields(out.String())
+	cmd := l.commandIn(ctx, programs, "pg_controldata", l.Arg(data))
+	out, err := capture(&cmd.Stdout, func() error { return run(cmd) })
+	found := fields(string(out))
 	if err == nil && checkLayout(found) == nil && len(before) > 0 && bytes.Equal(before, read()) {
 		l.control.Store(&controlReading{before, found})
 	}

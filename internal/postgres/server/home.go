@@ -5,6 +5,8 @@
 package server
 
 import (
+	"path/filepath"
+
 	"cellmend/internal/child"
 )
 
@@ -15,6 +17,8 @@ const (
 	// within the kernel's 107 bytes, and another user needs no access to the
 	// directories above.
 	inherited = "/proc/self/fd/3"
+	// StandbyFile keeps the server of its data directory in recovery.
+	StandbyFile = "standby.signal"
 	// draftSuffix marks a file that is about to take another's place.
 	draftSuffix = ".draft"
 )
@@ -27,14 +31,14 @@ type Home struct {
 }
 
 // OpenHome makes or opens a home, and ends any server that was left running there.
-// If binDir is empty, it runs whichever installed programs are of its data's version.
+// It runs whichever programs are of its data's version: in the directories that binDir lists as PATH does, or else among those installed.
 func OpenHome(path, binDir string) (*Home, error) {
 	dir, err := openDir(path)
 	if err != nil {
 		return nil, err
 	}
 	connector := &Connector{home: dir, door: child.NewDoor()}
-	launcher := &Launcher{Dir: dir, connector: connector, programs: programs{named: binDir != "", dir: binDir}}
+	launcher := &Launcher{Dir: dir, connector: connector, programs: programs{named: filepath.SplitList(binDir)}}
 	return &Home{dir, launcher, connector}, nil
 }
 

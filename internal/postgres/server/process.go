@@ -69,7 +69,7 @@ type Process struct {
 // log goes to output, and what it sends on connections of its own waits until it
 // is cleared. No other server of this home may be running. ALTER SYSTEM outranks the settings.
 func (l *Launcher) Start(ctx context.Context, data string, settings []string, output io.Writer, cleared Clearance) (*Process, error) {
-	l.suit(ctx, data)
+	programs := l.suit(ctx, data)
 	// A lock file's process id may be someone else's by now.
 	err := errors.Join(l.configure(data, settings), l.allowTablespaces(data),
 		l.RemoveAll(filepath.Join(data, "postmaster.pid")), l.RemoveAll("run/.s.PGSQL.5432.lock"),
@@ -94,7 +94,7 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 	library := configured["archive_library"]
 	relay := "cellmend_relay_" + rand.Text()
 	pinned := []string{"synchronous_standby_names=" + relay, "archive_library=" + library, CLibrarySetting + "=" + cLibrary(ctx)}
-	cmd := l.command(context.WithoutCancel(ctx), "postgres", l.arguments(data, slices.Concat(raised, pinned))...)
+	cmd := l.commandIn(context.WithoutCancel(ctx), programs, "postgres", l.arguments(data, slices.Concat(raised, pinned))...)
 	cmd.ExtraFiles = []*os.File{marked}
 	if l.PasswordFile != "" {
 		cmd.Env = append(cmd.Env, "PGPASSFILE="+l.PasswordFile)

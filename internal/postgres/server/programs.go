@@ -75,19 +75,26 @@ func withServer(dirs []string) []string {
 
 // programs is the directory from which a home runs PostgreSQL's programs.
 type programs struct {
-	// named says that an operator chose it, so that no other may take its place.
-	named bool
+	// named lists those that an operator has chosen, if any. No other may take their place.
+	named []string
 	mu    sync.Mutex
 	dir   string
 	// version is their major version, or 0 until they have been asked.
 	version int
 }
 
+func (p *programs) choices() []string {
+	if len(p.named) > 0 {
+		return slices.Clone(p.named)
+	}
+	return installed()
+}
+
 func (p *programs) current() (dir string, version int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.dir == "" {
-		p.dir, _ = FindPrograms() // with none, each program fails to start
+		p.dir = append(p.choices(), "")[0] // with none, each program fails to start
 	}
 	return p.dir, p.version
 }
@@ -100,7 +107,7 @@ func (p *programs) use(dir string, version int) {
 
 // BeginWith takes what FindPrograms has returned, so that it need not be called again.
 func (l *Launcher) BeginWith(found string) {
-	if !l.programs.named {
+	if len(l.programs.named) == 0 {
 		l.programs.use(found, 0)
 	}
 }
@@ -124,34 +131,48 @@ func (d *Dir) versionIn(ctx context.Context, dir string) (version int, err error
 	return version, nil
 }
 
+// ProgramsOf returns the directory that has the programs of a major version.
+func (l *Launcher) ProgramsOf(ctx context.Context, version int) (string, error) {
+	has := func(dir string) bool {
+		found, err := l.versionIn(ctx, dir)
+		return err == nil && found == version
+	}
+	if dir, _ := l.programs.current(); has(dir) {
+		return dir, nil
+	}
+	choices := l.programs.choices()
+	if i := slices.IndexFunc(choices, has); i >= 0 {
+		return choices[i], nil
+	}
+	return "", fmt.Errorf("PostgreSQL %d is not among the programs in %s: install its server, and if need be add its directory "+
+		"to the host's PATH, or to --bin-dir after a colon", version, strings.Join(choices, " and "))
+}
+
 // UseVersion turns to the programs of a major version, or says that there are none. Sound data would look damaged to any others.
 func (l *Launcher) UseVersion(ctx context.Context, version int) error {
-	dir, _ := l.programs.current()
-	has, err := l.versionIn(ctx, dir)
-	if has == version && err == nil {
+	if dir, err := l.ProgramsOf(ctx, version); err == nil {
 		l.programs.use(dir, version)
 		return nil
 	}
-	if !l.programs.named {
-		for _, other := range installed() {
-			if found, err := l.versionIn(ctx, other); err == nil && found == version {
-				l.programs.use(other, version)
-				return nil
-			}
-		}
-	}
+	dir, _ := l.programs.current()
+	has, err := l.versionIn(ctx, dir)
 	return cmp.Or(err, fmt.Errorf("database files are incompatible with server: the data is of PostgreSQL %d, and the programs in %s are of %d: "+
 		"install that version's server, or name its programs with --bin-dir", version, dir, has))
 }
 
-// suit turns to the programs that made data, if they are installed. If not, Diagnose says so once a program has failed.
-func (l *Launcher) suit(ctx context.Context, data string) {
+// suit turns to the programs that made data, if they are installed, and returns their directory. If not, Diagnose says so once a program
+// has failed. A replica that missed an upgrade works on data of two versions at once, so a caller runs what is returned.
+func (l *Launcher) suit(ctx context.Context, data string) string {
 	dir, inUse := l.programs.current()
 	switch made := l.Version(data); {
-	case made == inUse || made == 0 || l.programs.named:
+	case made == inUse || made == 0 || len(l.programs.named) == 1:
 	case versionedDir.MatchString(dir) && dir == besides(dir, made):
 		l.programs.use(dir, made) // to ask the server's program would add a tenth to a start
 	default:
-		_ = l.UseVersion(ctx, made)
+		if found, err := l.ProgramsOf(ctx, made); err == nil {
+			l.programs.use(found, made)
+			return found
+		}
 	}
+	return dir
 }

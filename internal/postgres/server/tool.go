@@ -52,13 +52,18 @@ func (l *Launcher) GuardEnv(data string) []string {
 	return []string{"PGPASSWORD=" + l.connector.password(), "PGOPTIONS=" + options}
 }
 
+var (
+	// aside is for any server that runs beside the replica's own, with which it shares the machine's memory.
+	aside = []string{"archive_mode=off", "lc_messages=C", "shared_buffers=128MB", "huge_pages=off", "fsync=off"}
+	// anyLimits is for replay, since the primary's limit may have been any at the time. Replay with no clients takes no locks, so those tables stay small.
+	anyLimits = []string{"max_prepared_transactions=16384", "max_locks_per_transaction=10", "max_pred_locks_per_transaction=10"}
+)
+
 // Recover runs a server that takes no clients on restored data, until it ends by itself. The pinned settings outrank
 // the operator's and the data's own. The error has the server's last words. No other server of this home may be running.
 // The caller syncs the data. The server would begin by syncing the whole file system, which the machine's replicas share.
 func (l *Launcher) Recover(ctx context.Context, data string, settings, pinned []string, line func(string)) error {
-	// The primary's limit may have been any at the time. Replay with no clients takes no locks, so those tables stay small.
-	closed := []string{"hot_standby=off", "max_prepared_transactions=16384", "max_locks_per_transaction=10", "max_pred_locks_per_transaction=10"}
-	return l.runAside(ctx, data, "recovery.signal", syscall.SIGQUIT, settings, slices.Concat(pinned, closed), line)
+	return l.runAside(ctx, data, "recovery.signal", syscall.SIGQUIT, settings, slices.Concat(pinned, []string{"hot_standby=off"}, anyLimits), line)
 }
 
 // Inspect is Recover for a standby, which never ends its recovery. It calls ask until that succeeds, and then shuts the server down.
@@ -91,9 +96,15 @@ func (l *Launcher) Inspect(ctx context.Context, data string, settings []string, 
 
 // runAside starts a server with a signal file, and sends it stop once ctx ends.
 func (l *Launcher) runAside(ctx context.Context, data, signalFile string, stop syscall.Signal, settings, pinned []string, line func(string)) error {
-	l.suit(ctx, data)
-	err := errors.Join(l.configure(data, settings), l.RemoveAll("run/.s.PGSQL.5432.lock"), l.RemoveBars(data),
-		l.allowTablespaces(data), l.Put(filepath.Join(data, signalFile), nil))
+	if err := l.Put(filepath.Join(data, signalFile), nil); err != nil {
+		return err
+	}
+	return l.runWith(ctx, data, stop, settings, l.arguments(data, slices.Concat(pinned, aside)), line)
+}
+
+// runWith is runAside for data as it is, with the server's whole command line.
+func (l *Launcher) runWith(ctx context.Context, data string, stop syscall.Signal, settings, arguments []string, line func(string)) error {
+	err := errors.Join(l.configure(data, settings), l.RemoveAll("run/.s.PGSQL.5432.lock"), l.RemoveBars(data), l.allowTablespaces(data))
 	if err != nil {
 		return err
 	}
@@ -101,10 +112,7 @@ func (l *Launcher) runAside(ctx context.Context, data, signalFile string, stop s
 	if err != nil {
 		return err
 	}
-	// It shares the machine's memory with the replica's own server.
-	cmd := l.command(ctx, "postgres", l.arguments(data, slices.Concat(pinned, []string{
-		"archive_mode=off", "lc_messages=C", "shared_buffers=128MB", "huge_pages=off", "fsync=off",
-	}))...)
+	cmd := l.commandIn(ctx, l.suit(ctx, data), "postgres", arguments...)
 	cmd.ExtraFiles, cmd.SysProcAttr.Pdeathsig = []*os.File{marked}, syscall.SIGQUIT
 	cmd.Cancel = func() error { return cmd.Process.Signal(stop) }
 	var words lastWords

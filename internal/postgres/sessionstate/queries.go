@@ -13,8 +13,9 @@ const markRows = `select 'code', '', pg_catalog.concat(pg_catalog.count(*), ' ',
 		union all select xmin::pg_catalog.text from pg_catalog.pg_trigger where not tgisinternal and tgparentid = 0
 	) versions (version)
 	union all select 'defaults', '', pg_catalog.concat(usesysid, ' ', datid, ' ', (
-			select pg_catalog.sum(pg_catalog.hashtext(xmin::pg_catalog.text)) from pg_catalog.pg_db_role_setting
-			where setrole in (0, usesysid) and setdatabase in (0, datid)
+			select pg_catalog.concat(pg_catalog.sum(pg_catalog.hashtextextended(pg_catalog.concat(setdatabase, ' ', setrole, setconfig), 0)),
+				'/', pg_catalog.current_setting('server_version_num')::pg_catalog.int4 / 10000, '/', pg_catalog.sum(pg_catalog.hashtext(xmin::pg_catalog.text)))
+			from pg_catalog.pg_db_role_setting where setrole in (0, usesysid) and setdatabase in (0, datid)
 		)), '', 6 from pg_catalog.pg_stat_get_activity(pg_catalog.pg_backend_pid())`
 
 const marksQuery = `/* cellmend's gateway notes how this session began, so that it can outlast its primary */

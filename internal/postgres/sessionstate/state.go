@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -93,7 +94,7 @@ func (s *State) differenceFrom(found *State) error {
 	switch {
 	case found.roles != s.roles:
 		return errors.New("another role has taken the name of its own")
-	case found.marks.defaults != s.marks.defaults:
+	case !sameDefaults(found.marks.defaults, s.marks.defaults):
 		return errOtherDefaults
 	case !maps.Equal(found.values(), s.values()):
 		return errors.New("it would now have other settings")
@@ -103,6 +104,13 @@ func (s *State) differenceFrom(found *State) error {
 		return errors.New("a prepared statement would now return other columns")
 	}
 	return nil
+}
+
+// sameDefaults compares two marks, each of which has the defaults' text, the major version and the rows' versions, with slashes between.
+// A major upgrade writes every row anew, so across one only the text can be compared.
+func sameDefaults(a, b string) bool {
+	x, y := strings.Split(a, "/"), strings.Split(b, "/")
+	return a == b || len(x) == 3 && len(y) == 3 && x[0] == y[0] && x[1] != y[1]
 }
 
 // values has no order, since a library's setting comes among the custom ones in a backend that has not loaded it.

@@ -1,6 +1,4 @@
 """Adds to mixed.py: a fleet of this build on PostgreSQL 15, whose hosts also have the programs in NEWER_POSTGRES."""
-import os, sys
-sys.path.insert(0, os.path.dirname(os.path.realpath(__file__)) + "/../../cases/lib")
 from mixed import *
 
 

@@ -1,0 +1,29 @@
+-- The census of what all databases share. See census.go.
+select coalesce(json_agg(line), '[]') from (
+	select format('the attributes of the role %s (%s)', oid::regrole, left(encode(sha256(textsend(row(rolsuper, rolinherit, rolcreaterole,
+		rolcreatedb, rolcanlogin, rolreplication, rolbypassrls, rolconnlimit, rolpassword, rolvaliduntil)::text)), 'hex'), 8))
+	from pg_authid where oid = 10 or oid >= 16384
+union all
+	select format('the membership of %s in %s%s', member::regrole, roleid::regrole, case when admin_option then ', with admin option' end)
+	from pg_auth_members
+union all
+	select format('the default of %s for %s in %s', split_part(setting, '=', 1), coalesce(nullif(setrole, 0)::regrole::text, 'all roles'),
+		coalesce((select quote_ident(datname) from pg_database where oid = setdatabase), 'all databases'))
+	from pg_db_role_setting, unnest(setconfig) setting
+	-- A setting that this version lacks would have no effect.
+	where split_part(setting, '=', 1) like '%.%' or current_setting(split_part(setting, '=', 1), true) is not null
+union all
+	select format('the properties of the database %I %s', datname, row(datdba::regrole, pg_encoding_to_char(encoding), datlocprovider,
+		datcollate, datctype, datistemplate, datallowconn, datconnlimit,
+		array(select item::text from unnest(coalesce(datacl, acldefault('d', datdba))) item order by 1)))
+	from pg_database
+union all
+	select format('the properties of the tablespace %I %s', spcname, row(spcowner::regrole, spcoptions,
+		array(select item::text from unnest(coalesce(spcacl, acldefault('t', spcowner))) item order by 1)))
+	from pg_tablespace
+union all
+	-- Nobody can enter template0, which is made anew. A relation that was once added to it shows as a file.
+	select format('the file %s of template0', file)
+	from pg_database, pg_ls_dir('base/' || oid) file
+	where datname = 'template0' and substring(file from '^\d+$')::bigint >= 16384
+) lines (line)
