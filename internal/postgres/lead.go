@@ -75,12 +75,14 @@ func (e *Engine) demote() error {
 
 // standBy starts the stopped server as a standby.
 func (e *Engine) standBy() error {
+	var stopped serverState
 	if v := e.look(); v.Led {
 		if err := e.closeTerm(v); err != nil {
 			return err
 		}
+		stopped.deposal = e.look().deposal()
 	}
-	e.set(func() { e.server, e.restart = serverState{}, notRestarting })
+	e.set(func() { e.server, e.restart = stopped, notRestarting })
 	e.supervision.start(e.life, runner{e}.supervise)
 	return nil
 }

@@ -32,6 +32,8 @@ type serverState struct {
 	feed                    feedPace
 	// lockStuck is wal.Locks.Stuck, for as much as it has been fed.
 	lockStuck wal.LSN
+	// deposal is set for the first run after a term as the primary.
+	deposal deposal
 	// promoting says that it has been told to promote.
 	promoting bool
 	// parting asks the supervisor for a clean shutdown when it is stopped.
@@ -173,6 +175,9 @@ func (r runner) run(ctx context.Context, fallback *settings.Fallback) (fault sup
 	}
 	if err != nil {
 		return supervisor.Exited, err
+	}
+	if err := r.awaitFate(ctx); err != nil {
+		return "", err
 	}
 	listener, err := e.home.Listen(server.FeedPort)
 	if err != nil {
