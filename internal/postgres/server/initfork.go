@@ -50,13 +50,26 @@ func (g *syscallGate) answerCreation(ctx context.Context, n notification) {
 	}
 }
 
+func isReplayer(title string) bool {
+	return replayTitle.MatchString(title) && !strings.Contains(title, "[local]")
+}
+
+// replays spares the startup process a look at its title for each of thousands of files. It is only for the goroutine that serves.
+func (g *syscallGate) replays(pid uint32) bool {
+	if g.replayer.pid == 0 {
+		if title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); isReplayer(string(title)) { // answerCreation reads it again
+			g.replayer.remember(pid)
+		}
+	}
+	return g.replayer.is(pid)
+}
+
 // initFork reports whether a call would create one. It passes over the commands that the server runs,
 // and the process that replays WAL, since a standby must have whatever its primary had.
 func (n notification) initFork() (fork InitFork, is bool, err error) {
 	line, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", n.pid))
 	title := string(line)
-	replays := replayTitle.MatchString(title) && !strings.Contains(title, "[local]")
-	if err != nil || replays || !strings.HasPrefix(title, "postgres: ") {
+	if err != nil || isReplayer(title) || !strings.HasPrefix(title, "postgres: ") {
 		return fork, false, err
 	}
 	path := make([]byte, 80)

@@ -53,6 +53,8 @@ type syscallGate struct {
 	raw      syscall.RawConn
 	// receiver is the WAL receiver, once it has sent. It does so several times for each piece of WAL.
 	receiver knownProcess
+	// replayer is the startup process, once it has created a file. It tries that for each relation that it replays a change to.
+	replayer knownProcess
 
 	// The rest are nil in the process that takes the listener over once the server has ended (see Keep).
 
@@ -177,6 +179,7 @@ func (g *syscallGate) serve(ctx context.Context, cleared Clearance, archivable A
 	var waiting sync.WaitGroup
 	defer waiting.Wait()
 	defer g.receiver.forget()
+	defer g.replayer.forget()
 	queued := make(chan struct{})
 	close(queued)
 	decodings := turns{}
@@ -200,8 +203,10 @@ func (g *syscallGate) serve(ctx context.Context, cleared Clearance, archivable A
 			waiting.Go(func() { g.answerEntry(ctx, n) })
 			continue
 		} else if n.number == unix.SYS_OPENAT && n.args[2]&createsRelation == createsRelation {
-			waiting.Go(func() { g.answerCreation(ctx, n) })
-			continue
+			if !g.replays(n.pid) {
+				waiting.Go(func() { g.answerCreation(ctx, n) })
+				continue
+			}
 		} else if n.number == unix.SYS_OPENAT && uint32(n.args[2]) == fopenToWrite {
 			if file := n.opens(readyPath); file != "" && g.enqueue != nil {
 				// The caller may hold the lock on the WAL, so it must not wait for a write quorum.
