@@ -234,7 +234,7 @@ func (s *shardWatch) step(place *pace.Permit) *pause {
 	if wait == nil && seen.outdated {
 		return &pause{}
 	}
-	if wait == nil && seen.mayHavePassed(finding) {
+	if wait == nil && (seen.mayHavePassed(finding) || finding.Name == fault.DatabaseDown && a.Sched.Now().Sub(now) > a.Timing.Turn) {
 		if !seen.freshSilence(a.Sched.Now().Sub(now)) {
 			if seen = s.recheck(seen); seen.outdated {
 				return &pause{}

@@ -43,7 +43,7 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, plan *
 	if !plan.Elective && finding.Down {
 		entry.OutageMicros = a.Sched.Now().Sub(s.episode.since).Microseconds()
 	}
-	if !finding.Down || seen.onSilence() { // what may pass, as a death does not
+	if !finding.Down || seen.onSilence() || finding.Name == fault.DatabaseDown { // what may pass, as a death does not
 		attempt.StillWanted = func() bool { return s.stillHas(seen, finding) }
 	}
 	subjects := []*api.Member{shard.Primary(seen.Record)}

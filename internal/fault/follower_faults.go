@@ -35,7 +35,7 @@ func followerFaults(p timing.Policy) Faults {
 		},
 		{
 			// A failover is quicker than any recovery, and the patience lets one go first.
-			Name: "primary-crashed", Scope: replica, Remedy: Mend, Relapses: true, Patience: p.RoundTrip,
+			Name: "primary-crashed", Scope: replica, Remedy: Mend, Patience: p.RoundTrip,
 			Test:      "a primary's database server has stopped, its guard and log are whole, and no failover has replaced it",
 			Advice:    "If it keeps stopping, read the replica's log on its host.",
 			ofReplica: func(r *Replica) string { return when(r.leads() && r.Status.GetRestartable(), databaseDown(r.Status)) },

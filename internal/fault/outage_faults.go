@@ -16,6 +16,8 @@ const (
 	AbandonedTerm = "abandoned-term"
 	// CutOff names the fault of a primary that the agent can reach, and its followers can't.
 	CutOff = "primary-cut-off"
+	// DatabaseDown names the fault of a primary whose guard answers, and whose server does not run. A restart may end it.
+	DatabaseDown = "primary-database-down"
 	// MembersSilent names the report that consoles make from every cell's word. No one agent has the evidence for it.
 	MembersSilent = "members-silent"
 
@@ -137,7 +139,7 @@ func outageFaults(p timing.Policy) Faults {
 			Advice: "Bring back the members' machines, or the network to them.",
 		},
 		{
-			Name: "primary-database-down", Scope: wide, Remedy: Elect, Down: true, Suspect: true, Advice: needs,
+			Name: DatabaseDown, Scope: wide, Remedy: Elect, Down: true, Suspect: true, Advice: needs,
 			Test:    "the primary's guard answers, but its database has stopped or hangs",
 			ofShard: func(s *Shard) string { return databaseDown(s.primary()) },
 		},

@@ -55,6 +55,11 @@ func (r checkedReplica) Announce() { r.e.announce(func() {}) }
 func (r checkedReplica) Advance()  { r.e.advance() }
 
 func (r checkedReplica) Drain(ctx context.Context) error {
+	// The log of a primary that is being restarted has all that its clients wrote, and no relay to bring it more.
+	var whole bool
+	if r.e.get(func() { whole = r.e.restart == restarting && r.e.relaying.intake == nil }); whole {
+		return nil
+	}
 	_, err := r.e.commits.Drain(ctx)
 	return err
 }

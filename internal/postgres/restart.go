@@ -133,7 +133,10 @@ func (p *promotion) recoverInPlace(ctx context.Context) {
 		err = errors.Join(err, watchedReplica{e}.MarkLost())
 	}
 	e.announce(func() {
-		e.restart, e.stage, e.server, e.starts.Failure = next, termRelaying, serverState{fault: supervisor.Exited}, err
+		if e.server.fault == "" { // otherwise the server's own words say more
+			e.server, e.starts.Failure = serverState{fault: supervisor.Exited}, err
+		}
+		e.restart, e.stage = next, termRelaying
 	})
 }
 

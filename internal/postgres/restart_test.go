@@ -6,7 +6,11 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"cellmend/internal/engine"
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
 )
 
 // crash kills one backend of a primary, which ends its whole server.
@@ -93,6 +97,21 @@ func TestCrashedPrimaryGivesOutNoIDOrSequenceValueTwice(t *testing.T) {
 	}
 }
 
+// The check of its files then has a file to explain, and no server to ask.
+func TestCrashedPrimaryThatHasJustShortenedATableIsRestarted(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	a.run("create table big as select generate_series(1, 20000)", "create table side as select 1", "checkpoint")
+	a.crash()
+	a.restartInPlace()
+	a.awaitRestarted()
+	a.run("delete from big", "vacuum big", "drop table side", insert("kept"))
+	a.crash()
+	a.restartInPlace()
+	a.awaitRestarted()
+	a.shows("kept")
+}
+
 func TestPrimaryThatYieldsAmidItsRestartFollowsTheNext(t *testing.T) {
 	t.Parallel()
 	a, b, stop := newPair(t)
@@ -110,4 +129,39 @@ func TestPrimaryThatYieldsAmidItsRestartFollowsTheNext(t *testing.T) {
 	replicate(b, a)
 	query(t, b.connect(), insert("next"))
 	eventually(t, "the old primary has both rows", func() bool { return a.run(countRows) == "2" })
+}
+
+func TestCrashedPrimaryArchivesASegmentThatItHadYetToQueue(t *testing.T) {
+	t.Parallel()
+	store := newArchive(t)
+	a, b, stop := newPair(t, store.settings("on")...)
+	backup := store.backUp(a)
+	awaitMark(t, a)
+	stop()
+	end, conn := a.state().End.Index, a.connect()
+	begin(t, conn, insert("a"))
+	eventually(t, "the log has the commit", func() bool { return a.state().Durable.Index > end })
+	// The server can't queue this segment, since it has no write quorum.
+	begin(t, a.connectInside(), "select pg_switch_wal()")
+	eventually(t, "the server has finished the segment", func() bool {
+		v := a.engine.look()
+		written, _ := stoppedWAL(a.engine.home, v).Walk(wal.LSN(end), func([]byte) error { return nil }) // it is read again
+		return written > v.SegmentSize.Floor(wal.LSN(end))+wal.LSN(v.SegmentSize)-1
+	})
+	must(t, syscall.Kill(postmaster(t, a), syscall.SIGKILL))
+	eventually(t, "it can be restarted", func() bool { return a.state().Restartable })
+	a.restartInPlace()
+	replicate(a, b)
+	a.awaitRestarted()
+	fillSegment(t, a.connect(), "b")
+	awaitMark(t, a)
+	store.restores(backup, "a b")
+}
+
+// connectInside goes round the port, which takes no client without a write quorum.
+func (n *node) connectInside() *pgconn.PgConn {
+	n.t.Helper()
+	conn, err := n.engine.home.Connector.Connect(n.t.Context(), server.Local)
+	must(n.t, err)
+	return conn
 }
