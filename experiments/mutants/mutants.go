@@ -26,6 +26,9 @@ func mutants() []mutant {
 		{"seq", "the seq: tokens are ordered by term alone", []edit{
 			{tokenGo, `order := CompareTokens(token, held); order < 0 || order == 0 && token.GetHolder() != held.GetHolder()`, `token.GetTerm() < held.GetTerm()`},
 		}},
+		{"unsynced-fence", "the sync of a token: every save is as light as a failover's record", []edit{
+			{"internal/guard/promise/files.go", "!f.mayForget(state)", "f.inData == nil"},
+		}},
 		{"boot-id", "the boot id in a token", []edit{
 			{tokenGo, "if change.GetBootId() != promise.GetBootId() {", "if false {"},
 		}},

@@ -32,57 +32,70 @@ type Slot struct {
 	path string
 	file File // nil until the file exists and is sound
 	seq  uint64
-	buf  []byte
+	// noted is set while the newer copy is not synced. The older one must then be left alone.
+	noted bool
+	buf   []byte
 }
 
 // OpenSlot returns a slot to write to and its value, which is nil if there is no
 // file. If the error is ErrCorrupt the slot is still usable, and Store starts it afresh.
 func OpenSlot(fsys FS, path string) (*Slot, []byte, error) {
-	slot, value, err := openSlot(fsys, path)
-	if value == nil {
+	slot, found, err := openSlot(fsys, path)
+	if found.value == nil {
 		return slot, nil, err
 	}
-	// The file's maker may have been killed before it synced the name, and a
-	// power loss would then take every later value with it.
-	if err := fsys.SyncDir(filepath.Dir(path)); err != nil {
+	// The last writer may not have synced the newer copy, and the next write goes over the older one.
+	err = slot.file.Sync()
+	// The file's maker may have been killed before it synced the name, and a power loss would
+	// then take every later value with it. Whoever wrote a second copy had synced the name.
+	if err == nil && found.copies == 1 {
+		err = fsys.SyncDir(filepath.Dir(path))
+	}
+	if err != nil {
 		return nil, nil, errors.Join(err, slot.Close())
 	}
-	return slot, value, nil
+	return slot, found.value, nil
 }
 
-func openSlot(fsys FS, path string) (*Slot, []byte, error) {
+// slotContent is the newest of a file's sound copies, and how many it has.
+type slotContent struct {
+	value  []byte
+	seq    uint64
+	copies int
+}
+
+func openSlot(fsys FS, path string) (_ *Slot, found slotContent, err error) {
 	slot := &Slot{fs: fsys, path: path}
 	file, err := fsys.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return slot, nil, nil
+		return slot, found, nil
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, found, err
 	}
 	content := make([]byte, 2*slotCopy)
 	n, err := file.ReadAt(content, 0)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, nil, errors.Join(err, file.Close())
+		return nil, found, errors.Join(err, file.Close())
 	}
-	value, seq, err := decodeSlot(content[:n])
-	if err != nil {
-		return slot, nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	if found, err = decodeSlot(content[:n]); err != nil {
+		return slot, found, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 	}
-	slot.file, slot.seq = file, seq
-	return slot, value, nil
+	slot.file, slot.seq = file, found.seq
+	return slot, found, nil
 }
 
 // ReadSlot returns the value of a slot that another process may be writing, or
 // nil if there is no file.
 func ReadSlot(fsys FS, path string) ([]byte, error) {
-	slot, value, err := openSlot(fsys, path)
+	slot, found, err := openSlot(fsys, path)
 	if err != nil {
 		return nil, err
 	}
-	return value, slot.Close()
+	return found.value, slot.Close()
 }
 
-func decodeSlot(content []byte) (value []byte, seq uint64, err error) {
+func decodeSlot(content []byte) (found slotContent, err error) {
 	le := binary.LittleEndian
 	for c := range slices.Chunk(content, slotCopy) {
 		if len(c) < slotHeader || le.Uint32(c[4:]) != slotMagic {
@@ -93,16 +106,17 @@ func decodeSlot(content []byte) (value []byte, seq uint64, err error) {
 			continue
 		}
 		if version := le.Uint32(c[8:]); version != slotVersion {
-			return nil, 0, fmt.Errorf("format version %d is unknown: this build reads version %d", version, slotVersion)
+			return slotContent{}, fmt.Errorf("format version %d is unknown: this build reads version %d", version, slotVersion)
 		}
-		if s := le.Uint64(c[16:]); value == nil || s > seq {
-			value, seq = c[slotHeader:end], s
+		if seq := le.Uint64(c[16:]); found.value == nil || seq > found.seq {
+			found.value, found.seq = slices.Clone(c[slotHeader:end]), seq
 		}
+		found.copies++
 	}
-	if value == nil {
-		return nil, 0, ErrCorrupt
+	if found.value == nil {
+		return found, ErrCorrupt
 	}
-	return slices.Clone(value), seq, nil
+	return found, nil
 }
 
 // Store replaces the value durably.
@@ -112,11 +126,24 @@ func (s *Slot) Store(value []byte) error { return s.put(value, true) }
 // the process.
 func (s *Slot) Write(value []byte) error { return s.put(value, false) }
 
+// Note replaces the value with no sync. A power loss may bring back the last value that was stored, but never an older one.
+func (s *Slot) Note(value []byte) error {
+	if s.file == nil {
+		return s.Store(value)
+	}
+	err := s.put(value, false)
+	s.noted = s.noted || err == nil
+	return err
+}
+
 func (s *Slot) put(value []byte, sync bool) error {
 	if len(value) > MaxSlotValue {
 		return fmt.Errorf("%s: a value of %d bytes is over the limit of %d", s.path, len(value), MaxSlotValue)
 	}
 	le, seq := binary.LittleEndian, s.seq+1
+	if s.noted {
+		seq++
+	}
 	s.buf = le.AppendUint32(s.buf[:0], 0)
 	s.buf = le.AppendUint32(le.AppendUint32(s.buf, slotMagic), slotVersion)
 	s.buf = le.AppendUint64(le.AppendUint32(s.buf, uint32(len(value))), seq)
@@ -132,7 +159,7 @@ func (s *Slot) put(value []byte, sync bool) error {
 	}
 	// After a failure the same copy is written again, so the good one survives.
 	if err == nil {
-		s.seq = seq
+		s.seq, s.noted = seq, false
 	}
 	return err
 }

@@ -124,3 +124,33 @@ func TestAFlagIsSeenUntilItIsLowered(t *testing.T) {
 		t.Errorf("it was seen: %v; and once lowered: %v", raised, fs.Flagged(dir))
 	}
 }
+
+func TestNotesNeverCostASlotItsLastStoredValue(t *testing.T) {
+	for seed := range uint64(2000) {
+		w, d := sched.NewWorld(seed), disk.NewMemory()
+		stored, written := 0, 0
+		for range 4 {
+			p := w.NewProcess()
+			p.Go(func() {
+				slot, value, err := disk.OpenSlot(d.Mount(p), "/d/slot")
+				if found, _ := strconv.Atoi(string(bytes.TrimSpace(value))); err != nil || found < stored {
+					t.Errorf("seed %d: found %d (%v) after storing %d", seed, found, err, stored)
+					return
+				}
+				for err == nil {
+					written++
+					if value = fmt.Appendf(nil, "%8000d", written); w.Rand().IntN(2) == 0 {
+						err = slot.Note(value)
+					} else if err = slot.Store(value); err == nil {
+						stored = written
+					}
+				}
+			})
+			w.Run(time.Duration(w.Rand().IntN(1000)) * time.Microsecond)
+			if p.Stop(); w.Rand().IntN(2) == 0 {
+				d.PowerLoss(w.Rand())
+			}
+		}
+		w.Close()
+	}
+}

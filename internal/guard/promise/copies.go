@@ -140,7 +140,7 @@ func writePromiseFile(fs disk.FS, path string, promise *api.Promise) error {
 	if err != nil && !errors.Is(err, disk.ErrCorrupt) {
 		return err
 	}
-	return errors.Join(store(slot, promise), slot.Close())
+	return errors.Join(put((*disk.Slot).Store, slot, promise), slot.Close())
 }
 
 // readIfSound returns nil for a file that can't be read, which proves nothing. It fails
@@ -196,10 +196,13 @@ func Merge(own, other *api.Promise) *api.Promise {
 	return merged
 }
 
-func store(slot *disk.Slot, value interface{ MarshalVT() ([]byte, error) }) error {
+// slotWrite is one of the ways to replace a slot's value.
+type slotWrite func(*disk.Slot, []byte) error
+
+func put(write slotWrite, slot *disk.Slot, value interface{ MarshalVT() ([]byte, error) }) error {
 	encoded, err := value.MarshalVT()
 	if err != nil {
 		return err
 	}
-	return slot.Store(encoded)
+	return write(slot, encoded)
 }

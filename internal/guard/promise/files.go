@@ -9,6 +9,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/disk"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 )
 
 // stateFile is the guard's file in the data directory.
@@ -85,23 +86,27 @@ func (k *Keeper) Save() error {
 	f.busy.Acquire(sched.Forever)
 	f.busySince = k.Sched.Now()
 	state := k.state()
+	write, synced := (*disk.Slot).Store, !f.mayForget(state)
+	if !synced {
+		write = (*disk.Slot).Note
+	}
 	var hostErr, dataErr error
 	var writes []func()
 	if f.detached || f.full || !state.EqualVT(f.inData) {
-		writes = append(writes, func() { dataErr = k.saveInData(state) })
+		writes = append(writes, func() { dataErr = k.saveInData(write, state) })
 	}
 	if !state.Promise.EqualVT(f.inHost) {
 		writes = append(writes, func() {
-			if hostErr = store(f.host, state.Promise); hostErr == nil {
+			if hostErr = put(write, f.host, state.Promise); hostErr == nil {
 				f.inHost = state.Promise
 			}
 		})
 	}
-	sched.Each(k.Sched, writes, func(write func()) { write() })
+	sched.Each(k.Sched, writes, func(each func()) { each() })
 	err := errors.Join(hostErr, dataErr)
 	if err == nil {
 		f.kept = state.Promise
-		if len(writes) > 0 {
+		if synced && len(writes) > 0 {
 			k.owner.Synced(f.busySince)
 		}
 	}
@@ -116,7 +121,20 @@ func (k *Keeper) Save() error {
 	return err
 }
 
-func (k *Keeper) saveInData(state *api.GuardState) error {
+// mayForget reports whether a state needs no sync, since all that it adds to both files is the record of a failover
+// whose fence they have. To forget that record is to have missed its announcement (docs/protocol.md, rule 5).
+func (f *files) mayForget(state *api.GuardState) bool {
+	was, record := f.inData.GetPromise(), state.GetPromise().GetRecord()
+	if f.detached || f.full || was == nil || !was.EqualVT(f.inHost) ||
+		record.GetTerm() != was.GetToken().GetTerm() || !shard.OnlyMovesPrimary(was.GetRecord(), record) {
+		return false
+	}
+	rest := state.CloneVT()
+	rest.Promise.Record = was.GetRecord()
+	return rest.EqualVT(f.inData)
+}
+
+func (k *Keeper) saveInData(write slotWrite, state *api.GuardState) error {
 	f := &k.files
 	var err error
 	if f.inData == nil || f.detached {
@@ -126,7 +144,7 @@ func (k *Keeper) saveInData(state *api.GuardState) error {
 		}
 	}
 	if err == nil {
-		err = store(f.data, state)
+		err = put(write, f.data, state)
 	}
 	switch {
 	case err == nil:
