@@ -174,6 +174,24 @@ func (s *shardWatch) work() {
 	s.episode, s.retries, s.ticket, s.lines = nil, nil, nil, nil
 }
 
+// announcement leaves a term that has only just begun a moment to be announced. Its record often reaches a cell first,
+// and a look or a repair that crossed the announcement would only repeat its work.
+func (s *shardWatch) announcement() *pause {
+	if !s.sawTermBegin {
+		return nil
+	}
+	return until(s.learned.Add(s.agent.Timing.Crossing()), s.agent.Sched.Now(), api.Wait_WAIT_NONE, "the announcement of the new term")
+}
+
+// settling is how much longer the shard's second agent leaves a new term alone. Its members' states change several times in
+// quick succession, and the second agent, whose turn comes no sooner than this, needs to hear only the last.
+func (s *shardWatch) settling() time.Duration {
+	if !s.sawTermBegin || len(s.before) == 0 {
+		return 0
+	}
+	return s.agent.Timing.Settling() - s.agent.Sched.Now().Sub(s.learned)
+}
+
 // rest is the pause before an inspection that would show nothing new, or nothing that could be acted on.
 func (s *shardWatch) rest() *pause {
 	a, e := s.agent, s.episode
@@ -198,7 +216,7 @@ func (s *shardWatch) rest() *pause {
 // queue for its permit, which it then holds.
 func (s *shardWatch) step(place *pace.Permit) *pause {
 	a, e := s.agent, s.episode
-	if p := firstClosed(s.queued, s.awaitTurn); p != nil {
+	if p := firstClosed(s.queued, s.announcement, s.awaitTurn); p != nil {
 		return p
 	}
 	if p := s.rest(); p != nil && !place.Held() {

@@ -82,6 +82,8 @@ func (r *replicaWatch) watch() {
 	}
 	for current() {
 		switch {
+		case connected && r.shard.settling() > 0:
+			a.Sched.Sleep(r.shard.settling())
 		case connected:
 			connected, pause = r.ask(a.delay.Routine(a.Timing.Watch()), 0)
 		case r.hostSilent():

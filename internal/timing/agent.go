@@ -86,6 +86,12 @@ func (p Policy) Trial() time.Duration { return 3 * p.Pause }
 // Announce leaves a term change the time to announce its own record.
 func (p Policy) Announce() time.Duration { return 3 * p.Turn }
 
+// Crossing is how long after hearing of a new term an agent waits for its announcement, before it looks for itself.
+func (p Policy) Crossing() time.Duration { return p.Turn / 4 }
+
+// Settling is how long after that a shard's second agent asks its replicas nothing.
+func (p Policy) Settling() time.Duration { return p.Turn }
+
 // Abandoned is how long an open term may go without progress before it is a fault.
 func (p Policy) Abandoned() time.Duration { return 3 * p.RoundTrip }
 
