@@ -1,6 +1,6 @@
 # A term change's syncs
 
-**This change was built, cut the stampede from 19 s to 6, and was taken out again.** [The last section](#why-it-is-not-in-the-product) says why. `experiments/record/unsynced.patch` has it.
+**A failover's record is written with no sync, which cut the stampede from 19 s to 6.** It was taken out once, and [the last section](#why-it-was-taken-out-and-what-let-it-back) says why.
 
 ## The problem
 
@@ -17,7 +17,7 @@ Slow syncs then drew up to 27 probes of the disk.
 | One journal for a machine's promises | shared | Not built, since it needs a new format and a process that all replicas depend on. |
 
 Only a record that moves the primary and changes nothing else goes unsynced. The list names the fields that may differ, so a new field makes the record synced.
-To forget such a record is to have missed its announcement. The patch adds that argument to the protocol.
+To forget such a record is to have missed its announcement. The protocol has that argument.
 
 ## What the file needed
 
@@ -40,15 +40,24 @@ The goal of 2,000 is missed, and is below what the release took on a tmpfs. What
 
 The mutant `unsynced-fence` leaves the token unsynced too. The simulation finds it breaking P2 in 416 of 1,500 seeds.
 
-## Why it is not in the product
+## Why it was taken out, and what let it back
 
-Three tests of the simulation fail with it, and pass without it. We had run the guard's tests and 600 seeds, but not these, and found them only at the gate.
+Three tests of the simulation failed with it, and passed without it. We had run the guard's tests and 600 seeds, but not these, and found them only at the gate.
 
 | Test | How it fails | With only the sync at opening |
 | --- | --- | --- |
 | `TestShrunkCounterexamples/quicker-member-keeps-clients-out.json` | The term goes round a member with a slow disk and one with a closed port, for 30 s. | passes |
 | `TestADiskThatAllMembersShareMovesNoPrimary/3` | One primary of 20 is moved for being slow. | fails |
-| `TestDeferredFailoversCostFewRequests` | A failover takes 35.8 requests, where 35 are allowed and the product takes 34.8. | fails, at 35.6 |
+| `TestDeferredFailoversCostFewRequests` | A failover takes 35.8 requests, where 35 are allowed and it had taken 34.8. | fails, at 35.6 |
 
-The first may be because the record's sync was also a measurement of the disk. The other two fail on a change that only shifts the timing of a start, so the product probably passes them narrowly.
-None is traced. The planner's choice on slow disks and a failover's requests must be mended before this can go in.
+The first two were faults in the rules for slow disks, which had passed by luck of timing. Followers were judged by their mean and by syncs that had not ended, and a stalled primary could be moved to a member whose port was closed.
+Both are mended. For the third we listed one shard's requests, and tried three ways to have fewer. The figures are requests for a failover with seeds 1 to 5, of which the test has the first.
+
+| Change, each on top of the last unless it was dropped | Requests | Verdict |
+| --- | --- | --- |
+| none | 35.3; 35.8; 36.0; 35.5; 34.2 | |
+| No agent inspects a shard in the first 25 ms of a term. | 35.1; 35.8; 35.7; 34.6; 35.5 | Kept, though the gain is within the noise. Each such look repeated the announcement's work. |
+| No replica is repaired then either. | 35.9; 36.1; 37.0; 35.8; 36.6 | Dropped. It saved 0.2 repairs, but members that needed one ended later, and reported more states meanwhile. |
+| A shard's second agent asks its replicas nothing in the first 100 ms. | 34.3; 33.7; 33.6; 35.0; 30.2 | Kept. Its turn comes no sooner than that. |
+
+The margin is still thin. Half of what is left is the protocol's own: an inspection, a fence, a recheck and an announcement to each member, and then each follower's confirmation and fetches.
