@@ -118,13 +118,13 @@ func TestAPromotionsPauseRunsFromTheLossOfTheRegion(t *testing.T) {
 		s := story{sh, t}
 		s.load.start(requestEvery)
 		s.run(bootstrapped + 3*time.Second)
-		d, began := newDisaster(sh, *scenario.Loss), s.world.Elapsed()
+		d := newDisaster(sh, *scenario.Loss)
 		d.lose()
 		applied := s.backlog()
 		s.run(20 * time.Second)
 		s.expect(d.promote(), "the site was not promoted")
 		s.run(5 * time.Second)
-		paused := s.world.Elapsed() - began
+		paused := s.world.Elapsed() - d.lostAt
 		applied()
 		s.expectPause(s.entryOf(s.term()), paused, repair.StepOperator, 20*time.Second-closeEnough)
 	}))

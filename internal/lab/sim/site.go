@@ -82,6 +82,8 @@ type disaster struct {
 	forks int
 	// strays is set while stray writes reach the lost region.
 	strays bool
+	// lostAt is when the region was last lost, which may be a failover later than lose began.
+	lostAt time.Duration
 }
 
 func newDisaster(sh *simShard, loss SiteLoss) *disaster {
@@ -140,6 +142,7 @@ func (d *disaster) lose() (heal func()) {
 		d.primary().stop() // so the backup is old, and the site may have missed a term
 		d.run(time.Duration(d.world.Rand().IntN(500)) * time.Millisecond)
 	}
+	d.lostAt = d.world.Elapsed()
 	d.judge.notef("FAULT the region is lost: %+v", d.SiteLoss)
 	if d.KeepsStore {
 		d.left, d.global = d.global, newStore(d.world)
