@@ -146,7 +146,7 @@ func (s *shift) forget(ctx context.Context, nodes map[string]*node) error {
 		if time.Since(s.missing[name]) < s.ForgetAfter.Duration {
 			continue
 		}
-		if err := s.cluster.deleteSecret(ctx, s.cluster.anchorName(name)); err != nil {
+		if err := s.cluster.dropAnchor(ctx, name); err != nil {
 			return err
 		}
 		slog.Info("forgot a node", "node", name, "address", e.Address)
@@ -160,6 +160,9 @@ func (s *shift) forget(ctx context.Context, nodes map[string]*node) error {
 
 func (s *shift) enrol(cfg *config.Config, nodes map[string]*node) {
 	for name, n := range nodes {
+		if n.pod != nil && n.cell == "" {
+			s.said.Log("left out "+name, fmt.Errorf("it has no label %s", s.ZoneLabel))
+		}
 		if s.vault.Nodes[name] != nil || !n.fit() {
 			continue
 		}

@@ -173,9 +173,12 @@ func (c *cluster) writeSecret(ctx context.Context, name string, data map[string]
 	return err
 }
 
-func (c *cluster) deleteSecret(ctx context.Context, name string) error {
-	if err := c.api.CoreV1().Secrets(c.Namespace).Delete(ctx, name, metav1.DeleteOptions{}); !apierrors.IsNotFound(err) {
-		return err
+// dropAnchor deletes a node's Secret and anchor, which would hold a node that has only left the selection.
+func (c *cluster) dropAnchor(ctx context.Context, node string) error {
+	for _, remove := range []func(context.Context, string, metav1.DeleteOptions) error{c.api.CoreV1().Secrets(c.Namespace).Delete, c.podAPI().Delete} {
+		if err := remove(ctx, c.anchorName(node), metav1.DeleteOptions{}); err != nil && !apierrors.IsNotFound(err) {
+			return err
+		}
 	}
 	return nil
 }

@@ -127,8 +127,10 @@ type shift struct {
 
 	// missing has the time since which each enrolled node's object has been gone.
 	missing map[string]time.Time
-	// provisioned is when `cellmend init` last ran, and stirred when a part was last told to restart.
-	provisioned, stirred time.Time
+	// hostless has the time since which each node that is up has had no running host.
+	hostless map[string]time.Time
+	// provisioned is when `cellmend init` last ran, stirred when the courier last changed anything, and restarted when it told a part to restart.
+	provisioned, stirred, restarted time.Time
 	// written has the digest of each Secret as this shift wrote it.
 	written map[string]string
 
@@ -189,6 +191,7 @@ func (s *shift) pass(ctx context.Context) error {
 	}
 	defer closeOrders()
 	s.latest.Store(v)
+	s.noteBroken(v)
 	s.said.Log("a node has no token yet", s.makeTokens(ctx, v))
 	s.restartMember(v)
 	if err := s.vault.save(ctx); err != nil {

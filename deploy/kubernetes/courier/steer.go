@@ -115,6 +115,9 @@ func (s *shift) vacate(ctx context.Context, v *view, p *place, reason string) er
 		}
 		slog.Info("drained a node", "node", p.name, "host", p.hostName, "reason", reason)
 	}
+	if time.Since(s.restarted) < restartTime {
+		return errors.New("a store's member is being restarted")
+	}
 	return s.orders.spare(ctx, p.hostName)
 }
 

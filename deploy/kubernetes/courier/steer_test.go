@@ -178,6 +178,44 @@ func TestTheCourierLeavesOthersDrainsAndDeadNodesAlone(t *testing.T) {
 	w.expect("a: held, b: free, c: held")
 }
 
+func TestNoMemberRestartsWhileANodeMayGoNorTheReverse(t *testing.T) {
+	w := newWorld(t)
+	calm := func() bool {
+		v := w.view()
+		v.overview = new(api.Overview)
+		return w.calm(v)
+	}
+	if !calm() {
+		t.Error("a whole fleet is not calm")
+	}
+	w.cordoned["a"], w.restarted = true, time.Now().Add(time.Hour)
+	w.expect("a: held drained, b: held, c: held")
+	w.restarted = time.Time{}
+	w.expect("a: free drained, b: held, c: held")
+	if w.evict("a", ""); calm() {
+		t.Error("a member could be restarted just as an emptied node is switched off")
+	}
+}
+
+func TestOnlyANodeThatAgentsHaveLongMissedIsUpgradedOutOfTurn(t *testing.T) {
+	w := newWorld(t)
+	broken := func() bool {
+		v := w.view()
+		v.places[0].host = nil
+		w.noteBroken(v)
+		return w.broken(v.places[0])
+	}
+	if broken() {
+		t.Error("a host that restarts counts as broken")
+	}
+	if w.hostless["a"] = time.Now().Add(-time.Hour); !broken() {
+		t.Error("no rollback would reach it")
+	}
+	if w.agentsDown = true; broken() {
+		t.Error("a courier that reaches no agent would restart every node")
+	}
+}
+
 func TestAPodIsReplacedOnlyOnceItsNodeCanBeSpared(t *testing.T) {
 	w := newWorld(t)
 	w.Revision = "new"

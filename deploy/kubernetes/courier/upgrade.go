@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -15,9 +16,34 @@ import (
 // stirPause lets the agents notice that a part has restarted, before their word is taken that none is missing.
 const stirPause = 5 * time.Second
 
-// calm reports whether one node's stores and agent may be restarted now.
+// restartTime is how long an order to restart is taken to need, during which no other node may go.
+const restartTime = 10 * time.Second
+
+// calm reports whether one node's stores and agent may be restarted now. A drained node may be switched off at any moment.
 func (s *shift) calm(v *view) bool {
-	return time.Since(s.stirred) > stirPause && v.settled() && !slices.ContainsFunc(v.places, func(p *place) bool { return released(p.anchor) })
+	return time.Since(s.stirred) > stirPause && v.settled() && !slices.ContainsFunc(v.places, func(p *place) bool {
+		return released(p.anchor) || p.host.GetDrained()
+	})
+}
+
+// brokenAfter is far longer than any part needs to restart.
+const brokenAfter = 30 * time.Second
+
+// noteBroken times the nodes that are up, and whose parts agents find missing.
+func (s *shift) noteBroken(v *view) {
+	since := map[string]time.Time{}
+	for _, p := range v.places {
+		if v.placement != nil && p.ready && !p.host.GetAlive() {
+			since[p.name] = cmp.Or(s.hostless[p.name], time.Now())
+		}
+	}
+	s.hostless = since
+}
+
+// broken reports whether a node is upgraded out of turn. The fleet is never calm with it, so no rollback could reach it otherwise.
+func (s *shift) broken(p *place) bool {
+	since, hostless := s.hostless[p.name]
+	return hostless && time.Since(since) > brokenAfter && time.Since(s.restarted) > brokenAfter
 }
 
 func (p *place) hasPrograms(image string) bool {
@@ -38,8 +64,7 @@ func (s *shift) upgradePrograms(ctx context.Context, v *view) error {
 			if !p.hasPrograms(s.Image) {
 				s.stirred = time.Now()
 			}
-		// A node that an upgrade has broken goes first and need not wait, or no rollback could reach it.
-		case !p.running() && p.ready && p.control != nil:
+		case s.broken(p):
 			return s.upgradeAnchor(ctx, p)
 		case next == nil:
 			next = p
@@ -53,7 +78,7 @@ func (s *shift) upgradePrograms(ctx context.Context, v *view) error {
 
 func (s *shift) upgradeAnchor(ctx context.Context, p *place) error {
 	slog.Info("upgrading a node's programs", "node", p.name, "image", s.Image)
-	s.stirred = time.Now()
+	s.stirred, s.restarted = time.Now(), time.Now()
 	return s.cluster.patch(ctx, p.anchor, `{"metadata": {"annotations": {%q: %q}}, "spec": {"containers": [{"name": "anchor", "image": %[2]q}]}}`, imageAnnotation, s.Image)
 }
 
@@ -75,14 +100,20 @@ func (s *shift) restartMember(v *view) {
 	for _, at := range seatsOf(cfg) {
 		if m := s.vault.Members[at.name]; m != nil && m.Store != at.storeDigest() {
 			slog.Info("restarting a store's member", "member", at.name)
-			m.Store, s.stirred = at.storeDigest(), time.Now()
+			m.Store, s.stirred, s.restarted = at.storeDigest(), time.Now(), time.Now()
 			return
 		}
 	}
 }
 
+// dead reports whether a node's pod has no host's container, and so no replica, as after a failed upgrade.
+func (s *shift) dead(p *place) bool { return s.broken(p) && p.hosting == nil }
+
 // nextPod returns the node whose pod is to be replaced now, or nil.
 func (s *shift) nextPod(v *view) *place {
+	if i := slices.IndexFunc(v.places, func(p *place) bool { return s.dead(p) && p.pod != nil && p.pod.Annotations[revisionAnnotation] != s.Revision }); i >= 0 {
+		return v.places[i]
+	}
 	if i := slices.IndexFunc(v.places, func(p *place) bool { return p.drainedFor(forUpgrade) }); i >= 0 {
 		if p := v.places[i]; !p.hasRevision(s.Revision) {
 			return p
@@ -103,11 +134,10 @@ func (s *shift) replacePod(ctx context.Context, v *view, p *place) error {
 	if p.pod == nil || p.pod.Annotations[revisionAnnotation] == s.Revision {
 		return nil
 	}
-	// A pod that runs nothing, as after a failed upgrade, has nothing to wait for.
-	if p.control != nil || p.hosting != nil || p.host.GetAlive() {
-		if err := s.vacate(ctx, v, p, forUpgrade); err != nil {
-			return err
-		}
+	if s.dead(p) {
+		s.restarted = time.Now()
+	} else if err := s.vacate(ctx, v, p, forUpgrade); err != nil {
+		return err
 	}
 	if p.pod.DeletionTimestamp == nil {
 		slog.Info("replacing a node's pod", "node", p.name)

@@ -86,6 +86,13 @@ func (s *shift) look(ctx context.Context) (v *view, done func(), err error) {
 		}
 	}
 	_ = asking.Wait() // none fails
+	for _, p := range v.places {
+		var silent error
+		if p.control == nil || p.hosting == nil {
+			silent = fmt.Errorf("check its pod, and that the courier may reach the ports %s and %s of %s", parcel.Control.Port(), parcel.Host.Port(), p.address)
+		}
+		s.said.Log("no report from "+p.name, silent)
+	}
 	known, err := roster.Load(ctx, s.configPath(), pki.Operator)
 	if err != nil {
 		return nil, nil, err

@@ -23,7 +23,7 @@ import (
 // patience bounds each wait. It is long, since a lab may share a few processors among six kubelets.
 const patience = 3 * time.Minute
 
-// cluster has the nodes 1 to 3, in the zones a to c.
+// cluster is a lab. Its nodes 1 to 3 are in the zones a to c, as are 4 to 6, and any others are in a.
 type cluster struct {
 	t *testing.T
 	// dir is the lab's folder, and own has the test's files.
@@ -40,11 +40,12 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func zoneOf(node int) string { return string(rune('a' + (node-1)%3)) }
+func zoneOf(node int) string { return string("abcabcaaa"[node-1]) }
 
 func addressOf(node int) string { return fmt.Sprint("10.177.0.1", node) }
 
-func newCluster(t *testing.T) *cluster {
+// newCluster boots the nodes 1 to 3, and any more.
+func newCluster(t *testing.T, more ...int) *cluster {
 	if os.Getenv("CELLMEND_KUBERNETES") == "" {
 		t.Skip("set CELLMEND_KUBERNETES=1 to run kubelets, as root: see docs/kubernetes.md")
 	}
@@ -66,8 +67,9 @@ func newCluster(t *testing.T) *cluster {
 	c.run("go build -o %s/built ./cmd/cellmend && %s up", c.own, script)
 	c.first = must(strconv.Atoi(c.run("pgrep -P $(head -1 $LAB/enter.log)")))
 	c.env = append(c.env, "PATH="+c.own+":"+filepath.Dir(script)+":"+os.Getenv("PATH"))
-	c.boot(1, 2, 3)
-	c.awaitNodes(1, 2, 3)
+	nodes := append([]int{1, 2, 3}, more...)
+	c.boot(nodes...)
+	c.awaitNodes(nodes...)
 	return c
 }
 

@@ -54,7 +54,7 @@ func TestThePagesThreeCommandsMakeAFirstWrite(t *testing.T) {
 }
 
 func TestRepairsNeedNeitherTheAPINorTheGlobalStore(t *testing.T) {
-	f := install(t, "postgres")
+	f := newCluster(t).install("postgres")
 	l := f.startLoad(f.service())
 	thawAPI, thawStore := f.freeze(apiServer), f.freeze("cellmend store", "--name global-")
 	f.await("agents to miss the global store", func() bool {
@@ -114,7 +114,7 @@ func (l *load) loseNode() int {
 }
 
 func TestStaticPodsOutlastALostNodeAndItsRebootWithNoAPI(t *testing.T) {
-	f := install(t, "postgres", "nodes.staticPodDir=/var/lib/static-pods")
+	f := newCluster(t).install("postgres", "nodes.staticPodDir=/var/lib/static-pods")
 	// With no API, the Service goes on naming the lost node's gateway. So each writer keeps to one gateway.
 	l := f.startLoad(f.pods("gateway", "status.podIP"))
 	thaw := f.freeze(apiServer)
@@ -127,7 +127,7 @@ func TestStaticPodsOutlastALostNodeAndItsRebootWithNoAPI(t *testing.T) {
 }
 
 func TestOrdinaryPodsOutlastALostNodeWithNoAPI(t *testing.T) {
-	f := install(t, "postgres")
+	f := newCluster(t).install("postgres")
 	l := f.startLoad(f.pods("gateway", "status.podIP"))
 	thaw := f.freeze(apiServer)
 	node := l.loseNode()
@@ -138,7 +138,7 @@ func TestOrdinaryPodsOutlastALostNodeWithNoAPI(t *testing.T) {
 }
 
 func TestMySQLOutlastsALostNodeAndADrain(t *testing.T) {
-	f := install(t, "mysql")
+	f := newCluster(t).install("mysql")
 	if out := f.run("kubectl exec deploy/shop-courier -- mysql -Ne 'select 6 * 7'"); out != "42" {
 		t.Errorf("the courier's client says %q", out)
 	}
@@ -153,10 +153,10 @@ func TestMySQLOutlastsALostNodeAndADrain(t *testing.T) {
 // The newest writes rest on the primary and one follower. That follower comes back on an older disk as the primary is lost.
 // If it voted, it and the other follower would elect a primary that lacks those writes.
 func TestANodeOnAnOlderDiskDoesNotVote(t *testing.T) {
-	f := install(t, "postgres")
+	f := newCluster(t).install("postgres")
 	l := f.startLoad(f.pods("gateway", "status.podIP"))
 	shard := shards[0]
-	primary, followers := f.members(shard)
+	_, followers := f.members(shard)
 	reverted, absent := nodeOf(followers[0]), nodeOf(followers[1])
 
 	// The copy has the pods' volumes too. It leaves the stores out, since an outdated member would prevent any failover by itself.
@@ -165,7 +165,7 @@ func TestANodeOnAnOlderDiskDoesNotVote(t *testing.T) {
 	f.run("tar -C %s --numeric-owner --ignore-failed-read -Scf %s/older.tar %s || [ $? = 1 ]", f.disk(reverted), f.own, older)
 	thaw()
 	f.await("health", f.healthy)
-	primary, _ = f.members(shard)
+	primary, _ := f.members(shard)
 	if leader := nodeOf(primary); leader == reverted || leader == absent {
 		t.Fatal("the primary has moved")
 	}

@@ -29,16 +29,21 @@ var settings = map[string]string{
 	"mysql":    "mysql: {settings: {innodb_buffer_pool_size: 32M}}",
 }
 
-// install installs the chart with some values, and copies the fleet's files, so that the test can ask agents while the API is stopped.
-func install(t *testing.T, engine string, values ...string) *fleet {
-	f := &fleet{cluster: newCluster(t), engine: engine}
+// install installs the chart with some values.
+func (c *cluster) install(engine string, values ...string) *fleet {
+	f := &fleet{cluster: c, engine: engine}
 	f.run("make image ENGINE=%s", engine)
 	f.helm("install", len(shards), append(values, "engine="+engine, "nodes.forgetAfter=3s")...)
+	f.copyFiles()
+	f.password = f.secret("shop-client", "password")
+	return f
+}
+
+// copyFiles lets the test ask agents while the API is stopped.
+func (f *fleet) copyFiles() {
 	var vault struct{ Files parcel.Files }
 	f.check(parcel.Open([]byte(f.secret("shop-fleet", "fleet")), &vault))
 	f.check(vault.Files.Write(filepath.Join(f.own, "fleet")))
-	f.password = f.secret("shop-client", "password")
-	return f
 }
 
 func (f *fleet) helm(verb string, shards int, values ...string) {

@@ -28,21 +28,52 @@ func (f *fleet) replace(old, next int) {
 }
 
 func TestEveryNodeIsReplacedByDrains(t *testing.T) {
-	f := install(t, "postgres")
+	f := newCluster(t).install("postgres")
 	l, began, first := f.startLoad(f.service()), time.Now(), f.hosts()
 	for node := 1; node <= 3; node++ {
 		f.replace(node, node+3)
 	}
-	f.await("three new hosts, and no old one", func() bool {
-		now := f.hosts()
-		return len(now) == 3 && !slices.ContainsFunc(now, func(host string) bool { return slices.Contains(first, host) }) && f.whole()
-	})
+	f.awaitHosts(first, 0)
 	t.Log("the longest pause was", l.longestPause(began))
 	l.finishWithNoError()
 }
 
+// Here the cell's store has three members, and the hosts that stay were signed for by the agents whose keys are revoked.
+func TestTheNodesOfALargeZoneAreReplacedByDrains(t *testing.T) {
+	f := newCluster(t, 4, 7).install("postgres")
+	l, began, first := f.startLoad(f.service()), time.Now(), f.hosts()
+	f.replace(4, 8)
+	f.replace(7, 9)
+	f.awaitHosts(first, 3)
+	t.Log("the longest pause was", l.longestPause(began))
+	l.finishWithNoError()
+}
+
+// awaitHosts waits until the fleet is whole, with as many hosts as at first, of which only some are the same.
+func (f *fleet) awaitHosts(first []string, same int) {
+	f.await("the new hosts, and the old ones' retirement", func() bool {
+		f.copyFiles() // the agents move too
+		now := f.hosts()
+		return len(now) == len(first) && len(slices.DeleteFunc(now, func(host string) bool { return !slices.Contains(first, host) })) == same && f.whole()
+	})
+}
+
+func TestANodeThatIsLostForGoodOrWipedIsReplaced(t *testing.T) {
+	f := newCluster(t).install("postgres")
+	l, first := f.startLoad(f.service()), f.hosts()
+	f.cut(1)
+	f.run("kubectl delete node node1")
+	f.boot(4)
+	f.awaitHosts(first, 2)
+	f.cut(2)
+	f.run("rm -rf %s/lib/cellmend", f.disk(2))
+	f.boot(2)
+	f.awaitHosts(first, 1)
+	l.finish()
+}
+
 func TestTheBudgetHoldsANodeThatIsNeeded(t *testing.T) {
-	f := install(t, "postgres", "nodes.returnAfter=15s")
+	f := newCluster(t).install("postgres", "nodes.returnAfter=15s")
 	l := f.startLoad(f.service())
 	drained := func() (cells string) {
 		for _, hold := range f.overview().GetHolds() {
@@ -90,7 +121,7 @@ func TestTheBudgetHoldsANodeThatIsNeeded(t *testing.T) {
 }
 
 func testUpgrades(t *testing.T, values ...string) {
-	f := install(t, "postgres", values...)
+	f := newCluster(t).install("postgres", values...)
 	l, began := f.startLoad(f.service()), time.Now()
 	first, next := f.pods("courier", "spec.containers[0].image")[0], "localhost/cellmend:next"
 	f.run("make image IMAGE=%s", next)

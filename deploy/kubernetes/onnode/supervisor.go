@@ -22,7 +22,8 @@ import (
 const (
 	// restartAfter is fixed, unlike a kubelet's back-off, which would keep a part down for up to five minutes.
 	restartAfter = 200 * time.Millisecond
-	stopWithin   = 15 * time.Second
+	// stopWithin is short, since every part can bear being killed.
+	stopWithin = 4 * time.Second
 )
 
 // Supervisor runs one role's parts from the node's disk, and starts them again when they end or their programs change.
@@ -153,7 +154,12 @@ func (s *Supervisor) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (s *Supervisor) command(ctx context.Context, args ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, s.Disk.program("cellmend"), args...)
-	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, stopWithin
+	command.WaitDelay = stopWithin + time.Second
+	command.Cancel = func() error {
+		// A part that is still there by then logs its stacks as it ends.
+		time.AfterFunc(stopWithin, func() { _ = command.Process.Signal(syscall.SIGQUIT) })
+		return command.Process.Signal(syscall.SIGTERM)
+	}
 	return command
 }
 
