@@ -34,15 +34,19 @@ func TestThePagesThreeCommandsMakeAFirstWrite(t *testing.T) {
 	}
 
 	t.Log("Only the step that makes the folders runs as root, and the witnesses are in memory.")
+	unprivileged := regexp.MustCompile(`(?s)Uid:(\s300999){4}\n.*CapEff:\s0+\n`)
 	for _, text := range []string{"cellmend", "postgres"} {
 		for _, pid := range c.processes(text) {
-			if status, _ := c.try("grep -E '^(Uid|CapEff)' /proc/%d/status", pid); status != "" && !regexp.MustCompile(`^Uid:(\s300999){4}\nCapEff:\s0+$`).MatchString(status) && !strings.Contains(status, "No such") {
+			if status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)); err == nil && !unprivileged.Match(status) {
 				t.Errorf("process %d has %s", pid, status)
 			}
 		}
 	}
-	if found := c.run("find %s/lib/kubelet/pods -path '*witnesses/*'", c.disk(1)); found != "" {
+	if found := c.run("find %s/lib/kubelet/pods -path '*/volumes/*/witnesses/*'", c.disk(1)); found != "" {
 		t.Errorf("the node's disk has witnesses: %s", found)
+	}
+	if c.run("kubectl exec daemonset/shop-node -- ls /run/witnesses") == "" {
+		t.Error("a host keeps its witnesses elsewhere")
 	}
 
 	t.Log("The fleet outlasts its release.")

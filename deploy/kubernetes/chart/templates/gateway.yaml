@@ -20,6 +20,8 @@ metadata:
   name: {{ .Release.Name }}-gateway
 spec:
   replicas: {{ .Values.gateway.replicas }}
+  # The nodes need a moment to send clients to a new gateway. Until then no old one stops, and `helm --wait` does not return.
+  minReadySeconds: 5
   strategy: {rollingUpdate: {maxUnavailable: 0, maxSurge: 1}}
   selector:
     matchLabels: {{ include "labels" (list . "gateway") | nindent 6 }}
