@@ -206,7 +206,7 @@ func testUpgradeUnderLoad(u upgradable) {
 		"create extension amcheck", "create role app login password 'secret'", "select lo_from_bytea(7, 'large')",
 		"alter system set work_mem = '7MB'", "select pg_reload_conf()",
 		"create table big as select g, md5(g::text) v from generate_series(1, 50000) g", "create index on big (v)", "vacuum big",
-		"create database latin encoding latin1 template template0", "alter database latin set default_transaction_read_only = on",
+		"create database latin encoding latin1 locale 'C' template template0", "alter database latin set default_transaction_read_only = on",
 	} {
 		u.ask("s0001", statement)
 	}

@@ -1,6 +1,7 @@
 -- The census of one database. See census.go.
 select coalesce(json_agg(line), '[]') from (
-	select format('the %s %s', type, identity)
+	-- Older versions have one more word in a transform's name.
+	select format('the %s %s', type, case type when 'transform' then replace(identity, ' on language ', ' language ') else identity end)
 	from ($objects) objects (class, id), pg_identify_object(class, id, 0)
 	-- An internal part comes with its object, and may get another name.
 	where not exists (select from pg_depend where classid = class and objid = id and objsubid = 0
