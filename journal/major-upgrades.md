@@ -22,9 +22,9 @@ The check is the same code on one replica, with the result deleted. `pg_upgrade 
 
 The way back always asks for consent. The guard itself writes in each term, so to prove that no client has written would mean classifying every record, and one mistake there would be a silent loss.
 
-## Measured
+## Measured at `ef7a8928`
 
-From 15.20 to 18.6, by `experiments/upgrade/pause SCALE TABLES`: one shard of three replicas on a tmpfs, all on three cores of a busy machine, under pgbench at 300 transactions a second.
+From 15.20 to 18.6, by `cases/slow/postgres-upgrade-pause SCALE TABLES`: one shard of three replicas on a tmpfs, all on three cores of a busy machine, under pgbench at 300 transactions a second.
 The pause is the longest time between two commits of one more client. The sizes took turns, three times, and another lab shared the cores for a part of the second round.
 
 | Data | Pause, s | The check's estimate, s | Whole command, s |
@@ -52,12 +52,46 @@ and before the announcement; the primary within `pg_upgrade`; a follower at the 
 
 ## Taken out
 
-No release has this feature. Commit `ef7a8928` has all of it, with its manual and tests, and builds.
-A tester, a model, tried it there, and within twenty minutes showed three losses that take no fault:
+The first build, `ef7a8928`, was in no release.
+A tester, a model, tried it, and within twenty minutes showed three losses that take no fault:
 
 - `pg_xact_status` called rolled-back transactions committed, since the staged copy was promoted without passing over transaction IDs.
 - Every `ALTER ROLE ALL SET` was dropped with no word, since `pg_dumpall` leaves those out.
 - The last writes before the fence were never archived, so an older backup recovered without them.
 
 Each could be mended, but they have one cause: the conversion goes round the engine's own promotion and archiving, and so round whatever else those guard.
-`experiments/upgrade` has the tester's scripts, which run against that commit's programs.
+The tester's scripts are now in `cases/fixed`.
+
+## Built again
+
+The staging, the conversion and the swap are as they were. Three things were added, each for one kind of loss.
+
+**The archive.** These were the options:
+
+| Option | Against |
+| --- | --- |
+| The new primary offers the old log's tail | pgBackRest takes no WAL of another cluster, and the tail would be on no replica once the old data was discarded. |
+| A whole term on the old version with its port closed, and then the upgrade's | It adds a promotion to the pause, and a kind of term that every guard and agent must know. The server's own workers would still commit. |
+| **The primary archives while its clients are held, and the conversion refuses a log with any later commit** | A shard whose server commits all the time by itself can't be upgraded until that is paused. |
+
+The last was built. The hold is no part of the protocol, so the safety rests only on the look at the log behind the fence. That passes over a commit only if it has seen
+the whole transaction to be one of the guard's own messages. Only a running primary knows of slots and of rows in unlogged tables, so it looks for those at the same moment.
+
+**The promotion.** The staged copy passes over transaction IDs and sequences by the functions that a promotion calls, and no longer by statements of its own.
+Its files are verified as they are copied. The converted data is then promoted by the engine, like any restored data.
+
+**A census.** A list of what `pg_dumpall` leaves out would always be short, so both clusters are asked what they have, and whatever the new one does not repeat is refused by name.
+The question covers every catalog that has OIDs, whichever those are. The defaults of roles and databases are copied row for row.
+In PostgreSQL's regression database the census found two more things that `pg_upgrade` drops with no word: members that were added to a built-in family of operators, and an operator that is only a shell.
+It compares names, sizes and a few properties. For definitions it trusts `pg_dump`, and it can't tell a change to a built-in object.
+
+Slots, subscriptions and commit timestamps are refused. From 17 on `pg_upgrade` can carry some slots and subscriptions, but the guard keeps its own record of slots, and that was not built.
+
+### What else was wrong
+
+- **The term after an upgrade noted it as a break,** as it does for a restore that was cut short. Sessions from before the upgrade would have ended at the next failover. This was found by reading.
+- **A session's marks had the row versions of its defaults,** which an upgrade changes. They now have the text too, and only that is compared across versions.
+- **An agent that waited for a silent follower showed no progress,** so another took its lock. It now goes on asking the members that have finished.
+- **The way back brought revoked logins back.** Each member now keeps a list of the old data's logins, and the way back compares them as a restore does. It also tries the present settings on the old programs.
+- **`pg_upgrade`'s servers outlived a removed shard,** since `pg_ctl` detaches them. A shell now stays beside them, and stops them when the replica dies.
+- **A gateway gave up on an idle session after 30 s.** In a planned move that time now counts only against a request.
