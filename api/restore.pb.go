@@ -173,9 +173,11 @@ type RestoreRequest struct {
 	// With lost: the term and the silent members that the operator was shown. No other is given up.
 	Shown *Waiver `protobuf:"bytes,6,opt,name=shown,proto3" json:"shown,omitempty"`
 	// The data that the command found the members to have. No other is put in place, whatever another command has prepared since.
-	Data          *Prepared `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Data *Prepared `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
+	// The operator was told that no revoked login will work again. The restore is then refused unless a member compares its roles once more.
+	LoginsCompared bool `protobuf:"varint,8,opt,name=logins_compared,json=loginsCompared,proto3" json:"logins_compared,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
@@ -255,6 +257,13 @@ func (x *RestoreRequest) GetData() *Prepared {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *RestoreRequest) GetLoginsCompared() bool {
+	if x != nil {
+		return x.LoginsCompared
+	}
+	return false
 }
 
 // UpgradeRequest has a shard's members convert the copies that they have staged, and serve those. It is answered with a Repair.
@@ -359,7 +368,7 @@ const file_restore_proto_rawDesc = "" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12-\n" +
 	"\areplica\x18\x03 \x01(\v2\x13.cellmend.v1.MemberR\areplica\x129\n" +
-	"\arequest\x18\x04 \x01(\v2\x1f.cellmend.v1.RestoreStepRequestR\arequest\"\x8e\x02\n" +
+	"\arequest\x18\x04 \x01(\v2\x1f.cellmend.v1.RestoreStepRequestR\arequest\"\xb7\x02\n" +
 	"\x0eRestoreRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12/\n" +
@@ -367,7 +376,8 @@ const file_restore_proto_rawDesc = "" +
 	"\flast_restore\x18\x04 \x01(\x04R\vlastRestore\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12)\n" +
 	"\x05shown\x18\x06 \x01(\v2\x13.cellmend.v1.WaiverR\x05shown\x12)\n" +
-	"\x04data\x18\a \x01(\v2\x15.cellmend.v1.PreparedR\x04data\"\xb0\x01\n" +
+	"\x04data\x18\a \x01(\v2\x15.cellmend.v1.PreparedR\x04data\x12'\n" +
+	"\x0flogins_compared\x18\b \x01(\bR\x0eloginsCompared\"\xb0\x01\n" +
 	"\x0eUpgradeRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x0e\n" +

@@ -72,6 +72,7 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 	r.Lost = m.Lost
 	r.Shown = m.Shown.CloneVT()
 	r.Data = m.Data.CloneVT()
+	r.LoginsCompared = m.LoginsCompared
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -186,6 +187,9 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 		return false
 	}
 	if !this.Data.EqualVT(that.Data) {
+		return false
+	}
+	if this.LoginsCompared != that.LoginsCompared {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -401,6 +405,16 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LoginsCompared {
+		i--
+		if m.LoginsCompared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Data != nil {
 		size, err := m.Data.MarshalToSizedBufferVT(dAtA[:i])
@@ -621,6 +635,9 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	if m.Data != nil {
 		l = m.Data.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LoginsCompared {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1282,6 +1299,26 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoginsCompared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LoginsCompared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -157,24 +157,28 @@ func (r *restore) checkPrepared(order *api.RestoreRequest) error {
 		for _, other := range members {
 			r.ready[other.GetId()] = said.GetPrepared().Same(preparations[other.GetId()].GetPrepared())
 		}
-		r.order.Lineage = bestLineage(m, members, r.seen, preparations)
+		best := bestInformed(m, members, r.seen, preparations)
+		r.order.Lineage = best.GetLineage()
 		if next, blocked := r.plan.Next(r.asRestored(r.seen)); blocked == nil && r.plan.complete(next, r.isReady) {
+			if order.GetLoginsCompared() && !best.GetLoginsCompared() {
+				return errors.New("no member could compare its roles with the restored ones just now, so a revoked login might work again: run it again")
+			}
 			return r.superseded(r.seen)
 		}
 	}
 	return fmt.Errorf("too few replicas answer, or have the restored data ready: %w", r.plan.blocked(r.asRestored(r.seen)))
 }
 
-// bestLineage prefers to the highest member's that of one in the same term which has compared its logins. A member whose replay is held up can't do that.
-func bestLineage(highest *api.Member, members []*api.Member, seen Answers, preparations map[string]*api.Preparation) []byte {
+// bestInformed prefers to the highest member's report that of one in the same term which has compared its logins. A member whose replay is held up can't do that.
+func bestInformed(highest *api.Member, members []*api.Member, seen Answers, preparations map[string]*api.Preparation) *api.Preparation {
 	own := preparations[highest.GetId()]
 	for _, m := range members {
 		said := preparations[m.GetId()]
 		if said.GetLoginsCompared() && said.GetPrepared().Same(own.GetPrepared()) && position(seen[m.GetId()]).Term == position(seen[highest.GetId()]).Term {
-			return said.GetLineage()
+			return said
 		}
 	}
-	return own.GetLineage()
+	return own
 }
 
 func (r *restore) isReady(id string) bool { return r.ready[id] }

@@ -23,6 +23,8 @@ type restoringFleet struct {
 	scene    scene
 	prepared map[string]uint64
 	order    *api.RestoreRequest
+	// compares names the replica that can compare its roles with the restored ones.
+	compares string
 	// atFence changes a replica as it is fenced, if it is set.
 	atFence func(*api.Status)
 	// epoch is the global store's, which lists the scene's members and an observer, d1.
@@ -61,6 +63,7 @@ func (f *restoringFleet) Call(to transport.Endpoint, request, answer transport.M
 		if index := f.prepared[to.Name]; index != 0 {
 			answer.(*api.Preparation).Prepared = &api.Prepared{Point: f.order.GetPoint(), Index: index, LastRestore: f.order.GetLastRestore()}
 		}
+		answer.(*api.Preparation).LoginsCompared = to.Name == f.compares
 		answer.(*api.Preparation).NowUnixMicros = time.Now().Add(f.ahead[to.Name]).UnixMicro()
 		return nil
 	case *api.FenceRequest:
@@ -112,6 +115,12 @@ func TestARestoreReplacesNoLogUntilEveryWriteQuorumIsFenced(t *testing.T) {
 		"one is of 0.3":         {func(f *restoringFleet) { f.scene.Answers["c1"].Backups = nil }, "[] []", "knows no restores"},
 		"another command has prepared less since": {
 			func(f *restoringFleet) { toLatest(f); f.order.Data = &api.Prepared{Index: 4} }, "[] []", "Nothing was changed",
+		},
+		"the roles were compared for the operator, and can't be now": {
+			func(f *restoringFleet) { f.order.LoginsCompared = true }, "[] []", "a revoked login might work again",
+		},
+		"the roles are compared again": {
+			func(f *restoringFleet) { f.order.LoginsCompared, f.compares = true, "c1" }, "[a1 b1 c1] [a1 b1 c1] leads", "<nil>",
 		},
 		"too few take the fence": {
 			func(f *restoringFleet) { f.fails = []string{"a1 FenceRequest", "b1 FenceRequest"} }, "[c1] []", "completed the fence",

@@ -400,13 +400,14 @@ func (r *Restoring) Commit(ctx context.Context, prepared []*ShardRestore) error 
 // by the next term change, according to the replicas that answer.
 func (r *Restoring) commit(ctx context.Context, s *ShardRestore) error {
 	var failure error
+	promised := s.LoginsCompared // Each try prepares again, and the operator has agreed only to what was shown.
 	for range restoreTries {
 		if err := r.prepareAgain(ctx, s); err != nil {
 			return err
 		}
 		r.say("%s is being fenced and restored", s.Shard)
 		_, failure = r.Client.Restore(ctx, &api.RestoreRequest{
-			Shard: s.Shard, Point: r.Point, LastRestore: s.lastRestore, Lost: r.Lost, Shown: s.shown, Data: s.data,
+			Shard: s.Shard, Point: r.Point, LastRestore: s.lastRestore, Lost: r.Lost, Shown: s.shown, Data: s.data, LoginsCompared: promised,
 		})
 		if err := r.awaitOutcome(ctx, s); err != nil || s.Restored {
 			return err
