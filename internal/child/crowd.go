@@ -31,8 +31,8 @@ const (
 // Crowded is a server that may have a crowd.
 type Crowded interface {
 	Server
-	// MostClients is at least as many as the clients' processes that Processes would give, and costs much less.
-	MostClients() int
+	// Tasks has all the clients' processes that Processes would give, among others, and costs much less.
+	Tasks() []int
 }
 
 // Crowd keeps busy backends, which are the processes that serve clients, from starving the guard and the server's own processes. The
@@ -43,8 +43,9 @@ type Crowd struct {
 	Weigh func(id, steps int)
 
 	server Crowded
-	// wanted is cpu.Wanted.
+	// wanted is cpu.Wanted, and state is cpu.State.
 	wanted  func() int
+	state   func(id int) string
 	present atomic.Bool
 	// arrived is when a client last connected, in Unix milliseconds.
 	arrived atomic.Int64
@@ -62,7 +63,7 @@ type Crowd struct {
 
 // NewCrowd returns one that has put nobody behind.
 func NewCrowd(server Crowded) *Crowd {
-	return &Crowd{Weigh: cpu.WeighServer, server: server, wanted: cpu.Wanted, filled: make(chan struct{}, 1)}
+	return &Crowd{Weigh: cpu.WeighServer, server: server, wanted: cpu.Wanted, state: cpu.State, filled: make(chan struct{}, 1)}
 }
 
 // Run weighs the backends until ctx ends.
@@ -113,13 +114,13 @@ func (c *Crowd) weigh() {
 		return
 	}
 	defer func() { c.looked = time.Now() }()
-	if least := crowdPerProcessor * allowed.Count(); c.steps == 0 && (c.wanted() < least || c.server.MostClients() < least) {
+	if c.steps == 0 && !c.mayHaveFormed(crowdPerProcessor*allowed.Count()) {
 		return
 	}
 	_, serving := c.server.Processes()
 	if time.Since(c.counted) >= time.Duration(len(serving))*countPause {
 		c.counted = time.Now()
-		if needed := stepsFor(serving, allowed.Count()); needed > 0 {
+		if needed := c.stepsFor(serving, allowed.Count()); needed > 0 {
 			c.steps, c.seen = max(c.steps, needed), c.counted
 		} else if c.counted.Sub(c.seen) > calmAfter {
 			c.steps = 0
@@ -135,14 +136,35 @@ func (c *Crowd) weigh() {
 	}
 }
 
+// mayHaveFormed reports whether a count is due, and might find so many backends busy. A full machine has hundreds of servers whose
+// backends are nearly all idle, so it reads no more of their states than it takes to rule that out.
+func (c *Crowd) mayHaveFormed(least int) bool {
+	if c.wanted() < least {
+		return false
+	}
+	tasks := c.server.Tasks()
+	if time.Since(c.counted) < time.Duration(len(tasks))*countPause {
+		return false
+	}
+	for unread := len(tasks); least > 0 && unread >= least; unread-- {
+		if c.state(tasks[len(tasks)-unread]) == "R" {
+			least--
+		}
+	}
+	if least > 0 {
+		c.counted = time.Now()
+	}
+	return least <= 0
+}
+
 // stepsFor returns how far behind some backends belong, which is 0 unless they are a crowd.
-func stepsFor(serving []int, processors int) int {
+func (c *Crowd) stepsFor(serving []int, processors int) int {
 	if len(serving) < crowdPerProcessor*processors {
 		return 0
 	}
 	var busy int
 	for _, pid := range serving {
-		if cpu.State(pid) == "R" {
+		if c.state(pid) == "R" {
 			busy++
 		}
 	}

@@ -337,8 +337,11 @@ func (p *Process) AwaitsGuard() bool { return false }
 // DiskStalled implements child.Server.
 func (p *Process) DiskStalled() bool { return p.opts.DiskStalled != nil && p.opts.DiskStalled() }
 
-// MostClients implements child.Crowded. It counts all threads, and so need not read their names.
-func (p *Process) MostClients() int {
-	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", p.PID())) // One that has gone has none.
-	return len(threads)
+// Tasks implements child.Crowded. It lists all threads, and so need not read their names.
+func (p *Process) Tasks() (ids []int) {
+	threads, _ := procfs.AllThreads(p.PID()) // One that has gone has none.
+	for _, thread := range threads {
+		ids = append(ids, thread.PID)
+	}
+	return ids
 }

@@ -97,11 +97,8 @@ func (p *Process) Processes() (own, clients []int) {
 	return own, clients
 }
 
-// MostClients implements child.Crowded.
-func (p *Process) MostClients() int {
-	const alwaysOwn = 3 // the checkpointer, the background writer, and the WAL writer or the startup process
-	return len(p.childIDs()) - alwaysOwn
-}
+// Tasks implements child.Crowded.
+func (p *Process) Tasks() []int { return p.childIDs() }
 
 // AwaitsGuard implements child.Server. With an archive_library, even a login makes a hundred calls that wait at the system call gate.
 func (p *Process) AwaitsGuard() (waits bool) {
