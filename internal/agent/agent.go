@@ -166,6 +166,7 @@ func New(o Options) *Agent {
 	})
 	a.Directory.SubscribeHolds(a.noteHold)
 	a.Sched.Go(a.followDirectory)
+	a.Sched.Go(a.evacuate)
 	return a
 }
 

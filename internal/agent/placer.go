@@ -61,8 +61,11 @@ func (p *placer) spareHosts(old *api.Registration, requested bool) []store.HostS
 // place places a replica's replacement on the host whose replicas weigh least, of those that may take it.
 // One that is full or sick, has a slow disk or has no slack comes after the others, and one that has lately refused comes last.
 func (p *placer) place(entry *api.Repair, target repair.Target, requested bool) error {
-	a := p.agent
-	name, hosts := target.Registration.GetShard(), p.spareHosts(target.Registration, requested)
+	return p.placeAmong(p.spareHosts(target.Registration, requested), entry, target, requested)
+}
+
+func (p *placer) placeAmong(hosts []store.HostState, entry *api.Repair, target repair.Target, requested bool) error {
+	a, name := p.agent, target.Registration.GetShard()
 	if len(hosts) == 0 {
 		return errNoSpareHost
 	}

@@ -29,6 +29,9 @@ func (t Machine) FullLingers() time.Duration { return 3 * t.policy.Pause }
 // SickLingers is the same for a sick machine, which looks better as soon as it has been drained.
 func (t Machine) SickLingers() time.Duration { return t.policy.Repair }
 
+// StaysSick is how long a machine is sick before the followers that still work there are replaced. A copy costs far more than a switchover.
+func (t Machine) StaysSick() time.Duration { return 2 * t.policy.Repair }
+
 // SickRelapse is how long a primary that has left a sick machine stays where it went. If that sickens too, the load is the likely cause.
 func (t Machine) SickRelapse() time.Duration { return 20 * t.policy.Repair }
 

@@ -43,3 +43,12 @@ func (ms *Machines) tendDrain(m *machine, hasTurn bool) (underWay bool) {
 	}
 	return false
 }
+
+// SickFor is how long a machine of the agent's cell has been sick, or zero if it is only called so for a trouble that has passed.
+func (ms *Machines) SickFor(host string) time.Duration {
+	sick := ms.machine(host).past.sick
+	if ms.Of(host).GetState() != api.MachineState_MACHINE_SICK || !sick.within(ms.Timing.Pause, ms.Sched.Now()) {
+		return 0
+	}
+	return sick.last.Sub(sick.first)
+}

@@ -36,17 +36,20 @@ type processes struct {
 	*machine
 	config *config.Config
 	// weigh, if set, gives a new process its share of the processors.
-	weigh func(pid int, engine kind.Kind)
+	weigh func(child *os.Process, engine kind.Kind)
 	// nodes is nil for a start by hand.
 	nodes *nodes
 }
 
 // putBehind puts a new replica behind the control plane, but never behind its own server.
-func putBehind(pid int, engine kind.Kind) {
-	if engine.ManySessions {
-		cpu.PutThreadsBehind(pid)
-	} else {
-		cpu.PutBehind(pid)
+// A start is a repair, and goes before the machine's other work, so the replica first has a head start.
+func putBehind(child *os.Process, engine kind.Kind) {
+	switch {
+	case cpu.HeadStart(child):
+	case engine.ManySessions:
+		cpu.PutThreadsBehind(child.Pid)
+	default:
+		cpu.PutBehind(child.Pid)
 	}
 }
 
@@ -128,7 +131,7 @@ func (p processes) spawn(r *api.Registration, env ...string) error {
 		return err
 	}
 	if p.weigh != nil {
-		p.weigh(child.Process.Pid, kind.Running(command))
+		p.weigh(child.Process, kind.Running(command))
 	}
 	exited := make(chan string, 1)
 	go func() {
