@@ -237,6 +237,10 @@ func (s *schedule) judgeCommitsBefore(limit int64) {
 			needless = false
 			s.SickMachineMoves++
 		}
+		if needless && s.thefts.escapesStall(last.record, next.record, next.began) {
+			needless = false
+			s.StalledDiskMoves++
+		}
 		if next.record.Primary != last.record.Primary {
 			s.Failovers++
 		}
@@ -288,6 +292,9 @@ func (s *schedule) close() {
 	s.judgeCommitsBefore(math.MaxInt64)
 	if n := s.SickMachineMoves; n > 0 {
 		s.Notes = append(s.Notes, fmt.Sprintf("%d of the failovers drained machines whose processors a hypervisor took", n))
+	}
+	if n := s.StalledDiskMoves; n > 0 {
+		s.Notes = append(s.Notes, fmt.Sprintf("%d of the failovers left machines whose disks really stalled", n))
 	}
 	s.comeback.restart(0, s.Outages)
 	s.Timeline.Length = s.since(s.now)

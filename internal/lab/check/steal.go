@@ -21,6 +21,8 @@ type theft struct {
 	percent  int
 	// early spans are from before the history began. The records of that time all come at its beginning.
 	early bool
+	// disk marks a span in which the machine's disk stood still.
+	disk bool
 }
 
 // thefts is what the drill itself has read from each machine's kernel, by the name of a host there.
@@ -29,7 +31,7 @@ type thefts map[string][]theft
 func (t thefts) add(at int64, steal *history.Steal) {
 	old := func(one theft) bool { return !one.early && one.to < at-int64(2*commitLag+aftermath) }
 	for _, host := range steal.Hosts {
-		t[host] = append(slices.DeleteFunc(t[host], old), theft{steal.From, cmp.Or(steal.Until, at), steal.Percent, steal.Until != 0})
+		t[host] = append(slices.DeleteFunc(t[host], old), theft{steal.From, cmp.Or(steal.Until, at), steal.Percent, steal.Until != 0, steal.Disk})
 	}
 }
 
@@ -55,4 +57,21 @@ func (t thefts) drains(was, is *history.Record, at int64) bool {
 	robbed, lost := t.before(was.Host, at)
 	_, lostThere := t.before(is.Host, at)
 	return is.Cause == "machine-sick" && robbed >= stolenFor && lostThere < lost
+}
+
+// stallLingers is how long after the drill last told of a stall a failover can begin for it. The drill tells once a second.
+const stallLingers = 2 * time.Second
+
+// escapesStall reports whether a record left a machine whose disk really stood still, for one whose disk had not for the whole aftermath.
+func (t thefts) escapesStall(was, is *history.Record, at int64) bool {
+	stalled := func(host string, before, after time.Duration) bool {
+		return slices.ContainsFunc(t[host], func(one theft) bool {
+			when := at
+			if one.early {
+				when = min(at, is.Committed)
+			}
+			return one.disk && one.from <= when+int64(after) && when-int64(before) <= one.to
+		})
+	}
+	return is.Cause == "primary-disk-stalled" && stalled(was.Host, stallLingers, 0) && !stalled(is.Host, aftermath, stallLingers)
 }

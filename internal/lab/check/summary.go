@@ -35,6 +35,7 @@ type Summary struct {
 	Failovers         int                 `json:"failovers"`
 	NeedlessFailovers int                 `json:"needless_failovers"`
 	SickMachineMoves  int                 `json:"sick_machine_moves"`
+	StalledDiskMoves  int                 `json:"stalled_disk_moves"`
 	// Waivers counts the term changes in which an operator accepted data loss.
 	Waivers int `json:"waivers"`
 	// LockAttemptsEach is the global store's lock attempts for each term change.

@@ -128,7 +128,7 @@ func (r *run) perform(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, removeRepository()) }()
-	r.earlySteal = gatherSteal(ctx)
+	r.earlySteal = gatherSteal(ctx, filepath.Dir(r.Work))
 	defer r.earlySteal()
 	r.lab, err = lab.Up(ctx, lab.Options{
 		Dir: r.Work, DataDir: r.dataDir(), Topology: r.Topology, Isolated: r.Isolated, Programs: r.Programs, From: r.From,

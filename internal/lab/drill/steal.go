@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -16,12 +17,12 @@ import (
 const leastSteal = 5
 
 // gatherSteal watches the steal while the fleet comes up, when there is no history yet. Agents may drain a machine then too.
-func gatherSteal(ctx context.Context) (stop func() []*history.Steal) {
+func gatherSteal(ctx context.Context, dir string) (stop func() []*history.Steal) {
 	ctx, cancel := context.WithCancel(ctx)
 	var gathered []*history.Steal
 	var watching sync.WaitGroup
 	watching.Go(func() {
-		watchSteal(ctx, func(steal *history.Steal) {
+		watchMachine(ctx, dir, func(steal *history.Steal) {
 			steal.Until, gathered = time.Now().UnixNano(), append(gathered, steal)
 		})
 	})
@@ -45,7 +46,21 @@ func (r *run) recordSteal(ctx context.Context) {
 	for _, steal := range r.earlySteal() {
 		record(steal)
 	}
-	watchSteal(ctx, record)
+	watchMachine(ctx, filepath.Dir(r.Work), record)
+}
+
+// watchMachine tells of what the machine loses, one thing at a time, until ctx ends. Dir is on the lab's disk.
+func watchMachine(ctx context.Context, dir string, tell func(*history.Steal)) {
+	var mu sync.Mutex
+	inTurn := func(steal *history.Steal) {
+		mu.Lock()
+		defer mu.Unlock()
+		tell(steal)
+	}
+	var disk sync.WaitGroup
+	disk.Go(func() { watchDisk(ctx, dir, inTurn) })
+	watchSteal(ctx, inTurn)
+	disk.Wait()
 }
 
 // recordTheft puts the lab's own steal in the history, as if a kernel had counted it, until ctx ends.

@@ -340,6 +340,8 @@ type Steal struct {
 	Hosts   []string `json:"hosts"`
 	From    int64    `json:"from"`
 	Percent int      `json:"percent"`
+	// Disk says that it lost no processors, but that one sync of the drill's own lasted all that time.
+	Disk bool `json:"disk,omitempty"`
 	// Until takes the place of the event's time, for a span that ended before the history began.
 	Until int64 `json:"until,omitempty"`
 }
