@@ -58,7 +58,7 @@ on standard error.`,
 		if err != nil {
 			return err
 		}
-		cpu.GoFirst()
+		cpu.GoForemost()
 		faults := sync.OnceValues(func() (*inject.Injector, error) { return inject.Open(keeper.Name) })
 		return keeper.Run(command.Context(), agentPart(keeper.Name, func(ctx context.Context, cfg *config.Config) error {
 			own, cell, err := cfg.Agent(keeper.Name)

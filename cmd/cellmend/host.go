@@ -54,7 +54,7 @@ Stopping the host leaves its replicas running, and the next host finds them agai
 		}
 		opts.Sched = faults.Scheduler
 		opts.Log = slog.With("host", opts.Name)
-		cpu.GoFirst()
+		cpu.GoForemost()
 		return runHost(command.Context(), path, opts)
 	}
 	command.AddCommand(stopReplicasCommand())

@@ -47,7 +47,7 @@ removed, and joins as a new member.`,
 		if err := member.TrustOnlyFleet(o); err != nil {
 			return err
 		}
-		cpu.GoFirst()
+		cpu.GoForemost()
 		return runMember(command.Context(), keeper, o)
 	}
 	command.AddCommand(storeSnapshotCommand(), storeRestoreCommand(), storeReopenCommand(), storeResumeCommand())

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// lead is how many steps of niceness stores, agents and hosts have over replicas. That is about nine times the weight.
+// lead is how many steps of niceness a process that goes first has over replicas. That is about nine times the weight.
 //
 // Linux weighs a process twice. Its threads' niceness counts within its cgroup. In the root cgroup, each
 // session is a group of its own (an autogroup), and only the session's niceness counts against other sessions.
@@ -23,30 +23,44 @@ const lead = 10
 
 // GoFirst puts this process ahead of ordinary ones, if it is allowed to: as root, or with a
 // RLIMIT_NICE of 30. If not it changes nothing, and PutBehind makes up for that.
-func GoFirst() {
+func GoFirst() { goAhead(lead) }
+
+// GoForemost is GoFirst for a store, an agent or a host, which does little, and on which every repair waits. It goes as far ahead again
+// of gateways and of replicas that are starting, if its RLIMIT_NICE is 40.
+// With only their lead, a few hundred busy processes on its core cost it its leases.
+func GoForemost() { goAhead(lead, 2*lead) }
+
+// goAhead takes the last of some leads that it is allowed.
+func goAhead(leads ...int) {
 	if niceness() != 0 {
 		return // whoever started it has chosen
 	}
-	// A thread takes its niceness from its maker, so a second pass finds any that the first was too late for.
-	for range 2 {
-		for _, thread := range threads(os.Getpid()) {
-			if id, err := strconv.Atoi(filepath.Base(thread)); err == nil {
-				_ = unix.Setpriority(unix.PRIO_PROCESS, id, -lead) // it may not be allowed
+	for _, steps := range leads {
+		// A thread takes its niceness from its maker, so a second pass finds any that the first was too late for.
+		for range 2 {
+			for _, thread := range threads(os.Getpid()) {
+				if id, err := strconv.Atoi(filepath.Base(thread)); err == nil {
+					_ = unix.Setpriority(unix.PRIO_PROCESS, id, -steps) // it may not be allowed
+				}
 			}
 		}
 	}
 	if session, _ := unix.Getsid(0); session == os.Getpid() && niceness() != 0 { // a shell's session is left alone
-		weighSession(os.Getpid(), -lead)
+		weighSession(os.Getpid(), niceness())
 	}
 }
 
 // PutBehind puts a new child, which leads its own session, behind this process. That needs no privilege.
 // The child of a process that has gone first is then an ordinary one.
-func PutBehind(pid int) { Weigh(pid, lead) }
+func PutBehind(pid int) { Weigh(pid, stepsBehind()) }
+
+// stepsBehind is how far behind this process an ordinary child belongs, and stepsToFirst one that goes first.
+func stepsBehind() int  { return max(lead, -niceness()) }
+func stepsToFirst() int { return stepsBehind() - lead }
 
 // PutThreadsBehind is PutBehind for a child whose own children will each lead a session. A new session has an ordinary
 // weight whatever its maker's was. So the child's is left ordinary too, or each of its children would outweigh it nine times.
-func PutThreadsBehind(pid int) { weighThreads(pid, lead) }
+func PutThreadsBehind(pid int) { weighThreads(pid, stepsBehind()) }
 
 func weighThreads(pid, steps int) {
 	_ = unix.Setpriority(unix.PRIO_PGRP, pid, niceness()+steps) // it may have exited
@@ -112,10 +126,10 @@ func weighSession(pid, nice int) {
 }
 
 // PlaceShared weighs a new child that leads its own session, and does the work of many replicas. With the weight of one it would
-// be the first to starve, so it stays level with a process that has gone first. Its own children become ordinary by FallBack.
+// be the first to starve, so it goes first if this process could. Its own children become ordinary by FallBack.
 func PlaceShared(pid int) {
 	if niceness() < 0 {
-		Weigh(pid, 0)
+		Weigh(pid, stepsToFirst())
 	} else {
 		PutThreadsBehind(pid)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -34,6 +35,32 @@ func TestAChildIsPutBehindItsParent(t *testing.T) {
 		}
 		if time.Since(began) > 20*time.Second {
 			t.Fatalf("the child's session is %q", group)
+		}
+	}
+}
+
+func TestAHeadStartEndsByItself(t *testing.T) {
+	// Niceness is a thread's, and this one ends with the test.
+	runtime.LockOSThread()
+	if unix.Setpriority(unix.PRIO_PROCESS, 0, -2*lead) != nil {
+		t.Skip("this process may not go foremost")
+	}
+	child := exec.Command("sleep", "60")
+	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if err := child.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = child.Process.Kill(); _ = child.Wait() }()
+	nice := func() int {
+		priority, _ := unix.Getpriority(unix.PRIO_PROCESS, child.Process.Pid)
+		return 20 - priority
+	}
+	if !HeadStart(child.Process) || nice() != -lead {
+		t.Fatalf("the child starts with the niceness %d", nice())
+	}
+	for began := time.Now(); nice() < 0; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > longestHeadStart+10*time.Second {
+			t.Fatal("it stays ahead")
 		}
 	}
 }

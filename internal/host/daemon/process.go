@@ -36,16 +36,16 @@ type processes struct {
 	*machine
 	config *config.Config
 	// weigh, if set, gives a new process its share of the processors.
-	weigh func(child *os.Process, engine kind.Kind)
+	weigh func(child *os.Process, engine kind.Kind, repairs bool)
 	// nodes is nil for a start by hand.
 	nodes *nodes
 }
 
 // putBehind puts a new replica behind the control plane, but never behind its own server.
-// A start is a repair, and goes before the machine's other work, so the replica first has a head start.
-func putBehind(child *os.Process, engine kind.Kind) {
+// A start that is a repair goes before the machine's other work, so that replica first has a head start.
+func putBehind(child *os.Process, engine kind.Kind, repairs bool) {
 	switch {
-	case cpu.HeadStart(child):
+	case repairs && cpu.HeadStart(child):
 	case engine.ManySessions:
 		cpu.PutThreadsBehind(child.Pid)
 	default:
@@ -131,7 +131,7 @@ func (p processes) spawn(r *api.Registration, env ...string) error {
 		return err
 	}
 	if p.weigh != nil {
-		p.weigh(child.Process, kind.Running(command))
+		p.weigh(child.Process, kind.Running(command), logged > 0 || r.GetReplaces() != "") // only a new shard's replica has neither a log nor a forerunner
 	}
 	exited := make(chan string, 1)
 	go func() {

@@ -222,7 +222,9 @@ func (j *judge) event(from *source, e history.Event) {
 	case e.Meter != nil && e.Meter.Label == "":
 		j.add(e.Meter)
 	case e.Meter != nil:
-		j.label(e.Meter.Label).add(e.Meter)
+		label := j.label(e.Meter.Label)
+		label.add(e.Meter)
+		label.from, label.until = j.schedule.since(e.Meter.From), j.schedule.since(e.Meter.Until)
 	case e.Steal != nil:
 		j.schedule.thefts.add(e.At, e.Steal)
 	case e.Shown != nil:
@@ -333,6 +335,7 @@ func (j *judge) close() *Summary {
 		label.Stopped.close()
 		label.Outages.close()
 		label.closeUse()
+		label.Acknowledged = j.Timeline.Rate.AcknowledgedRate(label.from, label.until)
 	}
 	for _, remedy := range j.Remedies {
 		remedy.close()

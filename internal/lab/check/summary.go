@@ -201,6 +201,9 @@ type Label struct {
 	// RepairStages and OutageStages divide the repairs and outages that finished.
 	RepairStages Stages `json:"repair_stages"`
 	OutageStages Stages `json:"outage_stages"`
+	// Acknowledged is the writes a second that were acknowledged in a measured span, which ran between from and until.
+	Acknowledged float64 `json:"acknowledged_per_second"`
+	from, until  time.Duration
 	Use
 }
 

@@ -119,6 +119,16 @@ func (s *Series) Add(at time.Duration, w Writes) {
 	s.Slots[slot].Add(w)
 }
 
+// AcknowledgedRate is the writes a second that were acknowledged in the whole slots between two times, or zero if there is none.
+func (s *Series) AcknowledgedRate(from, until time.Duration) float64 {
+	first, end := max(int((from+s.Width()-1)/s.Width()), 0), int(until/s.Width())
+	var sum Writes
+	for i := first; i < min(end, len(s.Slots)); i++ {
+		sum.Add(s.Slots[i])
+	}
+	return float64(sum.Acknowledged) / (time.Duration(max(end-first, 1)) * s.Width()).Seconds()
+}
+
 // Merge adds another series' counts.
 func (s *Series) Merge(more Series) {
 	for s.Doublings < more.Doublings {

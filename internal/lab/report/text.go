@@ -147,14 +147,14 @@ func tables(s *check.Summary) []*table {
 	cost.add(counts...)
 	cost.add(cores...)
 	cost.add(memory...)
-	spans := &table{Title: "Measured spans", Head: []string{"label", "records read", "cores", "private MB"}}
+	spans := &table{Title: "Measured spans", Head: []string{"label", "writes a second", "records read", "cores", "private MB"}}
 	for _, name := range sorted(s.Labels) {
 		var sum check.Cost
 		for _, c := range s.Labels[name].Cost {
 			sum.Cores, sum.PrivateMB = sum.Cores+c.Cores, sum.PrivateMB+c.PrivateMB
 		}
 		if label := s.Labels[name]; len(label.Cost) > 0 {
-			spans.add(name, label.RecordsRead, sum.Cores, int64(sum.PrivateMB))
+			spans.add(name, int64(label.Acknowledged), label.RecordsRead, sum.Cores, int64(sum.PrivateMB))
 		}
 	}
 	// A terminal shows the end, so the verdicts come last.
