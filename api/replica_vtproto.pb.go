@@ -86,6 +86,7 @@ func (m *Vitals) CloneVT() *Vitals {
 	r.RecordAgeMicros = m.RecordAgeMicros
 	r.SlowestSyncMicros = m.SlowestSyncMicros
 	r.SyncLate = m.SyncLate
+	r.Queued = m.Queued
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -693,6 +694,9 @@ func (this *Vitals) EqualVT(that *Vitals) bool {
 		return false
 	}
 	if this.SyncLate != that.SyncLate {
+		return false
+	}
+	if this.Queued != that.Queued {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1695,6 +1699,18 @@ func (m *Vitals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Queued {
+		i--
+		if m.Queued {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.SyncLate {
 		i--
@@ -3867,6 +3883,9 @@ func (m *Vitals) SizeVT() (n int) {
 	if m.SyncLate {
 		n += 3
 	}
+	if m.Queued {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5280,6 +5299,26 @@ func (m *Vitals) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SyncLate = bool(v != 0)
+		case 142:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Queued", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Queued = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

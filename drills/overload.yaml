@@ -10,6 +10,8 @@ fleet:
   shards: {small: 12, one-machine: 96}
   standard-group: {name: pay, cohort: 3}
 load:
+  # With no such bound, the clients' own queue outgrows their patience, and then costs them a connection for each request.
+  backlog: 128
   rate: {small: 1500, one-machine: 12000}
   changes:
     - {at: 10s, rate: {small: 3000, one-machine: 24000}}

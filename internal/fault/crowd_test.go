@@ -49,6 +49,13 @@ func TestSlowPrimaryIsNotMovedForItsOwnClients(t *testing.T) {
 	if primary.Vitals.BulkLoad = false; len(relief{s}.notSlow()) == 0 {
 		t.Error("no member would do better than a primary with slow links")
 	}
+	s.Machines = func(string) *api.Machine { return &api.Machine{Load: &api.MachineLoad{IdlePercent: 3}} }
+	if len(relief{s}.notSlow()) == 0 {
+		t.Error("a busy machine hides slow links")
+	}
+	if primary.Vitals.Queued = true; len(relief{s}.notSlow()) > 0 {
+		t.Errorf("%v would do better than a primary that is slow to answer for want of a processor", relief{s}.notSlow())
+	}
 }
 
 func TestFollowerThatStallsOnThePrimarysLossyLinksCanStillRelieveIt(t *testing.T) {

@@ -158,7 +158,7 @@ func (s relief) notSlow() []string {
 	moved := s.Record.GetCause() == primarySlow && s.TermAge < s.Timing.Relapse()
 	bulk, quiet := s.primary().GetVitals().GetBulkLoad(), micros(s.primary().GetVitals().GetQuietRoundTripMicros())
 	switch {
-	case moved || starved || bulk && quiet == 0:
+	case moved || starved || s.outOfProcessors() || bulk && quiet == 0:
 		// Load makes a primary slow to answer too. On a full machine, under a bulk load, or after one move, only its disk is believed.
 		own = s.syncTime(primary)
 	case bulk:

@@ -24,3 +24,8 @@ func (s *Shard) Slack() (most time.Duration) {
 	}
 	return most
 }
+
+// outOfProcessors reports whether the primary has more work than a busy machine gives it time for. Bad links would leave it with little to do.
+func (s *Shard) outOfProcessors() bool {
+	return Busy(s.primaryMachine()) && s.primary().GetVitals().GetQueued()
+}

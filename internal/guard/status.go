@@ -156,7 +156,7 @@ func (r *reporter) vitals(state engine.State) *api.Vitals {
 	vitals := &api.Vitals{
 		SyncMicros: env.Micros(sync), SlowestSyncMicros: env.Micros(r.disk.Slowest()), SyncLate: r.disk.Late(state.BusySince),
 		ReceivedBytes: r.receiver.Received(), Links: r.links.Links(),
-		Crowded: state.Crowded, BulkLoad: state.BulkLoad, SlackMs: env.Millis(r.Slack()),
+		Crowded: state.Crowded, Queued: r.Queued(), BulkLoad: state.BulkLoad, SlackMs: env.Millis(r.Slack()),
 	}
 	if age := r.staleness.Staleness(r.promise.Position().Index, r.Sched.Now()); age != staleness.Unknown {
 		vitals.CompleteMicros = uint64(max(age.Microseconds(), 1))

@@ -19,6 +19,7 @@ func (r *reader) readConnections() error {
 	logins, _ := scaled(r, f.Logins)
 	p.Connections = load.Connections{Least: f.Connections.or(r.size, 0), Most: f.HotConnections.or(r.size, 0)}
 	p.Connections.Most = cmp.Or(p.Connections.Most, p.Connections.Least)
+	p.Backlog = f.Backlog.or(r.size, 0)
 	p.Crowd = load.Crowd{Idle: int(min(idle, maxIdleConnections+1)), WriteEvery: f.IdleWriteEvery.or(r.size, 0).D(), Logins: logins}
 	lacksGateway := slices.ContainsFunc(r.Topology.Cells, func(c lab.Cell) bool { return c.Gateways == 0 })
 	switch pool, crowd := p.Connections, p.Crowd; {

@@ -79,6 +79,7 @@ type loadSection struct {
 	Clinging        share                  `yaml:"clinging"`
 	Cells           sized[[]config.Word]   `yaml:"cells"`
 	Connections     sized[int]             `yaml:"connections"`
+	Backlog         sized[int]             `yaml:"backlog"`
 	HotConnections  sized[int]             `yaml:"hot-connections"`
 	IdleConnections sized[int]             `yaml:"idle-connections"`
 	IdleWriteEvery  sized[config.Duration] `yaml:"idle-write-every"`

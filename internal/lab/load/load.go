@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -184,7 +185,7 @@ func (g *generator) start(verb history.Verb, due int64) {
 	if g.ended {
 		op.Flags = history.Unsent
 	}
-	if g.ended || g.inFlight.Load() >= maxInFlight || s.inFlight.Load() >= maxShardInFlight {
+	if g.ended || g.inFlight.Load() >= maxInFlight || int(s.inFlight.Load()) >= cmp.Or(g.Profile.Backlog, maxShardInFlight) {
 		op.Outcome, op.Return = history.Refused, g.now()
 		g.Record(op)
 		return

@@ -26,6 +26,8 @@ type Profile struct {
 	// Idle is the share of shards that get no load, and Clinging the share of
 	// requests whose client stays with an old primary.
 	Idle, Clinging float64
+	// Backlog is how many requests a shard may have under way before the clients turn more away. Zero leaves the usual thousands.
+	Backlog int `json:",omitempty"`
 	// Cells are where the clients are.
 	Cells []string
 	// Connections are those of each SQL client to each shard.
