@@ -1,16 +1,16 @@
 about: >
   At peak load, a fifth of the machines lose half of their time in bursts, as to a hypervisor. Followers break before that and
   during it. P1 must hold on every machine, no primary may move except off a sick one, and repairs on the well machines
-  should take at most twice as long as before. It runs on simdb, and with --engine postgres.
+  should take at most twice as long as before.
 seed: 1
 length: 75s
 fleet:
   cells: [{name: a, hosts: 4}, {name: b, hosts: 3}, {name: c, hosts: 3}]
   cores-per-host: {small: 0, one-machine: 2}
-  shards: {small: 20, one-machine: 200, full: 1000}
+  shards: {small: 20, one-machine: 450, full: 3600}
   standard-group: {name: pay, cohort: 3}
 load:
-  rate: {small: 400, one-machine: 4000, full: 60000}
+  rate: {small: 10000, one-machine: 80000, full: 410000}
 timeline:
   - {at: 3s, until: 23s, per-second: &breaks {small: 8, one-machine: 50, full: 200}, do: set, setting: source, value: none, target: {role: follower}, label: calm}
   - {at: 25s, until: 70s, do: steal, take: 50%, target: {kind: machine, share: 20%}, as: sick}

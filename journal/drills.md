@@ -180,12 +180,13 @@ operator: the shard must name just the lost members, and recover with a waiver o
 | outages.CAUSE | The same for write outages. after-store-returned has those that waited for the global store, from the earliest sign of a write to it: the drill's own, or a fence |
 | failovers, needless_failovers | Changes of primary; term changes that no fault explains. One needless failover fails the drill |
 | sick_machine_moves | Moves for `machine-sick` that only stolen time explains. The drill reads each kernel itself: in the 10 s before the move, a hypervisor must have taken 15% of the old primary's processors for 3 s, and less of the new one's |
+| stalled_disk_moves | Failovers for `primary-disk-stalled` that only a real stall explains. The drill syncs a file on each machine's disk ten times a second: one sync must have taken a second on the old primary's, and none in the 10 s before on the new one's. |
 | waivers | Term changes in which an operator accepted data loss |
 | refusals.CODE | Changes that replicas and hosts turned down |
 | stores.NAME | requests, records_read, lock_attempts and latency, counted by the store's own members |
 | cost.KIND | cores, private_mb, and both for each 1,000 replicas held or watched, over the processes running at the end. A replica's include its database server's. |
 | footprint.KIND | memory_mb, disk_mb and goroutines at up to 120 times (seconds), for each kind of process, the drill's own, and `all`. Each has points, peak, the medians of the run's middle and last thirds, and growth: last over middle |
-| labels.LABEL | wall, repairs, stopped, outages, slowdowns, writes, stores and cost for the steps with that label |
+| labels.LABEL | wall, repairs, stopped, outages, slowdowns, writes, stores and cost for the steps with that label, and acknowledged_per_second for a measured span |
 | labels.LABEL.repair_stages, outage_stages | The time from the fault until it was `noticed` and `locked`, by the agent's account; until the replica was `changed` (its token durable, or a new primary promoted) and `following`, by its trail; and until the `first_write`. Across machines they are as good as the clocks |
 | remedies.FAULT | Where the time went, step by step, by the agents' own account |
 
