@@ -19,7 +19,9 @@ load:
 timeline:
   - {at: 3s, until: 23s, per-second: &breaks {small: 4, one-machine: 50, full: 200}, do: set, setting: source, value: none, target: {role: follower}, label: calm}
   - {at: 25s, until: 70s, do: steal, take: 50%, target: {kind: machine, share: 20%}, as: sick}
-  - {at: 26s, until: 66s, per-second: *breaks, do: set, setting: source, value: none, target: {role: follower, except: sick}, label: well}
+  # A machine is called sick after 5 s, and its primaries then leave.
+  - {at: 26s, until: 36s, per-second: *breaks, do: set, setting: source, value: none, target: {role: follower, except: sick}, label: onset}
+  - {at: 36s, until: 66s, per-second: *breaks, do: set, setting: source, value: none, target: {role: follower, except: sick}, label: well}
   - {at: 26s, until: 66s, per-second: {small: 1, one-machine: 12, full: 50}, do: set, setting: source, value: none, target: {role: follower, within: sick}, label: sick}
   - {at: 30s, until: 66s, per-second: {small: 0.2, one-machine: 1, full: 4}, do: kill, target: {role: follower, within: sick}, label: sick-killed}
   - {at: 8s, for: 15s, do: measure, label: before}

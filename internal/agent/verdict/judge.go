@@ -34,7 +34,9 @@ func stops(m *api.Machine) bool { return m.GetLoad().GetLateMs() >= lateMs && !f
 // robbed reports whether something outside a machine takes processors that it needs. A late timer by itself may be the host's alone.
 func robbed(m *api.Machine) bool {
 	hurt := m.GetReplicas().GetSlowPrimaries() > 0 || suffers(m)
-	return fault.Stolen(m) && (hurt || fault.Busy(m)) || stops(m) && hurt
+	// Only time that a machine wants can be stolen. One that loses so much holds up many commits, though too briefly for any to be called slow.
+	plundered := m.GetLoad().GetStolenPercent() >= 2*fault.StolenPercent
+	return plundered || fault.Stolen(m) && (hurt || fault.Busy(m)) || stops(m) && hurt
 }
 
 // diskAils reports whether most of a machine's replicas wait long for its disk, and neither their load nor a want of processors explains it.
