@@ -30,8 +30,11 @@ func watchDisk(ctx context.Context, dir string, tell func(*history.Steal)) {
 // watchSyncs tells of a sync again for each harmless pause that it has lasted, so that one which never ends is known too.
 func watchSyncs(ctx context.Context, sync func() error, tell func(*history.Steal)) {
 	for sched.Rest(ctx, stallProbeEvery) {
-		began, ended := time.Now(), make(chan error, 1)
-		go func() { ended <- sync() }()
+		began, ended := time.Now(), make(chan struct{})
+		go func() {
+			_ = sync() // only its time matters
+			close(ended)
+		}()
 		for waits := true; waits; {
 			select {
 			case <-ended:
