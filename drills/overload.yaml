@@ -2,7 +2,7 @@ about: >
   The load rises to about four times what a small PostgreSQL fleet can carry on four cores, and then falls. The writes that are
   acknowledged should never fall as it rises. Followers break at the peak, and no primary may move. Scale it to a machine with --rate.
 seed: 1
-length: 95s
+length: 85s
 fleet:
   engine: postgres
   cells: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: c, hosts: 1}]

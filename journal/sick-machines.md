@@ -1,0 +1,3 @@
+# Sick and overloaded machines
+
+## Overload
