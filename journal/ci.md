@@ -55,7 +55,7 @@ These had 28 or 30 cores of an otherwise idle machine.
 | --- | --- |
 | `bcbe009b` | It failed, when [two tests met on one address](bugs/tests-met-on-one-address.md). |
 | `de423988` | It passed its 94 jobs in 462 s. |
-| `eb4d088b` | `make test` failed, for [three tests of the simulation](term-change-syncs.md#why-it-is-not-in-the-product). The other 157 jobs passed, in 515 s. |
+| `eb4d088b` | `make test` failed, for [three tests of the simulation](term-change-syncs.md#why-it-was-taken-out-and-what-let-it-back). The other 157 jobs passed, in 515 s. |
 
 `make test` took 266 to 285 s on six cores, shared or not. The simulation is 245 s of that, and the other packages run beside it.
 
