@@ -1,9 +1,9 @@
-# A promotion that does not read the data again, and a successor that is ready
+# What a promotion reads, and a successor that is ready
 
 A PostgreSQL outage grew with the data, because a promotion read every file whose date had changed. It grew with reports on the standbys, because their replay stood still.
 And an empty shard's promotion spent 130 to 200 ms on steps whose floor is about 20.
 
-The figures date from before the reading of unchanged files was put back, which takes up to 0.1 s. They are from `cases/slow/postgres-promotion`, on four cores of a crowded machine with a shared, busy disk. Equal runs differed by up to 70%.
+**The outage grows with the tables that are being written, for up to 5 s, because [safety won](#why-busy-files-are-read-after-all).** The tables just below are of a version that skipped those files, and the unchanged ones too. They are from `cases/slow/postgres-promotion`, on four cores of a crowded machine with a shared, busy disk. Equal runs differed by up to 70%.
 Each promotion now logs how long its steps took. "Before" is `de423988` with that log added.
 
 | Step of an empty shard on a tmpfs, ms | Before, two promotions | After, medians of five runs | What changed |
@@ -51,7 +51,7 @@ My first version subtracted from the longest duration, which overflowed, so a pr
 ## Who has had the file open
 
 A stranger must open a file to write it or map it. So a standby counts the openings and closings of each segment of a file of 4 MiB or more, and of its visibility map,
-and matches them against the descriptors of the server's processes. It spares a segment only if all of it has been read since the last one that it could not match.
+and matches them against the descriptors of the server's processes. It may leave a segment unread only if all of it has been read since the last one that it could not match.
 A second name, a hole, another file in its place, a lost event or a missing watch all mean that the segment is read.
 
 | Option | Verdict |
@@ -69,8 +69,60 @@ A second name, a hole, another file in its place, a lost event or a missing watc
 In each run at 1,200 MB the slowest step for files took 0.7 to 1 s, probably because a segment had yet to be vouched for. A first version took 1,787 to 2,649 ms there.
 The guard's own openings used up its turns to ask the server, and it hurried only one reading in a minute.
 
-Three kinds of harm to a large, busy file still leave no sign, where a full reading found them: what a disk does below the file system, a write by a process
+Three kinds of harm to a large, busy file leave no such sign: what a disk does below the file system, a write by a process
 that has had the file open since before it was watched, and a cut by name that replay fills with zeros before the file is next measured.
+
+## Why busy files are read after all
+
+`8501e6a8` read changed files for up to 5 s, and so found those three kinds. `1cc90d75` did not, and a client could count a table short. To find them with no wait, each page would have to be checked as the server reads it.
+
+| Option | Verdict |
+| --- | --- |
+| Stop each of the server's reads in the filter of system calls. | It would find all such harm at any time. But a filter can't be taken off, so every miss of the buffers would cost a trip to the guard for good. Rejected on paper. |
+| Stop only reads of descriptors with high numbers, which the guard hands out while files are unchecked. | A backend would keep those for its life, and any that had the file open before would pass unseen. Rejected on paper. |
+| Stop a backend as it opens an unchecked segment. | It opens all of a table's to learn its length, so a large table's first write waits as long as before. |
+| Read only each page's header, since the server itself refuses a wrong checksum. | A cached GB took 110 to 135 ms through a mapping and 160 to 230 with small reads, against 180 to read it whole. It still grows, and finds less. |
+| Skip what has stayed in the page cache since it was read. | The kernel does not say whether a page has left and come back, and this does nothing about an old descriptor. |
+| Read them all, however long that takes, as `de423988` did. | A shard that is larger than its memory would be down for minutes. |
+| Read what is in doubt with no limit, and then the other busy files for up to 5 s. | Chosen. It reads all that either of `8501e6a8` and `1cc90d75` does. |
+
+The watch now only decides which segments may be left when the 5 s are over. The figures are of `cases/slow/postgres-promotion` on a disk, with updates spread over the whole table, and three replicas on four cores.
+
+| Table | Outage of each kill, ms | Its step for files |
+| --- | --- | --- |
+| 2 GB | 781; 761; 513 | 558; 537; 343 |
+| 10 GB, beside a run of tests on the same cores | 5,435; 4,738; 3,825 | 4,939; 4,118; 3,486 |
+| the same, out of the page cache | 7,326; 7,033 | 6,914; 6,474 |
+| 6,000 tables, each with an index and a sequence | 1,006; 2,062; 684 | 587; 240; 406 |
+
+So the goal of an outage that does not grow is missed. In those runs the old primary showed a new write 0.2 to 1.1 s after the outage had ended.
+In a profile, half of the reading's processor time was the kernel's copying, a quarter the opening and closing of watched files, and a tenth the checks.
+The slow kill among the 6,000 tables promoted a former primary, which drew from [every sequence](#sequences) for 1.6 s.
+
+A planned move pays the same. Its next primary could read while the old one still serves, but that takes a new request before the fence, and was not built.
+
+## From the kill to the first write
+
+This is one kill of a small shard on a tmpfs, with timestamps added, and every part on the same four cores. The range is that of all the kills that were traced.
+
+| Step | ms | Range |
+| --- | --- | --- |
+| the kernel closes the dead guard's sockets | 11 | 0 to 36 |
+| lock, fence and commit | 18 | 18 to 60 |
+| the standby's sessions end, and changed files are found and read | 13 | 7 to 13 |
+| unchanged files are read | 13 | 13 to 23 |
+| the catalog's verdict, the ledger and the signal | 6 | 6 to 7 |
+| the server ends recovery, of which 17 copy a segment | 25 | 25 to 34 |
+| transaction IDs, settings and the relay | 15 | 10 to 15 |
+| a write quorum, and the access rules | 10 | 10 to 13 |
+| the backends' start | 8 | 8 to 12 |
+| the clients' SCRAM | 22 | 8 to 35 |
+| the first write | 19 | |
+| in all | 160 | 142 to 243 |
+
+The reading of unchanged files is not 100 ms, which is only its limit. It no longer surveys them first, skips empty ones, opens a visibility map only if a page needs it, and uses bare descriptors.
+To overlap it with the end of recovery, the guard would have to hold the startup process before that writes its history file, since a promoted server may vacuum a harmed page into the log.
+That would save at most the row's 13 ms, and no processor time, so it was not built. The largest part left is the 50 ms from the backends' start to the first write, which only a pool's warm backends avoid.
 
 ## Transaction IDs
 

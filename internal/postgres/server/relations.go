@@ -342,7 +342,7 @@ func (f *Files) Read(from wal.Page, buffer []byte) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	defer unix.Close(segment) //nolint:errcheck // it is only read
+	defer unix.Close(segment)
 	n, err := readAt(segment, buffer, int64(from.Block%f.segmentPages)*PageSize)
 	if err != nil {
 		err = &fs.PathError{Op: "read", Path: f.root + "/" + name, Err: err}

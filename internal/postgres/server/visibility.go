@@ -35,7 +35,7 @@ func (f *Files) VisibilityMap(table wal.File, run wal.Run) VisibilityMap {
 	if err != nil {
 		return m
 	}
-	defer unix.Close(file) //nolint:errcheck // it is only read
+	defer unix.Close(file)
 	page := make([]byte, PageSize)
 	for block := run.From / wal.MappedPages; block <= (run.To-1)/wal.MappedPages; block++ {
 		if n, err := readAt(file, page, int64(block)*PageSize); err != nil || n < PageSize {
