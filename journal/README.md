@@ -118,7 +118,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Bounding a request's wait at PostgreSQL's port](postgres-door.md)
 - [Where a standby's repair spends its time](postgres-repair-time.md)
 - [Where a PostgreSQL repair's time goes, and storms of logins](postgres-failover-time.md)
-- [A promotion that does not read the data again, and a successor that is ready](postgres-promotion.md)
+- [What a promotion reads, and a successor that is ready](postgres-promotion.md)
 - [The pause of a planned move, and a promotion with many databases](move-pause.md)
 - [Rejoining without a rewind](rejoin-without-rewind.md)
 - [What a PostgreSQL replica's start costs](quick-starts.md)

@@ -124,6 +124,15 @@ The reading of unchanged files is not 100 ms, which is only its limit. It no lon
 To overlap it with the end of recovery, the guard would have to hold the startup process before that writes its history file, since a promoted server may vacuum a harmed page into the log.
 That would save at most the row's 13 ms, and no processor time, so it was not built. The largest part left is the 50 ms from the backends' start to the first write, which only a pool's warm backends avoid.
 
+When a cell of a nine-shard fleet was cut off, the 0.55 s around its promotions took 2.2 s of four cores, against 1.4 s just before. The agents and stores took 370 ms more, the guards and the gateway 270, and the servers 200.
+TLS handshakes were about 280 ms in all, the reading of files 56, and the end of recovery 52. That is one sampled run with few promotions, but it says that the promotion's own steps are the smaller part.
+
+| Median of five kills on a tmpfs, ms, in turn | `1cc90d75` | Now |
+| --- | --- | --- |
+| the outage | 220; 218; 207 | 217; 205; 166 |
+| its step for files | 52; 49; 44 | 27; 24; 26 |
+| a planned move's pause, of nine, once | 245 | 227 |
+
 ## Transaction IDs
 
 On a plain server, 2,048 aborted transactions took 8 to 12 ms. As many subtransactions, each with an empty message, took 2 to 3.5, and 1.5 if they were nested.

@@ -40,6 +40,23 @@ The gain has not been shown. The only comparison was one run of each build, on f
 
 By the profile the changes take out some 55 ms of a start's 400 of processor. The later sync was not timed by itself, and a lab of hundreds of new shards on one disk was not traced.
 
+## A former primary starts once
+
+Its server used to start at once, to be killed when the tail was cut some 100 ms later, and to start again. If it had replayed the tail to disk by then, the cut took a rewind.
+It now waits for up to 0.4 s, or 2 s on a swamped machine, until its replica leads, is cut, or takes a later term's records. That is the most that a shard which was lost whole pays.
+The wait comes after the check of its files. Before that, a tail which drops a table would make them seem damaged once it was cut.
+
+| 30 old primaries return to one disk, on four cores | All follow, s | Rewinds |
+| --- | --- | --- |
+| `1cc90d75` | 11.4 | 11 |
+| with the wait, and cheaper readings of small files | 9.0 | 0 |
+
+Each is one run of `cases/slow/postgres-many-rewinds`. In a profile of twelve, the servers took about half of the processor time, mostly to replay and to end the old processes, and the guards about a third.
+
+Replay tries to create each file that it touches, and the filter of system calls stops each try. With 6,000 tables, the guard spent 0.3 s on reading the process's title for those. It now remembers the startup process. That was not timed afterwards.
+
 ## What is left
+
+A new replica takes 72 MB, of which 48 are three segments. Its `pg_wal` then grows to 256 MB, which the relay needs on a primary. That setting is on the server's command line, so a standby keeps as much.
 
 The log that a crashed standby replays is bounded only by its primary's checkpoints, that is by `max_wal_size` and `checkpoint_timeout`. A tighter bound means more checkpoints, and so more images of pages in the log.

@@ -12,7 +12,7 @@ the data fits the log that still has the tail, so a crash in between needs no re
 | Option | Result |
 | --- | --- |
 | Keep the server from starting until the tail's fate is known | Rejected on paper. After a whole shard's power cut that fate is to be promoted, and the wait would be part of the outage. |
-| Start at once, and kill the server at the cut | Chosen. A large server has not got far by then. A small one may have replayed the tail, so the argument must cover what replay writes. |
+| Start at once, and kill the server at the cut | Chosen, with [a short wait](quick-starts.md#a-former-primary-starts-once) first. A large server has not got far by then. A small one may have replayed the tail, so the argument must cover what replay writes. |
 | Accept a marked page if an earlier image in the log covers it | Not built. It needs a reading of the log since the checkpoint, while the replica follows nobody. |
 | Fetch only the marked pages from the primary | Not built. It would turn most of the remaining rewinds into a few reads, and is the next step. |
 
@@ -65,7 +65,7 @@ All were taken on four cores of a crowded machine, with up to 40% of their time 
 | 30 old primaries on one disk, while a vacuum's records still took a rewind, s | not run | 15.0 with 25 rewinds, and 21.2 with 22 |
 | the same since, beside a build, s | not run | 20.9 with 5 rewinds |
 
-The goal of 10 s for 30 was missed. In the one run that was watched the processors were full, and the rewinds took 6 to 10 s each in all three.
+The goal of 10 s for 30 was missed in these runs. In the one run that was watched the processors were full, and the rewinds took 6 to 10 s each in all three.
 
 `cases/slow/postgres-rejoins` loses a primary amid statements of some 35 kinds, and then compares every replica's rows and indexes. Its servers have 2 MB of buffers, and often
 evict them or make a checkpoint on purpose, so it needs a rewind far more often than a real shard would. No replica differed.
