@@ -55,9 +55,10 @@ func TestRestartedServerKeepsTheEntriesThatHadNoQuorumYet(t *testing.T) {
 		s.hit(GlobalOutage, "a1", 0)
 		end, muted := s.position("a1"), true
 		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
-			return nil, muted && p.Method == "FetchRequest" && end.Before(s.position("b1"))
+			fetch, _ := p.Request.(*api.FetchRequest)
+			return nil, muted && !p.Back && end.Before(shard.PositionOf(fetch.GetPosition()))
 		})
-		s.write(s.primary(), 20*time.Millisecond)
+		s.expect(!s.write(s.primary(), 20*time.Millisecond) && end.Before(s.position("b1")), "b1 lacks the write, or it was acknowledged")
 		s.hit(CrashServer, "a1", quickRecovery)
 		s.until(2*time.Second, "the server restarts", func() bool { return s.judge.result.Reached[ServerRestarted] })
 		muted = false
