@@ -13,6 +13,8 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [The protocol's waits and shortcuts in version 0.4](protocol-details.md)
 - [Refusing peers older than 0.3](protocol-level.md)
 - [A shard's origin](origin.md)
+- [Vouching for disks after a power cut](vouching.md)
+- [Restarting a crashed server in its term](crashed-server.md)
 - [A replica whose token is lost](lost-tokens.md)
 - [A term change's syncs](term-change-syncs.md)
 - [Should a write wait for every follower?](excused-followers.md)

@@ -7,6 +7,8 @@ Outside checks of the core, by a model. Each is still open, with a case in cases
 In each, a second history shows the agents exactly the same, and in that one going on loses an acknowledged write. An agent can't choose by what it does not see.
 The second history has at most one disk that went back, which P5 allows. P is the primary, A and B follow it, and k is 1.
 
+An operator can now end the first by [vouching for the disk](../vouching.md).
+
 ## Both machines fail together
 
 | | |
