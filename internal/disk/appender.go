@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"cellmend/internal/disk/raw"
 	"cellmend/internal/sched"
 )
 
@@ -175,7 +174,7 @@ func (a *Appender) open(s Segment) *direct {
 		return nil
 	}
 	// The process also carries its database's sessions, and must answer for a stalled disk.
-	d.ring.Submission = raw.Announced
+	d.ring.ByWorker = true
 	var err error
 	if a.ended, err = sched.NewReadable(d.ring.Descriptor(), d.ring.Ended); err != nil {
 		d.close()

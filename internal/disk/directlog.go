@@ -3,8 +3,6 @@ package disk
 import (
 	"errors"
 	"os"
-
-	"cellmend/internal/disk/raw"
 )
 
 // watcher is a scheduler that can wait for a descriptor with no thread, as sched.Real can.
@@ -106,8 +104,8 @@ func (l *directLog) openDirect() {
 		return
 	}
 	// A call that waits for one replica's disk must not hold up a process that has others.
-	if s, ok := l.watcher.(interface{ HasNeighbours() bool }); ok && s.HasNeighbours() {
-		d.ring.Submission = raw.ByWorker
+	if s, ok := l.watcher.(interface{ HasNeighbours() bool }); ok {
+		d.ring.ByWorker = s.HasNeighbours()
 	}
 	if l.unwatch, err = l.watcher.Watch(d.ring.Descriptor(), l.collect); err != nil {
 		d.close()

@@ -17,24 +17,14 @@ import (
 type Ring struct {
 	// Buffer is aligned to a page, and starts as zeros. It takes memory only where it has been changed.
 	Buffer []byte
-	Submission Submission
+	// ByWorker leaves the whole of each write to one of the kernel's workers. That costs a wake-up. Without it, a file
+	// system that waits for its journal to note the file's new time holds up the caller, and so the process.
+	ByWorker bool
 
 	fd              int
 	queues, entries []byte
 	layout          parameters
 }
-
-// Submission is how a write is begun. It decides who is held up if that waits for a full queue of the device, or for a journal to take the file's new time.
-type Submission int
-
-const (
-	// Unannounced is the cheapest, and would hold up the whole process.
-	Unannounced Submission = iota
-	// Announced is an ordinary system call, which would hold up only its goroutine. It may wake the runtime's monitor.
-	Announced
-	// ByWorker holds up nobody, since one of the kernel's workers does the whole write. It always wakes that.
-	ByWorker
-)
 
 // These mirror the kernel's io_uring_params, io_uring_sqe and io_uring_cqe.
 type (
@@ -123,17 +113,13 @@ func (r *Ring) Write(fd int, part []byte, offset int64) error {
 	*entry = request{
 		operation: operationWrite, fd: int32(fd), offset: uint64(offset), address: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(part)))), length: uint32(len(part)),
 	}
-	if r.Submission == ByWorker {
+	if r.ByWorker {
 		entry.flags = byWorker
 	}
 	tail := r.counter(r.layout.requests.tail)
 	before := tail.Load()
 	tail.Store(before + 1)
-	call := unix.RawSyscall6
-	if r.Submission == Announced {
-		call = unix.Syscall6
-	}
-	taken, _, errno := call(unix.SYS_IO_URING_ENTER, uintptr(r.fd), 1, 0, 0, 0, 0)
+	taken, _, errno := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, uintptr(r.fd), 1, 0, 0, 0, 0)
 	if taken != 1 {
 		tail.Store(before)
 		return cmp.Or(errno, unix.EAGAIN)
