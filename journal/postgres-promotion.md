@@ -86,6 +86,9 @@ that has had the file open since before it was watched, and a cut by name that r
 | Read them all, however long that takes, as `de423988` did. | A shard that is larger than its memory would be down for minutes. |
 | Read what is in doubt with no limit, and then the other busy files for up to 5 s. | Chosen. It reads all that either of `8501e6a8` and `1cc90d75` does. |
 
+A server with over 1,000 files also went by events alone to learn which had changed, and so missed a write through a mapping or by another name, which `8501e6a8` found by the file's date.
+It now looks at every date. The figures for 6,000 tables below are from before that.
+
 The watch now only decides which segments may be left when the 5 s are over. The figures are of `cases/slow/postgres-promotion` on a disk, with updates spread over the whole table, and three replicas on four cores.
 
 | Table | Outage of each kill, ms | Its step for files |

@@ -3,6 +3,7 @@ package postgres
 import (
 	"fmt"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -104,5 +105,28 @@ func TestAPromotionFindsTheHarmedFileAmongMany(t *testing.T) {
 	looks(t, b)
 	stop()
 	zeroAPage(t, file)
+	b.refusesToLead(2, "block 3 is invalid")
+}
+
+// No event tells of a write through a mapping. The file's date does.
+func TestAPromotionFindsAFileAmongManyThatWasWrittenThroughAMapping(t *testing.T) {
+	t.Parallel()
+	a, b, stop, file := newPairWithWideTable(t, smallPages)
+	for n := range 5 {
+		a.run(fmt.Sprintf("create database d%d strategy file_copy", n))
+	}
+	b.settle(a, a.connect())
+	b.storesExtents()
+	looks(t, b)
+	time.Sleep(8 * integrity.LookEvery) // for the routine readings to catch up
+	looks(t, b)
+	stop()
+	opened, err := os.OpenFile(file, os.O_RDWR, 0)
+	must(t, err)
+	defer opened.Close()
+	mapped, err := syscall.Mmap(int(opened.Fd()), 3*server.PageSize, server.PageSize, syscall.PROT_WRITE, syscall.MAP_SHARED)
+	must(t, err)
+	clear(mapped)
+	must(t, syscall.Munmap(mapped))
 	b.refusesToLead(2, "block 3 is invalid")
 }

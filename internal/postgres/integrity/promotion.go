@@ -100,13 +100,8 @@ func (s *scrubber) changedFiles() []wal.File {
 	if measured := s.extents.measuredAt(); measured.Before(left.since) {
 		left.since = measured
 	}
-	// Events save a look at each of many files. Dates are surer, since a write through a mapping makes no event.
-	heard, complete := s.changes.Since(left.since)
-	if complete = complete && s.extents.many.Load(); !complete {
-		heard = nil
-	}
 	known := map[uint32][]wal.File{}
-	for _, file := range slices.Concat(heard, left.files) {
+	for _, file := range left.files {
 		known[file.Owner()] = append(known[file.Owner()], file)
 	}
 	changed, putOff, work, pages := map[wal.File]bool{}, map[uint32]bool{}, 0, sync.OnceValue(s.pagesByDatabase)
@@ -115,22 +110,19 @@ func (s *scrubber) changedFiles() []wal.File {
 		if putOff[database] = work > promotionFiles && pages()[database] <= entrancePages; putOff[database] {
 			continue
 		}
-		if work += len(known[database]); !complete {
-			all, redated := s.files.ChangedIn(database, left.since)
-			for _, file := range all {
-				listed[file] = true
-			}
-			known[database], work = append(known[database], redated...), work+len(all)
+		// Events would save a look at each file's date, but a write through a mapping, or by another name, makes none.
+		all, redated := s.files.ChangedIn(database, left.since)
+		work += len(all)
+		for _, file := range all {
+			listed[file] = true
 		}
-		for _, file := range known[database] {
+		for _, file := range slices.Concat(known[database], redated) {
 			changed[file] = true
 		}
 	}
-	if !complete {
-		for _, file := range s.withExpected(nil, func(database uint32) bool { return !putOff[database] }) {
-			if !listed[file] {
-				changed[file] = true
-			}
+	for _, file := range s.withExpected(nil, func(database uint32) bool { return !putOff[database] }) {
+		if !listed[file] {
+			changed[file] = true
 		}
 	}
 	s.mu.Lock()
