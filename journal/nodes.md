@@ -61,7 +61,7 @@ These are the slowest times in ms, in `drills/nodes.yaml --engine postgres`, wit
 | a guard crashes | 325 | 1,265 | 6,137 |
 
 Twice, the first and last of those ran at once on the four cores. With nodes the drill failed both times: every promise held, but a killed node's last replica took 33 and 34 s, and outages reached 24 s.
-Alone it passed once, with outages of 6 s, and once broke P1, with an outage of 23 s. Where logs were kept, clients had waited to log in. We did not trace that.
+Alone it passed once, with outages of 6 s, and once broke P1, with an outage of 23 s. Where logs were kept, clients had waited to log in. [That was mostly the drill](#the-outages-on-busy-cores).
 
 With nodes on, one run each of `chaos.yaml`, `postgres-chaos.yaml`, `mysql-chaos.yaml` and a PostgreSQL upgrade from `8501e6a8` passed. With one replica's file system frozen for 20 s, its neighbours stayed healthy, and its kill spared the node.
 
@@ -87,10 +87,62 @@ Each row is one run, in one of two sittings, and the times are medians in ms. No
 
 The main cause was [a slow query of the pool's](bugs/pool-code-patterns.md). All three together are still well behind the defaults, and we have not traced all of that.
 
-One part is the end of a killed replica in its node, which was noticed after 104 to 173 ms, against 20 alone. The node lists its goroutines at least once in that time.
-It now reads the binary profile, which took 13 to 30 ms for 2,000 goroutines, where the text took 38 to 48. The fleet's runs are too few to show a gain from that.
+## The end of one replica
+
+A killed replica in a node was noticed after 104 to 173 ms, against 20 alone. The node keeps its lock until nothing is left of the run, and a trace in nodes of 16 on four cores gave these parts.
+
+| Part | Before | Change | After |
+| --- | --- | --- | --- |
+| The guard and its server stop. | 11 to 27 ms | none | |
+| One count of the goroutines, in a benchmark of 2,000 | 7.5 ms | It reads the runtime's list, and encodes no profile. | 2.7 ms |
+| How many counts it takes | 2 to 5 | Closing an inotify instance no longer holds up the run's end. | 1 or 2 |
+| The search for locks | 4 to 6 ms | Skipping sockets gained nothing, and was taken out. | |
+
+The first count now also waits a millisecond, which was not timed. With only the first change, a killed follower on 32 cores was noticed after 55 ms at the median, and 78 at most.
+
+## The outages on busy cores
+
+The two drills above ran at once again, twice. Each successor followed or led within 0.2 to 1.6 s, and took its first write many seconds later. Meanwhile every replica of the fleet said that its new clients were slow to log in.
+What they had in common was the other end of each login. The kernel gives the drill's one process the share of one backend, and its threads had waited 180 to 200 s for a processor, in order to run for 9 to 12.
+A third pair ran with only the drills' own sessions given a niceness of -10.
+
+| ms | Alone | Nodes of 8 | Alone, clients ahead | Nodes of 8, clients ahead |
+| --- | --- | --- | --- | --- |
+| a write's median | 674; 129 | 347; 47 | 2.9 | 3.8 |
+| a killed primary's slowest outage | 24,823; 8,571 | 18,208; 9,379 | 2,202 | 4,206 |
+| the slowest repair | 30,947; 18,809 | 18,805; 9,829 | 4,910 | 5,880 |
+
+So the longest outage was with no nodes, and most of it was in the measuring. A real application on its database's full machine would wait in the same way.
+
+## A node of 16
+
+One run of `drills/nodes.yaml --engine postgres --size one-machine --shards 96`, with 16 guards to a node, kept every promise on 32 cores, with no needless failover. Times are in ms.
+
+| The node | Its last repair | The slowest outage |
+| --- | --- | --- |
+| is killed | 2,370 | 2,032 |
+| freezes | 3,236 | 1,872 |
+| is crashed by a guard | 1,371 | 511 |
+
+The same drill on eight cores did not finish within the 150 s that it was given, and its log was not kept. So a node of that size has not been judged on busy cores.
+
+## A few writes a second
+
+Twelve shards took five writes a second each, in nodes. A guard then cost 8.8 thousandths of a core. The largest single part, an eighth, was the look for a crowd of backends, which read every title and state whenever the machine was full.
+It now stops at the first states that rule a crowd out. Two fleets of eight shards ran at once, for three windows of 20 s.
+
+| Guards' µs for a write | | |
+| --- | --- | --- |
+| the look for a crowd | before: 5,040; 5,383; 5,001 | after: 4,678; 4,751; 4,596 |
+| the slack of the runtime's monitor | 1 ms: 4,229; 4,410; 3,636 | 5 ms, not taken: 4,815; 3,434; 3,875 |
+
+The rest is flat. Calls between replicas take about a quarter, the runtime's monitor and its poller an eighth each, the port a tenth, and the checks of files 6%.
+Heartbeats were not put on a common beat. By our estimate, the short first wait after each write would add as many as it merged.
 
 ## The default
 
-Nodes stay off. Their saving in memory is sure, and that in processor time is likely. But a node's end costs seconds where one replica's costs a third of one, and on a full machine it came near P1's limit with only eight replicas.
-A node of 32 needs that measured, on a machine of full size, before it can be the default.
+Nodes stay off. A node's end keeps P1 on 32 cores, but three things would be worse than with a process for each replica.
+
+- A hot shard leaves its node only at its next start.
+- Each port allows itself half of the process's open files, so two crowded shards can leave their neighbours none.
+- Where servers are confined by Landlock, a replica's first start fails.

@@ -20,6 +20,7 @@ const remainsReported = time.Second
 func (n *node) awaitRemains(r *run) {
 	began, reported := time.Now(), false
 	for pause := time.Millisecond; ; pause = min(2*pause, 200*time.Millisecond) {
+		time.Sleep(pause) // The first lets the goroutines that have been told to end do so, since a count takes longer.
 		var locks string
 		if !n.census.has(r.mark) {
 			if locks = locksUnder(r.launch.Dir); locks == "" {
@@ -31,7 +32,6 @@ func (n *node) awaitRemains(r *run) {
 			reported = true
 			r.logf("this is left of the replica, which has been told to end:\n%s%s", stacksOf(r.name()), locks)
 		}
-		time.Sleep(pause)
 	}
 }
 

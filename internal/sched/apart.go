@@ -2,6 +2,7 @@ package sched
 
 import (
 	"context"
+	"io"
 	"runtime/pprof"
 )
 
@@ -10,4 +11,10 @@ import (
 func Apart(run func()) {
 	pprof.SetGoroutineLabels(context.Background())
 	run()
+}
+
+// CloseApart closes what holds no data and no lock, but takes the kernel tens of milliseconds, as an inotify instance does.
+// Neither the caller nor its replica's next run waits for that.
+func CloseApart(watch io.Closer) {
+	go Apart(func() { _ = watch.Close() })
 }

@@ -17,6 +17,7 @@ import (
 
 	"cellmend/internal/child"
 	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
 )
 
 const (
@@ -326,6 +327,6 @@ func (c *Changes) Expect(files int) {
 func (c *Changes) Close() {
 	_ = c.events.SetReadDeadline(time.Unix(1, 0)) // it fails only once closed
 	c.reading.Wait()
-	go c.events.Close()
+	sched.CloseApart(c.events)
 	c.lull.SetHearing(false)
 }

@@ -345,5 +345,5 @@ func (o *Openers) Close() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.events = nil
-	go events.Close()
+	sched.CloseApart(events)
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"cellmend/internal/sched"
 )
 
 // A Tail reads the first of these at once, and up to the second if it is all records.
@@ -46,7 +48,7 @@ func (t *Tail) Interrupt() { _ = t.writes.SetReadDeadline(time.Unix(1, 0)) } // 
 func (t *Tail) Close() error {
 	t.Interrupt()
 	t.segment.release()
-	go t.writes.Close()
+	sched.CloseApart(t.writes)
 	return nil
 }
 
