@@ -152,6 +152,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [The guards' share of a write](lean-loop.md)
 - [Commits that wait only at the gate](commit-at-the-gate.md)
 - [Guards that share a process](nodes.md)
+- [A thousand hosts](many-hosts.md)
 - [One journal for a host's replicas](shared-journal.md)
 - [A term change on a disk that the load has filled](disk-queue.md)
 
