@@ -5,7 +5,7 @@
 A PostgreSQL write took about as much CPU as one through PgBouncer to plain servers, and the goal is half of that. The guards took 900 to 1,100 µs of it.
 [Earlier work](lean-loop.md) had found no slow function, only cold ones, so these trials counted who wakes whom.
 
-**Two small savings were kept, and the goal is missed by far.** By default a write takes 1.05 of PgBouncer's CPU, and with gated commits and nodes about 0.8. [The floor](#the-floor) shows what stands in the way.
+**Two small savings were kept, and the goal is missed by far.** By default a write takes 1.05 of PgBouncer's CPU, and with gated commits and nodes 0.84. [The floor](#the-floor) shows what stands in the way.
 All figures are for PostgreSQL 15 on virtual machines, and ext4 with no journal unless a tmpfs is named. `experiments/writetrials/compare` runs the fleets. MySQL was not timed.
 
 ## Who wakes the guards
