@@ -114,6 +114,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [What an idle PostgreSQL replica costs](postgres-idle.md)
 - [What a statement costs](statement-cost.md)
 - [The PostgreSQL engine's share of a write](write-cost-engine.md)
+- [The wake-ups of a write](wake-ups-of-a-write.md)
 - [Short reads in a pipeline](pipelined-reads.md)
 - [The hops on the way to PostgreSQL](postgres-hops.md)
 - [What the PostgreSQL relay costs](postgres-relay.md)
