@@ -34,10 +34,10 @@ func (c *census) has(m mark) bool {
 
 // marked reads the runtime's own list. To encode a profile from it and parse that takes several times as long, and each restart waits for it.
 func marked() map[mark]bool {
-	for count := runtime.NumGoroutine(); ; {
-		room := count + count/8 + 16
-		labels, whole := make([]mark, room), false
-		if count, whole = goroutineProfile(make([]stackRecord, room), labels); whole {
+	for {
+		room := runtime.NumGoroutine()*9/8 + 16
+		labels := make([]mark, room)
+		if count, whole := goroutineProfile(make([]stackRecord, room), labels); whole {
 			marks := map[mark]bool{}
 			for _, m := range labels[:count] {
 				marks[m] = true
