@@ -15,7 +15,7 @@ fleet:
     cohort: 3
     postgres: {settings: {shared_buffers: 16MB, min_wal_size: 32MB}}
 load:
-  rate: {small: 800, one-machine: 6000, full: 60000}
+  rate: {small: 500, one-machine: 6000, full: 60000}
 timeline:
   - {at: 3s, until: 23s, per-second: &breaks {small: 4, one-machine: 50, full: 200}, do: set, setting: source, value: none, target: {role: follower}, label: calm}
   - {at: 25s, until: 70s, do: steal, take: 50%, target: {kind: machine, share: 20%}, as: sick}
