@@ -161,7 +161,7 @@ func TestCrashedPrimaryArchivesASegmentThatItHadYetToQueue(t *testing.T) {
 // connectInside goes round the port, which takes no client without a write quorum.
 func (n *node) connectInside() *pgconn.PgConn {
 	n.t.Helper()
-	conn, err := n.engine.home.Connector.Connect(n.t.Context(), server.Local)
+	conn, err := n.engine.home.Connect(n.t.Context(), server.Local)
 	must(n.t, err)
 	return conn
 }
