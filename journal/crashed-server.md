@@ -31,9 +31,11 @@ Both end every session. So a failover is still the first remedy, and may overtak
 - The check of the files asked the stopped server to flush its WAL, if a table had just been shortened or dropped. No restart then succeeded. `cases/slow/postgres-crashes` found that.
 - Restarts that succeeded were backed off too, so the tenth crash in a row cost up to 9 s. Only those that fail are now.
 - A failover could act on a look from before the restart, and move a primary that served again. Seed 2000000000175 found that. An agent now looks again if its look was slow.
+- The guard took the engine's word that the log was whole. In 3 of 1,500 seeds, such as 2000000001294, the stand-in's log dropped an entry that a full disk had refused, and that a follower had.
+  The restart then gave its position to another, and replicas differed. The guard now checks, and so does PostgreSQL's engine, which offers a gated commit before it has written it. Such a shard waits for a failover.
 - The server queues a segment for the archive only once that has a write quorum, so a crash can lose the request. The restart queues such segments itself.
 
 ## The mutants
 
-`restart-tail` lets the restart drop the entries that had no write quorum, and replicas then differ. `restart-guard` lets a guard that has restarted go on in its term, which is then opened twice.
+`restart-tail` lets the restart drop the entries that had no write quorum, and replicas then differ. `restart-shortened` takes the guard's check out. `restart-guard` lets a guard that has restarted go on in its term, which is then opened twice.
 The simulation has no real server, so only the engines' tests check that one is made equal to its log.

@@ -170,6 +170,9 @@ func mutants() []mutant {
 			{"internal/guard/mend.go", "			defer g.Changed()\n", "defer g.Changed()\n_ = g.db.Engine.Cut(min(g.leader.End(), max(g.leader.Committed(), 1)))\n"},
 			{"internal/guard/leader/leader.go", "// End is the last index of its log.\n", "func (l *Leader) Committed() uint64 { return l.commit }\n"},
 		}},
+		{"restart-shortened", "the guard's refusal to restart a server on a log that has dropped entries", []edit{
+			{"internal/guard/leader/report.go", "return !l.shortened", "return true"},
+		}},
 		{"restart-guard", "the rule that only the run which has led all along goes on in its term", []edit{
 			{"internal/guard/promise/keeper.go", " && shard.Synced(record, k.ID(), k.BootID())\n}", " && (k.proven || shard.Synced(record, k.ID(), k.BootID()))\n}"},
 			{"internal/fault/follower_faults.go", "!r.Status.GetLeading() && synced", "!r.Status.GetLeading() && (synced || r.Status.GetProven())"},

@@ -73,7 +73,7 @@ func (g *Guard) promote(gr promise.Grant, asked time.Time) error {
 		if g.leader == nil || right.EqualVT(state.Settings) {
 			return nil
 		}
-		if state.Restartable {
+		if g.leader.LogMoved(state.Positions()); state.Restartable && g.leader.LogWhole() {
 			g.Log.Warn("the database's server has stopped, and is started again in the same term")
 			defer g.Changed()
 			return g.db.Features.Restarter.RestartServer(record.GetTerm())

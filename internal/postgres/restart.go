@@ -78,6 +78,9 @@ func (r restarter) takeWritten() (view, error) {
 	if err := errors.Join(v.log.Refill(written), v.log.Sync()); err != nil {
 		return v, e.checkSync(err)
 	}
+	if v.log.End() < v.end { // a gated commit is offered to the followers before the log has written it
+		return v, fmt.Errorf("the log ends at %s, and a follower may have it up to %s", v.log.End(), v.end)
+	}
 	v.end = v.log.End()
 	return v, e.settings.EndTerm()
 }

@@ -57,6 +57,8 @@ type Leader struct {
 	// still lose to a higher position elsewhere.
 	inherited   uint64
 	end, commit uint64
+	// shortened is set once the log has dropped an entry that a follower may have, as one that a full disk refused.
+	shortened bool
 	// round numbers the reads: each waits for one that was first sent after it arrived.
 	round, confirmedRound uint64
 	roundSent             bool
@@ -144,6 +146,7 @@ func (l *Leader) LogMoved(state engine.Positions) {
 		if l.spareRest == 0 && l.end/spareLag != state.End.Index/spareLag {
 			l.roused.Broadcast()
 		}
+		l.shortened = l.shortened || state.End.Index < l.end
 		l.end = state.End.Index
 		l.meter.entryArrived()
 		l.news.Broadcast()

@@ -12,11 +12,15 @@ import (
 // Describe fills in what a primary's status says of it, apart from the indexes.
 func (l *Leader) Describe(status *api.Status) {
 	status.Leading, status.Serving, status.CutOff, status.Contact = true, l.Serving(), l.cutOff, api.Contact_CONTACT_OK
+	status.Restartable = status.GetRestartable() && l.LogWhole()
 	status.Followers, status.Stranded = l.Followers(false), l.exclusions.stranded()
 	if l.Serving() && status.GetOutOfRoom() == "" {
 		status.ShutOut = l.DB.Seen.KeptOut(l.term)
 	}
 }
+
+// LogWhole reports whether the log has every entry that it has had in this term. Otherwise a new entry would take an old one's position.
+func (l *Leader) LogWhole() bool { return !l.shortened }
 
 // Followers lists those whose next fetch is not overdue.
 func (l *Leader) Followers(withIndexes bool) []*api.Follower {

@@ -62,13 +62,13 @@ func (t *truth) follows(c *copyState) bool {
 
 // couldFollow reports whether a replica that answers could be made to follow the primary, with no term change.
 func (t *truth) couldFollow(c *copyState) bool {
-	return t.couldConfirm(c) && t.primary.diskWorks() && t.primary.proven() && t.couldMend(c)
+	return t.couldConfirm(c) && t.primary.diskWorks() && t.primary.proven() && t.primary.engine.logWhole() && t.couldMend(c)
 }
 
 // couldServe reports whether the shard could take writes, under its primary or after a term change.
 func (t *truth) couldServe() bool {
 	acknowledges := func(c *copyState) bool { return c.diskWorks() && t.follows(c) || t.couldFollow(c) && !t.leftBehind(c) }
-	return (t.fit() && t.primary.rightAsPrimary() || t.fitButForServer() && t.couldMend(t.primary)) && t.hasFollowers(t.primary, acknowledges) ||
+	return (t.fit() && t.primary.rightAsPrimary() || t.fitButForServer() && t.primary.engine.logWhole() && t.couldMend(t.primary)) && t.hasFollowers(t.primary, acknowledges) ||
 		t.couldChangeTerm(func([]*copyState) bool { return true })
 }
 

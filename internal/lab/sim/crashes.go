@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -52,13 +53,16 @@ type server struct {
 	recovery         time.Duration
 	// crashes tells a recovery that it has been overtaken.
 	crashes int
+	// end is where the log ended at the crash. On a full disk simdb then drops what it could not write, and only the guard keeps it from going on.
+	end uint64
 }
 
 func (s strike) asCrash() (undo func()) {
 	switch r := s.r; s.Action {
 	case CrashServer:
-		if e := r.engine; r.running() && r.guard != nil && e.leading {
+		if e := r.engine; r.running() && r.guard != nil && e.leading && e.logWhole() {
 			e.server = server{down: true, recovery: nth([]time.Duration{time.Millisecond, 300 * time.Millisecond, 4 * time.Second}, s.Variant), crashes: e.server.crashes + 1}
+			e.server.end = e.DB.State().End.Index
 			r.process.Go(func() {
 				if e.server.down {
 					_ = e.DB.Yield() // it never fails
@@ -79,6 +83,10 @@ func (s strike) asCrash() (undo func()) {
 	return nil
 }
 
+func (e *watchedEngine) logWhole() bool {
+	return !e.server.down || e.DB.State().End.Index >= e.server.end
+}
+
 func (e *watchedEngine) reportServer(state *engine.State) {
 	if !e.server.down {
 		return
@@ -94,8 +102,9 @@ func (e *watchedEngine) RestartServer(term uint64) error {
 	if !e.leading || e.replica.guard.BoundTo() != term {
 		e.judge.fail(P4, "%s restarted its server in a term that it does not lead", e.replica.id())
 	}
-	if err := e.DB.Yield(); err != nil {
-		return err
+	whole := e.logWhole()
+	if err := e.DB.Yield(); err != nil || whole && !e.logWhole() {
+		return errors.Join(err, errors.New("its log has lost entries meanwhile"))
 	}
 	e.server.recovering = true
 	began, guard := e.server.crashes, e.replica.guard

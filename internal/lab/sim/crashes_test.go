@@ -67,6 +67,21 @@ func TestRestartedServerKeepsTheEntriesThatHadNoQuorumYet(t *testing.T) {
 	})
 }
 
+// The followers have an entry that the primary's full disk refused, and that its log drops as the server stops.
+func TestServerIsNotRestartedOnALogThatHasLostEntries(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.hit(GlobalOutage, "a1", 0)
+		s.load.start(requestEvery)
+		s.hitFor(FillDisk, "a1", 0, 5*time.Second)
+		s.until(5*time.Second, "b1 is ahead of a1's disk", func() bool {
+			return s.replica("a1").status().GetDisk() == api.Disk_DISK_FULL && s.position("a1").Before(s.position("b1"))
+		})
+		s.hit(CrashServer, "a1", quickRecovery)
+		s.run(10 * time.Second)
+		s.expect(!s.replica("a1").engine.logWhole() && !s.judge.result.Reached[ServerRestarted], "its log lost nothing, or it was restarted")
+	})
+}
+
 func (s story) vouch(near string) (runs shard.Vouched, outcome error) {
 	ended := false
 	s.replica(near).machine.cell.agents[0].command(func(a *agent.Agent) (entry *api.Repair, _ error) {

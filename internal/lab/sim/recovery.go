@@ -135,7 +135,8 @@ func (sh *simShard) noteInformed() {
 // if a primary could be confirmed, and must otherwise run with right settings.
 func (sh *simShard) unrepaired() string {
 	record := sh.known()
-	confirmable := sh.confirmable(record)
+	// Nobody can follow a primary whose log has dropped what they have. That takes a term change.
+	confirmable := sh.confirmable(record) && sh.replica(record.GetPrimary()).engine.logWhole()
 	for _, r := range sh.present() {
 		s := r.status()
 		switch {
