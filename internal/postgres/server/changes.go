@@ -27,8 +27,6 @@ const (
 	// These bound how many writes are heard between two calls of Take. To hear more writes than there are files would cost more than
 	// measuring every file, and too many could crowd a removal out of the kernel's queue.
 	leastWrites, mostWrites = 256, 32768
-	// maxChanged bounds the files whose last event is remembered.
-	maxChanged = 1 << 17
 	// usualFiles are about those of a new cluster.
 	usualFiles = 1000
 	// gatherFor lets events gather once they come closer together than that.
@@ -58,9 +56,6 @@ type Changes struct {
 	writes         int
 	// rewritten is what the next call of TakeRewritten gives.
 	rewritten Rewritten
-	// changed has when an event last told of each file. Until deaf, some changes may have had none.
-	changed map[wal.File]time.Time
-	deaf    time.Time
 	// maxWrites is how many writes are heard between two calls of Take.
 	maxWrites int
 }
@@ -91,7 +86,7 @@ func (d *Dir) WatchChanges(data string) (*Changes, error) {
 	c := &Changes{
 		root: d.Path(data), lull: &d.Lull, events: os.NewFile(uintptr(events), "inotify"),
 		buffer: make([]byte, 4<<10), removed: map[wal.File]string{}, rewritten: Rewritten{Files: map[wal.File]bool{}},
-		changed: map[wal.File]time.Time{}, maxWrites: leastWrites,
+		maxWrites: leastWrites,
 	}
 	if root := new(unix.Stat_t); unix.Stat(c.root, root) == nil {
 		c.owner = root.Uid
@@ -195,10 +190,6 @@ func (c *Changes) noteRewritten(dir, name string, mask uint32) {
 		if c.rewritten.Any = c.rewritten.Any || mask&nameChanges != 0; !c.rewritten.Any {
 			c.rewritten.Files[file] = true
 		}
-		if c.changed[file] = time.Now(); len(c.changed) > maxChanged {
-			c.deaf = time.Now()
-			clear(c.changed)
-		}
 	}
 }
 
@@ -216,11 +207,6 @@ func (c *Changes) mayBeStray(name string) bool {
 func (c *Changes) watchAll(events int, removed map[wal.File]string) {
 	old, hearing := c.dirs, true
 	c.dirs, c.rewritten.Any = map[int]string{}, true
-	defer func(paged []string, heard bool) {
-		if c.since.AnyWritten || c.since.Dropped || !heard || !hearing || !slices.Equal(paged, c.paged) {
-			c.deaf = time.Now()
-		}
-	}(c.paged, c.hearing)
 	watch := func(dir string, mask uint32) {
 		// The same directory gets the same watch, and one that has gone needs none.
 		switch watch, err := unix.InotifyAddWatch(events, filepath.Join(c.root, dir), mask|watchOptions); {
@@ -296,22 +282,6 @@ func (c *Changes) TakeRewritten() (since Rewritten) {
 	since, c.rewritten = c.rewritten, Rewritten{Files: map[wal.File]bool{}}
 	since.Any = since.Any || c.stale || closed != nil
 	return since
-}
-
-// Since returns the files that have been written, made or removed from a time on, unlogged ones too, and whether those are sure to be all that have changed.
-func (c *Changes) Since(then time.Time) (files []wal.File, complete bool) {
-	if c == nil {
-		return nil, false
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	closed := c.raw.Control(func(events uintptr) { c.drain(int(events)) })
-	for file, when := range c.changed {
-		if !when.Before(then) {
-			files = append(files, file)
-		}
-	}
-	return files, closed == nil && !c.stale && c.deaf.Before(then)
 }
 
 // Expect says about how many files there are.
