@@ -87,7 +87,7 @@ that has had the file open since before it was watched, and a cut by name that r
 | Read what is in doubt with no limit, and then the other busy files for up to 5 s. | Chosen. It reads all that either of `8501e6a8` and `1cc90d75` does. |
 
 A server with over 1,000 files also went by events alone to learn which had changed, and so missed a write through a mapping or by another name, which `8501e6a8` found by the file's date.
-It now looks at every date. The figures for 6,000 tables below are from before that.
+It now looks at every date. With the reading of unchanged files taken out, `TestAPromotionFindsAFileAmongManyThatWasWrittenThroughAMapping` failed in one run of three before that. The figures for 6,000 tables below are from before that, and a later run had 1,089, 3,959 and 1,136 ms, with 596 for files at the median.
 
 The watch now only decides which segments may be left when the 5 s are over. The figures are of `cases/slow/postgres-promotion` on a disk, with updates spread over the whole table, and three replicas on four cores.
 
@@ -102,7 +102,10 @@ So the goal of an outage that does not grow is missed. In those runs the old pri
 In a profile, half of the reading's processor time was the kernel's copying, a quarter the opening and closing of watched files, and a tenth the checks.
 The slow kill among the 6,000 tables promoted a former primary, which drew from [every sequence](#sequences) for 1.6 s.
 
-A planned move pays the same. Its next primary could read while the old one still serves, but that takes a new request before the fence, and was not built.
+With 2 GB under 1,200 transactions a second, and a compiler on the same cores, one outage was 2.9 s. The old primary showed a new write after 3.1 s, and a killed standby after 5.5.
+A standby that had missed 1.4 GB of log took no copy, and was healthy 36 s after its machine's return.
+
+A planned move pays for the reading too. Its next primary could read while the old one still serves, but that takes a new request before the fence, and was not built.
 
 ## From the kill to the first write
 
@@ -164,6 +167,9 @@ The guard now reads them at once, leaving out those that the server has yet to w
 
 With a report on each standby under 2,000 transactions a second, one was 283 MB behind and the other none. The outage was 0.35 s, where it had been 3.9.
 Short reads through a gateway had no gap over 0.1 s. One of the two reports was cancelled.
+
+Two later runs on four cores had outages of 3.0 and 2.9 s, for clients that try each replica in turn. In the one that was traced, the new primary took writes after 0.4 s.
+But the other standby, which was 290 MB behind, kept logins waiting for over 1.5 s, and the clients' `connect_timeout` was 2 s. What those logins waited for was not traced.
 
 ## Preloading
 
