@@ -83,6 +83,7 @@ type member struct {
 	// cell is "" in the global store.
 	cell  string
 	creds *pki.Credentials
+	cuts  cuts
 }
 
 func find(o Options) (*member, error) {
@@ -223,10 +224,10 @@ func Run(ctx context.Context, o Options) error {
 		broken = true
 		return m.setAside(ErrOldDisk)
 	case <-outlived:
-		server.HardStop()
+		m.cuts.halt(server)
 		return m.setAside(ErrOtherLife)
 	case <-differs:
-		server.HardStop()
+		m.cuts.halt(server)
 		return m.setAside(ErrOtherHistory)
 	case <-server.StopNotify():
 		return errors.New("etcd stopped by itself. If its log says that this member was removed, empty the data directory and start it again")
@@ -235,7 +236,7 @@ func Run(ctx context.Context, o Options) error {
 
 // stop hands the lead to another member if that is quick, as it is unless the others are stopping too.
 func (m *member) stop(server *etcdserver.EtcdServer) {
-	defer server.HardStop()
+	defer m.cuts.halt(server)
 	if m.abrupt {
 		return
 	}

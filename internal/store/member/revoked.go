@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,43 @@ func TrustOnlyFleet(o Options) error {
 	return nil
 }
 
+// cuts has the peers that raft is cut off from. In a member that has joined a running store, etcd panics or hangs if a peer
+// is cut twice, is mended with no cut, or is still cut as the server stops.
+type cuts struct {
+	mu     sync.Mutex
+	peers  map[types.ID]bool
+	halted bool
+}
+
+func (c *cuts) set(server *etcdserver.EtcdServer, peer types.ID, cut bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.halted || c.peers[peer] == cut {
+		return
+	}
+	if c.peers == nil {
+		c.peers = map[types.ID]bool{}
+	}
+	if c.peers[peer] = cut; cut {
+		server.CutPeer(peer)
+	} else {
+		server.MendPeer(peer)
+	}
+}
+
+// halt stops the server. Its peers are mended only for that instant.
+func (c *cuts) halt(server *etcdserver.EtcdServer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for peer, cut := range c.peers {
+		if cut {
+			server.MendPeer(peer)
+		}
+	}
+	c.peers, c.halted = nil, true
+	server.HardStop()
+}
+
 // vetPeers keeps raft from exchanging anything with a peer whose certificate is revoked, until ctx
 // ends. The peer port checks those that call it, but the connections that etcd has dialed can't be closed. So each time the
 // list changes, every peer must pass a handshake that checks it, and is cut off until it has.
@@ -55,14 +93,14 @@ func (m *member) vetPeers(ctx context.Context, server *etcdserver.EtcdServer) {
 			err := m.greet(ctx, peer.url)
 			if err == nil {
 				passed[peer.id] = listed
-				server.MendPeer(peer.id)
+				m.cuts.set(server, peer.id, false)
 				continue
 			}
 			if passed[peer.id] >= 0 {
 				m.Log.Warn("ignoring a member until it shows a certificate that is not revoked", "member", peer.name, "error", err)
 			}
 			passed[peer.id] = -1
-			server.CutPeer(peer.id)
+			m.cuts.set(server, peer.id, true)
 		}
 	}
 }

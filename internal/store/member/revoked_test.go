@@ -57,3 +57,35 @@ func TestARevokedMemberIsSentNothing(t *testing.T) {
 	must(t, r.Stop("global-2"))
 	r.commit(r.join(), "s1")
 }
+
+// A member that has joined a running store keeps a second link to each peer, which etcd can neither cut nor mend twice in a row.
+func TestAReplacedMemberOutlastsItsPeersRevocation(t *testing.T) {
+	r := newRig(t, 3)
+	before := r.awaitMembers(func(ids map[string]uint64) bool { return len(ids) == 3 && ids[""] == 0 })
+	must(t, r.Stop("global-2"))
+	must(t, r.Wipe("global-2"))
+	r.Start("global-2")
+	r.awaitMembers(func(ids map[string]uint64) bool {
+		return len(ids) == 3 && ids["global-2"] != 0 && ids["global-2"] != before["global-2"]
+	})
+	authority, err := pki.OpenAuthority(r.Config.Certs, "test")
+	must(t, err)
+	// A member looks at the list four times a second, and nothing shows from outside that it has.
+	revoke := func(name string) {
+		must(t, authority.Revoke([]string{name}))
+		time.Sleep(2 * time.Second)
+	}
+	revoke(pki.Viewer)
+	must(t, r.Stop("global-3"))
+	revoke("global-3")
+
+	_, err = pki.Provision(r.Config, false)
+	must(t, err)
+	r.Start("global-3")
+	must(t, r.Stop("global-1"))
+	r.commit(r.join(), "s1")
+
+	// It also stops while a peer is cut off.
+	revoke("global-1")
+	must(t, r.Stop("global-2"))
+}
