@@ -1,1 +1,58 @@
 # Running on Kubernetes
+
+## The problem
+
+Most people who run sharded databases run them on Kubernetes. An operator there usually gives each replica a pod, and fails over by writing to the API.
+That would put the API, the scheduler and the kubelet's back-off on the path of every repair, which is what cellmend exists to avoid.
+
+## Where replicas run
+
+A trial on real kubelets came first, with one run of each column.
+
+| Fault | The host is its container's first process | A static pod, in which a loop restarts the host |
+| --- | --- | --- |
+| The host is killed four times: healthy after | 4.8, 24, 27 and 57 s, with two failovers | under 1.7 s each, with none |
+| With the API frozen, a node reboots: healthy after | not until the API returned | 26 s |
+
+A container's end kills every replica in it, and the kubelet waits longer before each restart. So each node has one pod, whose first processes are `tini` and a supervisor.
+It runs only from the node's disk, and so serves both as a DaemonSet's pod and as a static one. The stores and the agent are in a second container, since a PostgreSQL server hides only its own host's keys.
+
+The programs are on the node's disk too. An upgrade can then restart the host under its replicas, as a package does.
+
+The witnesses are in an `emptyDir` in memory. The node's `/run` would also keep them through a new pod, but needs root at each boot, and is not a tmpfs everywhere.
+With an ordinary `emptyDir`, `TestANodeOnAnOlderDiskDoesNotVote` fails: the reverted replica counts, and the shard fails over to a log that lacks writes.
+
+## Stores and agents on nodes that are replaced
+
+Hosts join with a token, but the other parts have their addresses in `cellmend.yaml`. These options were weighed by argument.
+
+| Option | Why not, or why |
+| --- | --- |
+| StatefulSets, with names in the cluster's DNS | The names are served from the API's data, and the pods return only through the API. |
+| A Service's address for each part | A rebooted node has no rules for it until the API answers, and etcd checks its peers' source addresses. |
+| Names in a hosts file that the supervisor keeps | A node that comes back would hold a second, valid copy of a part that had moved. |
+| **The nodes' own addresses** | When a Node is deleted, the courier does what an operator would: it moves the part, revokes its key and publishes. |
+
+A cordon moves no data, since most nodes come back, and a large replica takes hours to copy. So a replaced node's shards are one copy short until its replicas have been rebuilt, and the budget holds any other node that they need meanwhile.
+
+## Holding a node
+
+`kubectl drain` passes over a DaemonSet's pods and static pods, so no budget on those holds a node. Each node therefore has an anchor, which it does wait for.
+The anchor also mounts that node's Secret, which a DaemonSet's pods could do only by all reading every node's.
+
+| Option | Why not, or why |
+| --- | --- |
+| A budget of one unavailable pod | It knows nothing of which shards or stores two nodes share. |
+| A webhook that refuses evictions | With the courier down it must let all go, or stop every eviction in the namespace. |
+| **A budget that allows none, on a label that the courier takes off** | It fails safe. A webhook only tells the courier who wants to go. |
+
+If many nodes are cordoned, draining the first by name would keep out the one that the tool empties first, for ever. So a node that is only cordoned gives way to one that is being evicted.
+
+A Job for `apply` was dropped. It would need the operator's key in a second pod, and the courier's readiness tells `helm --wait` as much.
+
+## What the lab showed
+
+FIGURES
+
+The lab found three faults. The courier restarted a store's member while an emptied node could be switched off, so each now waits for the other. `helm --wait` returned before the nodes had rules for the gateways.
+And [a replaced member hung at a revocation](bugs/replaced-member-hangs-at-a-revocation.md), which has nothing to do with Kubernetes.
