@@ -111,8 +111,10 @@ func (s *shift) dead(p *place) bool { return s.broken(p) && p.hosting == nil }
 
 // nextPod returns the node whose pod is to be replaced now, or nil.
 func (s *shift) nextPod(v *view) *place {
-	if i := slices.IndexFunc(v.places, func(p *place) bool { return s.dead(p) && p.pod != nil && p.pod.Annotations[revisionAnnotation] != s.Revision }); i >= 0 {
-		return v.places[i]
+	for _, p := range v.places {
+		if s.dead(p) && p.pod != nil && p.pod.Annotations[revisionAnnotation] != s.Revision {
+			return p
+		}
 	}
 	if i := slices.IndexFunc(v.places, func(p *place) bool { return p.drainedFor(forUpgrade) }); i >= 0 {
 		if p := v.places[i]; !p.hasRevision(s.Revision) {

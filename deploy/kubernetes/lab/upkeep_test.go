@@ -165,3 +165,20 @@ func TestAChartUpgradeOfOrdinaryPods(t *testing.T) { testUpgrades(t) }
 func TestAChartUpgradeOfStaticPods(t *testing.T) {
 	testUpgrades(t, "nodes.staticPodDir=/var/lib/static-pods")
 }
+
+func TestAFailedUpgradeStopsAtOneNodeAndIsRolledBack(t *testing.T) {
+	f := newCluster(t).install("postgres", "imagePullPolicy=Never")
+	l := f.startLoad(f.service())
+	f.run("helm upgrade shop deploy/kubernetes/chart --reuse-values --set databaseImage=localhost/missing:1")
+	running := func() int { return len(f.processes("tini -- cellmend-kube supervise host")) }
+	f.await("the first pod's end", func() bool { return running() == 2 })
+	// This outlasts the time after which the courier takes a node for broken.
+	for began := time.Now(); time.Since(began) < 45*time.Second; time.Sleep(time.Second) {
+		if running() != 2 {
+			t.Fatal("the upgrade went on")
+		}
+	}
+	f.run("helm rollback shop --wait --timeout 5m")
+	f.await("health", f.whole)
+	l.finishWithNoError()
+}

@@ -12,7 +12,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -63,8 +62,10 @@ func (h *host) run(ctx context.Context) {
 
 // join runs the delivered program, since this pod's own may be too old to read the fleet's files.
 func (h *host) join(ctx context.Context, dir string, d parcel.Delivery) error {
-	const patience = 5 * time.Second
-	command := h.command(ctx, append([]string{"join", "--json", "--dir", dir, "--cell", d.Cell, "--address", d.Address, "--timeout", patience.String()}, d.Agents...)...)
+	// Services take their node ports from 30000 up.
+	const ports = "7500-29999"
+	args := []string{"join", "--json", "--dir", dir, "--cell", d.Cell, "--address", d.Address, "--ports", ports, "--timeout", "5s"}
+	command := h.command(ctx, append(args, d.Agents...)...)
 	var said bytes.Buffer
 	command.Env, command.Stderr = append(os.Environ(), "CELLMEND_JOIN_TOKEN="+d.Token), &said
 	answer, err := command.Output()
