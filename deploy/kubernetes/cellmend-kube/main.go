@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 	"k8s.io/client-go/kubernetes"
@@ -157,7 +158,11 @@ func lingerCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx, cancel := context.WithTimeout(command.Context(), most)
 			defer cancel()
-			return onnode.Linger(ctx, notice, first, last)
+			proc, err := procfs.NewDefaultFS()
+			if err != nil {
+				return err
+			}
+			return onnode.Linger(ctx, proc, notice, first, last)
 		},
 	}
 	command.Flags().DurationVar(&most, "for", 5*time.Minute, "the longest wait")

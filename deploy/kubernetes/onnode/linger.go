@@ -13,13 +13,9 @@ import (
 )
 
 // Linger keeps a gateway that is to stop serving, until its clients have left or ctx ends. Its Service sends it no new ones meanwhile.
-// It first waits for every node to learn that.
-func Linger(ctx context.Context, notice time.Duration, firstPort, lastPort uint64) error {
+// It first waits for every node to learn that. It counts every socket on those ports, so the pod must have a network of its own.
+func Linger(ctx context.Context, proc procfs.FS, notice time.Duration, firstPort, lastPort uint64) error {
 	const established = 1
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return err
-	}
 	for pause := notice; sched.Rest(ctx, pause); pause = time.Second {
 		four, err := proc.NetTCP()
 		six, noSix := proc.NetTCP6()

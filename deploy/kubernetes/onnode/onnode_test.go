@@ -2,15 +2,17 @@ package onnode
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"cellmend/deploy/kubernetes/parcel"
 	"cellmend/internal/pki"
@@ -151,22 +153,23 @@ func TestWitnessesMustBeInMemory(t *testing.T) {
 	}
 }
 
-func TestAGatewayLingersWhileItHasAClient(t *testing.T) {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	check(t, err)
-	defer listener.Close()
-	port := uint64(listener.Addr().(*net.TCPAddr).Port)
-	client, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
-	check(t, err)
-	var ranOut []bool
-	for _, most := range []time.Duration{300 * time.Millisecond, time.Minute} {
-		ctx, cancel := context.WithTimeout(t.Context(), most)
-		check(t, Linger(ctx, 0, port, port))
-		ranOut = append(ranOut, ctx.Err() != nil)
+func TestAGatewayLingersOnlyWhileItHasAClient(t *testing.T) {
+	const listening, established, closed = "0A", "01", "06"
+	for _, socket := range []struct {
+		port    int
+		state   string
+		lingers bool
+	}{{3306, established, true}, {3307, established, true}, {3308, established, false}, {3306, listening, false}, {3306, closed, false}} {
+		dir := t.TempDir()
+		table := fmt.Appendf(nil, "heading\n0: 0100007F:%04X 0100007F:9C40 %s 00000000:00000000 00:00000000 00000000 999 0 1 1\n", socket.port, socket.state)
+		check(t, parcel.Files{"net/tcp": table}.Write(dir))
+		proc, err := procfs.NewFS(dir)
+		check(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), map[bool]time.Duration{true: 100 * time.Millisecond, false: time.Minute}[socket.lingers])
+		check(t, Linger(ctx, proc, 0, 3306, 3307))
+		if (ctx.Err() != nil) != socket.lingers {
+			t.Errorf("with %+v, it did the opposite", socket)
+		}
 		cancel()
-		client.Close()
-	}
-	if !slices.Equal(ranOut, []bool{true, false}) {
-		t.Error("with a client and without, its time ran out:", ranOut)
 	}
 }
