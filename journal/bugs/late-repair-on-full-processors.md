@@ -22,7 +22,7 @@ Stores, agents and hosts run at the niceness -20, which is 87 times an ordinary 
 | before | 17 |
 | a head start alone, with the host's weight | 30; 30 |
 | that, with stores and agents at -20 | The fleet's own start starved its hosts, and agents took one for gone. |
-| hosts at -20 too, and no head start for a new shard's replicas | 0 |
+| hosts at -20 too, and no head start for a new shard's replicas | 0; 0 |
 
 The head start was not tried without the new weights' last form, nor they without it. [Earlier work](../short-of-processors.md) had ended [the collapse](start-on-two-cores.md).
 
