@@ -36,6 +36,8 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Placing by measured load](measured-load.md)
 - [Agents work by machine](by-machine.md)
 - [Short of processors](short-of-processors.md)
+- [Sick and overloaded machines](sick-machines.md)
+- [Failovers for stalled and slow disks](stalled-disks-at-a-start.md)
 - [Hosts pace starts, copies and bootstraps](host-queue.md)
 - [Hosts, apply and the files](hosts-and-files.md)
 - [Hosts that join and leave by themselves](joining.md)
