@@ -13,6 +13,13 @@ class Majors(Mixed):
         must(self.healthy(), "the upgraded shard is not healthy")
         return out
 
+    def await_fence(self, command):
+        said = ""
+        for said in command.stdout:
+            if "being fenced" in said:
+                return
+        must(False, "the upgrade did not begin: " + said)
+
     def back(self):
         out = self.do("upgrade", "s0001", "--back", "--yes")
         must(self.healthy(), "the shard is not healthy after the way back")

@@ -160,7 +160,9 @@ func (a *attempt) carryFiles() error {
 			return fmt.Errorf("%s in the data directory is no plain file, so it can't be carried over: move it, or put a copy in its place", name)
 		}
 		content, err := fs.ReadFile(present, name)
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil // it was a draft, which has since taken another file's place
+		} else if err != nil {
 			return err
 		}
 		return a.home.WriteFile(to, content, 0o600)

@@ -124,7 +124,11 @@ func (u *Upgrader) Step(life context.Context, request *api.RestoreStepRequest) (
 			u.closing.Stop()
 			u.closing = restore.Begin(life, request, "completing the archive", func(ctx context.Context, _ *restore.Job) error { return a.close(ctx) })
 		}
-		return u.closing.Report(), nil
+		report := u.closing.Report()
+		if report.GetWork() == nil {
+			u.closing = nil // another term change with the same copy must close again
+		}
+		return report, nil
 	case api.RestoreStep_RESTORE_STEP_ANALYZE:
 		if !u.analyzing.Serves(request.GetId()) {
 			u.analyzing.Stop()
