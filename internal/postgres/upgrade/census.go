@@ -35,7 +35,7 @@ const (
 		where relnamespace = 'pg_catalog'::regnamespace and relkind = 'r' and c.oid < 16384
 			and relname not in ('pg_enum', 'pg_auth_members', 'pg_largeobject_metadata')`
 	// sameSpelling is needed since each version has more keywords, which it quotes.
-	sameSpelling = "set quote_all_identifiers = on; set timezone = 'UTC'; set datestyle = iso; set jit = off; "
+	sameSpelling = "set local quote_all_identifiers = on; set local timezone = 'UTC'; set local datestyle = iso; set local jit = off; "
 	// mostNamed bounds the list in a refusal.
 	mostNamed = 5
 )
