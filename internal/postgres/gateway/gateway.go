@@ -26,6 +26,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"cellmend/api"
 	"cellmend/client"
 	"cellmend/internal/pki"
@@ -99,6 +101,8 @@ type gateway struct {
 	lanes map[laneKey]*lane
 
 	surveys surveyBudget
+	// warming paces the warm links of small lanes.
+	warming *rate.Limiter
 	shelf   markShelf
 	strays  stray.Expected
 }
@@ -108,6 +112,7 @@ func Serve(stopping context.Context, listener net.Listener, options Options) {
 	g := &gateway{
 		Options: options, carrier: newCarrier(options.TLS), lobby: lobby.New(maxGreeting),
 		places: newPlaces(options.Sessions, lobby.GatewayFiles()), keys: map[string]cancellable{}, lanes: map[laneKey]*lane{}, surveys: newSurveyBudget(),
+		warming: rate.NewLimiter(warmsPerSecond, warmsAtOnce),
 	}
 	g.finder = upstream.NewFinder(upstream.Options{
 		Router: g.Router, Dialer: g.Dialer, Cell: g.Cell, Wait: g.Wait, NextAfter: upstream.DoubtAfter, MaxSilence: g.MaxStaleness,

@@ -20,8 +20,14 @@ import (
 	"cellmend/internal/upstream"
 )
 
-// A replica that keeps no backends warm is asked again after a pause that doubles up to longestWarmPause.
-const longestWarmPause = 10 * time.Second
+const (
+	// A replica that keeps no backends warm is asked again after a pause that doubles up to longestWarmPause.
+	longestWarmPause = 10 * time.Second
+	// A warm link costs a handshake and some new backends. When every small lane opened its own at once, their clients stalled for a second.
+	warmsPerSecond, warmsAtOnce = 10, 6
+	// leastWarmth is that of a small lane.
+	leastWarmth = 2
+)
 
 // pool hands a session that has just logged in to its lane, with its link. If it fails, the session is still the caller's.
 func (s *session) pool(state pgwire.PooledState) error {
@@ -183,12 +189,15 @@ func warmthFor(sessions int) uint8 {
 	case sessions >= some:
 		return fewLinks
 	}
-	return 2
+	return leastWarmth
 }
 
 // warm keeps a warm link to one replica until ctx ends. The newest session's ticket is the likeliest to be of the present password.
 func (n *lane) warm(ctx context.Context, member *api.Member, backends uint8) {
 	for pause := retryPause; ; pause = min(2*pause, longestWarmPause) {
+		if backends == leastWarmth && n.gateway.warming.Wait(ctx) != nil {
+			return
+		}
 		var s *pooledSession
 		n.step(func() {
 			if newest := n.sessions.Back(); newest != nil {
