@@ -66,6 +66,8 @@ in turn. One earlier run without it took 0.59 s, so the gain is within the noise
 In `failover-ends-idle-sessions-of-a-busy-gateway`, none of 54 idle sessions ends with a pool, and 47 of 49 end without. A budget of 30 surveys a second would pass that case, and
 would only move the limit. The gains of the spare links and of the shared marks were not measured by themselves.
 
+[A later entry](what-a-pool-costs.md) has newer figures, from a case whose clients no longer pause by themselves.
+
 ## What stands in the way
 
 - **300 ms for pooled clients.** In one traced failover the promotion ended 135 ms after the kill. The port's first attachment took 35 ms more, the second 15 ms, and the first answer 35 ms.

@@ -153,6 +153,8 @@ type Gate interface {
 	PaceRebuild(bytes int)
 	// Status is the replica's status now. It does not yield.
 	Status() *api.Status
+	// Record is that of Status, for far less work. It does not yield.
+	Record() *api.Record
 }
 
 // Horizon says that at an instant on this machine's clock, the primary had committed nothing after an index.

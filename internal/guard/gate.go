@@ -88,6 +88,9 @@ func (g *Guard) Horizon() engine.Horizon { return g.follower.Horizon() }
 // Status implements engine.Gate.
 func (g *Guard) Status() *api.Status { return g.reporter.status() }
 
+// Record implements engine.Gate.
+func (g *Guard) Record() *api.Record { return g.promise.Record() }
+
 // ConfirmFresh implements engine.Gate.
 func (g *Guard) ConfirmFresh(applied uint64, bound, timeout time.Duration) error {
 	return g.staleness.Confirm(g.promise.Record(), applied, bound, timeout)

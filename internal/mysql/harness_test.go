@@ -137,6 +137,7 @@ type node struct {
 func (*node) Changed()                                      {}
 func (*node) Lease() time.Duration                          { return mysqltest.Patience }
 func (*node) AwaitLease(time.Time, time.Duration) time.Time { return time.Time{} }
+func (*node) Record() *api.Record                           { return nil }
 func (*node) Status() *api.Status                           { return &api.Status{Proven: true} }
 func (n *node) Distance() time.Duration                     { return 0 }
 

@@ -108,6 +108,8 @@ func (g openGate) Status() *api.Status {
 	return &api.Status{Proven: true, HaltedMicros: g.node.halted.Load(), Record: cmp.Or(g.node.record.Load(), record)}
 }
 
+func (g openGate) Record() *api.Record { return g.Status().GetRecord() }
+
 func (g openGate) Horizon() engine.Horizon {
 	if g.node.unconfirmed.Load() {
 		return engine.Horizon{}

@@ -139,7 +139,7 @@ func (m moves) checkUnbrokenSince(term uint64) error {
 }
 
 func (m moves) record() (record *api.Record, _ error) {
-	err := m.e.opts.Sched.Enter(func() { record = m.e.gate.Status().GetRecord() })
+	err := m.e.opts.Sched.Enter(func() { record = m.e.gate.Record() })
 	return record, err
 }
 

@@ -78,6 +78,8 @@ func (n *node) Status() *api.Status {
 	return &api.Status{Proven: true, Record: &api.Record{Origin: n.origin}}
 }
 
+func (n *node) Record() *api.Record { return n.Status().GetRecord() }
+
 func (n *node) open() (err error) {
 	if n.process != nil {
 		n.process.Stop()

@@ -60,6 +60,7 @@ func (gate) PaceRebuild(int)                                         {}
 func (gate) AdmitHost(string) error                                  { return nil }
 func (gate) Lease() time.Duration                                    { return time.Second }
 func (gate) Horizon() engine.Horizon                                 { return engine.Horizon{At: time.Now()} }
+func (gate) Record() *api.Record                                     { return nil }
 func (gate) Status() *api.Status                                     { return &api.Status{Proven: true} }
 
 func (g gate) Changed() {

@@ -75,7 +75,20 @@ func readDeclaration(home *server.Home) (*declaration, error) {
 }
 
 // ServerSettings returns the operator's settings as name=value. The declared ones come last, and so outrank the command line's.
-func (k *Keeper) ServerSettings() []string { return k.settingsUnder(k.declaration.Load()) }
+func (k *Keeper) ServerSettings() []string {
+	d, last := k.declaration.Load(), k.checked.Load()
+	if last == nil || last.of != d {
+		last = &checkedSettings{d, k.settingsUnder(d)}
+		k.checked.Store(last)
+	}
+	return slices.Clone(last.settings)
+}
+
+// checkedSettings spares each login the check of a declaration's settings.
+type checkedSettings struct {
+	of       *declaration
+	settings []string
+}
 
 func (k *Keeper) settingsUnder(d *declaration) []string {
 	valid := slices.DeleteFunc(slices.Clone(d.Settings), func(setting string) bool { return server.CheckSetting(setting) != nil })

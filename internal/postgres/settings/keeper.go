@@ -105,6 +105,7 @@ type Keeper struct {
 
 	// These hold values that are replaced, and never modified.
 	declaration atomic.Pointer[declaration]
+	checked     atomic.Pointer[checkedSettings]
 	report      atomic.Pointer[api.Declared]
 	latest      atomic.Pointer[run]
 	leftOut     atomic.Pointer[[]string]
