@@ -97,6 +97,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [The gateway's side of pooling, and links that are kept](gateway-links.md)
 - [One way to a shard's replicas for both SQL gateways](upstream.md)
 - [A pool of backends at the port](transaction-pool.md)
+- [What a pool costs, and what its benchmarks measured](what-a-pool-costs.md)
 - [Planned moves that applications don't notice](planned-moves.md)
 - [Backups, and a restore under the same name](restores.md)
 - [Major upgrades](major-upgrades.md)

@@ -60,3 +60,4 @@ The new primary shared two cores with the gateway and the other standby, and cou
 
 - A busy gateway's idle sessions outlast a failover only if each was surveyed. A larger budget would only move the limit. The cure is to judge their requests as the pool does, and to tell the gateway of each change of code.
 - A warm backend must have the client's startup packet and password, so it helps only the first few of a crowd that each need their own.
+- `many-connections` was tried once without a pool, on those four cores. Its 2,000 clients overloaded the shard before the kill, so it measured no failover.
