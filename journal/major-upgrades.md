@@ -95,3 +95,19 @@ Slots, subscriptions and commit timestamps are refused. From 17 on `pg_upgrade` 
 - **The way back brought revoked logins back.** Each member now keeps a list of the old data's logins, and the way back compares them as a restore does. It also tries the present settings on the old programs.
 - **`pg_upgrade`'s servers outlived a removed shard,** since `pg_ctl` detaches them. A shell now stays beside them, and stops them when the replica dies.
 - **A gateway gave up on an idle session after 30 s.** In a planned move that time now counts only against a request.
+
+### Measured again
+
+These are single runs from 15.20 to 18.6, on a tmpfs and three cores of a busy machine.
+
+| Data | Pause, s | The check's estimate, s | Of the pause, the conversion, s |
+| --- | --- | --- | --- |
+| 23 MB | 3.9 | 4.8 | 3.3 |
+| 905 MB, whose loading shared the cores with another lab | 6.5 | 6.2 | 4.4 |
+
+So the goal of 5 s was met only at the small size, and why the larger paused longer was not traced. A run at 2 GB did not fit the memory.
+Two shards at a time paused for 4.8 to 7.2 s among 8 or 12 on those cores, and for up to 12 s beside other labs.
+
+`cases/slow/postgres-upgrades-under-kills` took 8 shards through 6 kills, and 12 through 17. All 109,150 acknowledged writes were on every replica.
+With no kills, the pooled clients of two shards saw no error. In the regression database all 352 tables had the same rows before and after, and the schema was the same, on each replica.
+Upgrades from 16 and 17, real disks and gated commits have not been tried.
