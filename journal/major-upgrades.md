@@ -109,5 +109,5 @@ So the goal of 5 s was met only at the small size, and why the larger paused lon
 Two shards at a time paused for 4.8 to 7.2 s among 8 or 12 on those cores, and for up to 12 s beside other labs.
 
 `cases/slow/postgres-upgrades-under-kills` took 8 shards through 6 kills, and 12 through 17. All 109,150 acknowledged writes were on every replica.
-With no kills, the pooled clients of two shards saw no error. In the regression database all 352 tables had the same rows before and after, and the schema was the same, on each replica.
+With no kills, the pooled clients of two shards saw no error. In the regression database all 350 tables had the same rows before and after, and the schema was the same, on each replica.
 Upgrades from 16 and 17, real disks and gated commits have not been tried.
