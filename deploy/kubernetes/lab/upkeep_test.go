@@ -135,13 +135,14 @@ func testUpgrades(t *testing.T, values ...string) {
 	replicas, hosts, pods := f.processes(replica), f.processes(host), f.processes(supervisor)
 	values = append(values, "image="+next)
 	f.run("helm upgrade shop deploy/kubernetes/chart --reuse-values --set %s,databaseImage=%s", strings.Join(values, ","), first)
-	f.await("the hosts' restarts", func() bool { return kept(hosts, host) == 0 })
+	// The roll follows the last host's restart at once, so the replicas are counted before that.
+	f.await("two hosts' restarts", func() bool { return kept(hosts, host) <= 1 })
 	if n := kept(replicas, replica); n != 3*len(shards) {
 		t.Errorf("only %d replicas outlived their hosts", n)
 	}
 	f.run("kubectl rollout status deploy/shop-courier --timeout 5m")
-	if old, same := kept(replicas, replica), kept(pods, supervisor); old != 0 || same != 3 {
-		t.Errorf("%d replicas are old, and %d pods have stayed", old, same)
+	if old, same := kept(replicas, replica)+kept(hosts, host), kept(pods, supervisor); old != 0 || same != 3 {
+		t.Errorf("%d replicas and hosts are old, and %d pods have stayed", old, same)
 	}
 
 	t.Log("A new database server replaces each pod, and a new fleet file is applied.")
