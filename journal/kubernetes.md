@@ -52,7 +52,24 @@ A Job for `apply` was dropped. It would need the operator's key in a second pod,
 
 ## What the lab showed
 
-FIGURES
+Each lab had three to six kubelets and three shards, with its data in memory, and shared three cores with a second lab or a compiler. Nine clients each wrote up to 20 times a second.
+No acknowledged write was lost. Semicolons part runs.
+
+| What | Result |
+| --- | --- |
+| `helm install`, until the shards serve | 24; 21 s |
+| API and global store frozen: a paused replay is repaired, median of six | 20; 15; 13 ms. Outside Kubernetes 11; 9 ms |
+| the same, a killed standby | 75; 57; 94 ms. Outside Kubernetes 49; 39 ms |
+| all three hosts are killed, and run again | 0.3 to 3.0 s in 12 tries, with no replica ended |
+| API frozen, a node loses power: the longest pause, with a client at each gateway | 1.52; 1.40; 1.43 s |
+| that node boots, with static pods: healthy after | 28; 27 s |
+| MySQL, a node loses power: the longest pause, through the Service | 1.57; **10.1** s |
+| every node is replaced by drains: the longest pause | 0.74; 0.90 s, with no error |
+| two nodes of a zone of three are replaced | 0.53; 0.94 s, with no error |
+| two upgrades of the chart, of ordinary pods and of static ones | 2.32; 0.89 s and 0.70; 0.47 s, with no error |
+
+The runs outside Kubernetes were not in turn with the others, and had no kubelets on their cores, no gateway and no pool. So the difference may be only the crowding.
+The pause of 10.1 s equals the clients' timeout, which suggests that all of a shard's clients were at the lost node's gateway. It was not traced.
 
 The lab found three faults. The courier restarted a store's member while an emptied node could be switched off, so each now waits for the other. `helm --wait` returned before the nodes had rules for the gateways.
 And [a replaced member hung at a revocation](bugs/replaced-member-hangs-at-a-revocation.md), which has nothing to do with Kubernetes.
