@@ -58,13 +58,13 @@ No acknowledged write was lost. Semicolons part runs.
 | What | Result |
 | --- | --- |
 | `helm install`, until the shards serve | 24; 21 s |
-| API and global store frozen: a paused replay is repaired, median of six | 20; 15; 13 ms. Outside Kubernetes 11; 9 ms |
-| the same, a killed standby | 75; 57; 94 ms. Outside Kubernetes 49; 39 ms |
-| all three hosts are killed, and run again | 0.3 to 3.0 s in 12 tries, with no replica ended |
+| API and global store frozen: a paused replay is repaired, median of six | 20; 15; 13; 8 ms. Outside Kubernetes 11; 9 ms |
+| the same, a killed standby | 75; 57; 94; 69 ms. Outside Kubernetes 49; 39 ms |
+| all three hosts are killed, and run again | 0.3 to 3.0 s in 16 tries, with no replica ended |
 | API frozen, a node loses power: the longest pause, with a client at each gateway | 1.52; 1.40; 1.43 s |
 | that node boots, with static pods: healthy after | 28; 27 s |
 | MySQL, a node loses power: the longest pause, through the Service | 1.57; **10.1** s |
-| every node is replaced by drains: the longest pause | 0.74; 0.90 s, with no error |
+| every node is replaced by drains: the longest pause | 0.74; 0.90; 0.77 s, with no error |
 | two nodes of a zone of three are replaced | 0.53; 0.94 s, with no error |
 | two upgrades of the chart, of ordinary pods and of static ones | 2.32; 0.89 s and 0.70; 0.47 s, with no error |
 
