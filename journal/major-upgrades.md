@@ -83,7 +83,7 @@ Its files are verified as they are copied. The converted data is then promoted b
 **A census.** A list of what `pg_dumpall` leaves out would always be short, so both clusters are asked what they have, and whatever the new one does not repeat is refused by name.
 The question covers every catalog that has OIDs, whichever those are. The defaults of roles and databases are copied row for row.
 In PostgreSQL's regression database the census found two more things that `pg_upgrade` drops with no word: members that were added to a built-in family of operators, and an operator that is only a shell.
-It compares names, sizes and a few properties. For definitions it trusts `pg_dump`, and it can't tell a change to a built-in object.
+It compares names, sizes and a few properties. For definitions it trusts `pg_dump`. Built-in objects are [compared with `template0`'s](bugs/upgrade-undoes-changes-to-built-ins.md).
 
 Slots, subscriptions and commit timestamps are refused. From 17 on `pg_upgrade` can carry some slots and subscriptions, but the guard keeps its own record of slots, and that was not built.
 

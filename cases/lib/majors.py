@@ -13,7 +13,8 @@ class Majors(Mixed):
         must(self.healthy(), "the upgraded shard is not healthy")
         return out
 
-    def await_fence(self, command):
+    @staticmethod
+    def await_fence(command):
         said = ""
         for said in command.stdout:
             if "being fenced" in said:

@@ -292,7 +292,7 @@ func testUpgradeRefusals(u upgradable) {
 		{"create table information_schema.hidden as select 1", "drop table information_schema.hidden", `"information_schema"."hidden"`},
 		{"create function pg_catalog.mine() returns int return 1", "drop function mine", `"pg_catalog"."mine"()`},
 		{"alter tablespace pg_default set (seq_page_cost = 2)", "alter tablespace pg_default reset (seq_page_cost)", "seq_page_cost=2"},
-		{"revoke select on information_schema.tables from public", "grant select on information_schema.tables to public", "revoked access"},
+		{"revoke select on information_schema.tables from public", "grant select on information_schema.tables to public", `"information_schema"."tables"`},
 		{"create table odd (p regproc)", "drop table odd", "public.odd.p"},
 	}
 	if u.from == "15" && u.to >= "17" {

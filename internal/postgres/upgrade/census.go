@@ -43,14 +43,21 @@ const (
 // census is the set of things that a cluster has, each in words that an operator can act on.
 type census map[string]bool
 
-// count adds the lines that a query gives as a JSON array.
-func (c census) count(ctx context.Context, conn *pgconn.PgConn, query, where string) error {
+// within ends the lines of one database.
+func within(database string) string { return fmt.Sprintf(" in the database %q", database) }
+
+func askJSON(ctx context.Context, conn *pgconn.PgConn, query string, answer any) error {
 	row, err := server.Row(ctx, conn, sameSpelling+query)
 	if err != nil {
 		return err
 	}
+	return json.Unmarshal([]byte(row[0]), answer)
+}
+
+// count adds the lines that a query gives as a JSON array.
+func (c census) count(ctx context.Context, conn *pgconn.PgConn, query, where string) error {
 	var lines []string
-	if err := json.Unmarshal([]byte(row[0]), &lines); err != nil {
+	if err := askJSON(ctx, conn, query, &lines); err != nil {
 		return err
 	}
 	for _, line := range lines {
@@ -70,7 +77,7 @@ func (c census) countDatabase(ctx context.Context, conn *pgconn.PgConn, name str
 	if err != nil {
 		return err
 	}
-	return c.count(ctx, conn, strings.Replace(databaseQuery, "$objects", objects[0], 1), fmt.Sprintf(" in the database %q", name))
+	return c.count(ctx, conn, strings.Replace(databaseQuery, "$objects", objects[0], 1), within(name))
 }
 
 // missingFrom names what another census lacks.

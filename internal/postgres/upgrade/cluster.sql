@@ -22,8 +22,12 @@ union all
 		array(select item::text from unnest(coalesce(spcacl, acldefault('t', spcowner))) item order by 1)))
 	from pg_tablespace
 union all
-	-- Nobody can enter template0, which is made anew. A relation that was once added to it shows as a file.
-	select format('the file %s of template0', file)
-	from pg_database, pg_ls_dir('base/' || oid) file
-	where datname = 'template0' and substring(file from '^\d+$')::bigint >= 16384
+	-- Every initdb grants these.
+	select format('the absence of the membership of pg_monitor in %s', granted)
+	from unnest('{pg_read_all_settings, pg_read_all_stats, pg_stat_scan_tables}'::regrole[]) granted
+	where not exists (select from pg_auth_members where member = 'pg_monitor'::regrole and roleid = granted)
+union all
+	select format('the comment %L on the %s %s', description, type, identity) from pg_shdescription, pg_identify_object(classoid, objoid, 0)
+union all
+	select format('the security label %L on the %s %s', label, type, identity) from pg_shseclabel, pg_identify_object(classoid, objoid, 0)
 ) lines (line)

@@ -35,6 +35,8 @@ type carried struct {
 	statements string
 	libraries  collation.Libraries
 	had        census
+	// altered has the databases whose built-in objects have been changed.
+	altered map[string]bool
 }
 
 // readyOld does the last work on the staged copy's server, which has just been promoted.
@@ -53,23 +55,32 @@ func (a *attempt) readyOld(ctx context.Context, session *server.Session) (kept c
 	if err := a.passOver(ctx, session, databases); err != nil {
 		return kept, err
 	}
-	had := census{}
-	for _, d := range databases {
-		err := a.inDatabase(ctx, d.Name, func(conn *pgconn.PgConn) error {
-			if err := had.countDatabase(ctx, conn, d.Name); err != nil || keepsVersions {
+	had, altered := census{}, map[string]bool{}
+	err = a.inTemplate(ctx, session, func(t *template) error {
+		for _, d := range databases {
+			err := a.inDatabase(ctx, d.Name, func(conn *pgconn.PgConn) (err error) {
+				if err := had.countDatabase(ctx, conn, d.Name); err != nil {
+					return err
+				}
+				if altered[d.Name], err = had.countChanges(ctx, conn, d.Name, t); err != nil || keepsVersions {
+					return err
+				}
+				return a.dropColumnVersions(ctx, conn)
+			})
+			if err != nil {
 				return err
 			}
-			return a.dropColumnVersions(ctx, conn)
-		})
-		if err != nil {
-			return kept, err
 		}
+		return had.countTemplate(ctx, t)
+	})
+	if err != nil {
+		return kept, err
 	}
 	row, err := session.Row(ctx, carriedQuery)
 	if err != nil {
 		return kept, err
 	}
-	return carried{row[0], collation.Libraries{C: row[1], ICU: row[2]}, had}, nil
+	return carried{row[0], collation.Libraries{C: row[1], ICU: row[2]}, had, altered}, nil
 }
 
 // openDatabases leaves out template0. pg_upgrade refuses any other that is closed.
@@ -127,7 +138,13 @@ func (a *attempt) openNew(ctx context.Context, kept carried) error {
 	}
 	has := census{}
 	for _, d := range databases {
-		if err := a.inDatabase(ctx, d.Name, func(conn *pgconn.PgConn) error { return has.countDatabase(ctx, conn, d.Name) }); err != nil {
+		err := a.inDatabase(ctx, d.Name, func(conn *pgconn.PgConn) error {
+			if err := has.countDatabase(ctx, conn, d.Name); err != nil || !kept.altered[d.Name] {
+				return err
+			}
+			return has.countBuiltIns(ctx, conn, d.Name)
+		})
+		if err != nil {
 			return err
 		}
 	}

@@ -23,9 +23,6 @@ union all
 	select format('the privileges on the schema %I %s', nspname,
 		array(select item::text from unnest(coalesce(nspacl, acldefault('n', nspowner))) item order by 1))
 	from pg_namespace
-union all
-	select format('the revoked access to %s', oid::regclass) from pg_class
-	where relnamespace = to_regnamespace('information_schema') and relkind in ('r', 'v') and not has_table_privilege('public', oid, 'select')
 ) lines (line)
 -- What a session has left in its temporary schema belongs to nobody.
 where line !~ '\mpg_(toast_)?temp(_\d+)?\M'

@@ -7,7 +7,7 @@
 //
 // Three things keep the conversion from going round what the engine otherwise guards. The primary's own archiver finishes the old log
 // before the fence (closing.go). The copy passes over transaction IDs and sequences by the code of a promotion (promote.go). And
-// whatever the old cluster has and the new one does not show is refused by name (census.go).
+// whatever the old cluster has and the new one does not show is refused by name (census.go and builtins.go).
 //
 // The result is what package restore would have prepared, and the engine puts it in place in the same way.
 // A rehearsal takes the same steps on one replica, and deletes the result. docs/protocol.md has the argument,
