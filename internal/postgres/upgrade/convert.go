@@ -59,7 +59,7 @@ func (a *attempt) readyOld(ctx context.Context, session *server.Session) (kept c
 	err = a.inTemplate(ctx, session, func(t *template) error {
 		for _, d := range databases {
 			err := a.inDatabase(ctx, d.Name, func(conn *pgconn.PgConn) (err error) {
-				if err := had.countDatabase(ctx, conn, d.Name); err != nil {
+				if err := errors.Join(a.checkSearches(ctx, conn, d.Name), had.countDatabase(ctx, conn, d.Name)); err != nil {
 					return err
 				}
 				if altered[d.Name], err = had.countChanges(ctx, conn, d.Name, t); err != nil || keepsVersions {
