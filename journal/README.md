@@ -164,6 +164,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 
 - [Where the main job's time goes](where-the-time-goes.md)
 - [The full fleet, with quicker promotions, pools and gated commits](full-size-with-pools.md)
+- [The full fleet, with nodes and the new rules for slow machines](full-size-with-nodes.md)
 - [Version 0.2's figures](figures-0.2.md)
 - [The figures of 0.4](figures-0.4.md)
 - [Measuring version 0.2](measuring-0.2.md)

@@ -11,17 +11,19 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"cellmend/internal/cpu"
 )
 
 const help = `Run these as root, with the same flags on every machine but for -machine:
 
-  plainfleet -dir DIR up                         start this machine's servers
-  plainfleet -dir DIR -start-at T load >steps    offer the load, and print a line of JSON for each step
-  plainfleet -dir DIR down                       stop the servers
+  plainfleet -dir DIR up                                  start this machine's servers
+  setsid -w plainfleet -dir DIR -start-at T load >steps   offer the load, and print a line of JSON for each step
+  plainfleet -dir DIR down                                stop the servers
 
 and then, on any machine:
 
-  cat */steps | plainfleet sum                   print the whole fleet's table
+  cat */steps | plainfleet sum                            print the whole fleet's table
 
 `
 
@@ -48,6 +50,7 @@ func main() {
 	case "up":
 		err = f.up()
 	case "load":
+		cpu.GoFirst() // as a drill's clients do
 		err = l.offer(context.Background(), f)
 	case "down":
 		err = f.down()

@@ -93,6 +93,7 @@ It exits 0 only if every promise and expectation held, and writes the history an
 		if startAt != 0 {
 			o.StartAt = time.UnixMilli(int64(startAt * 1000))
 		}
+		o.GoesFirst = o.Prepared != ""
 		if o.Isolated = o.Prepared == "" && d.NeedsNetwork(); o.Isolated {
 			inside, exit, err := lab.Isolate()
 			if err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/console/operator"
+	"cellmend/internal/cpu"
 	"cellmend/internal/lab"
 	"cellmend/internal/lab/history"
 	"cellmend/internal/lab/load"
@@ -39,6 +40,9 @@ type Options struct {
 	Outside []string
 	// ClientCores is how many processors the fleet leaves to the clients. If it is nil, the load decides.
 	ClientCores *int
+	// GoesFirst gives this process a gateway's weight for the rest of its life. It is all of a machine's clients and
+	// probes, so with the weight of one backend it starves on a full machine, and then times its own waits.
+	GoesFirst bool
 	// Timetable records where the machine's time goes, for the report. It is off by default, because reading every thread's
 	// counts takes time from the fleet. Turn it on to choose what to speed up. journal/where-the-time-goes.md has its cost.
 	Timetable bool
@@ -138,6 +142,9 @@ func (r *run) perform(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.lab.Down()) }()
+	if r.GoesFirst {
+		cpu.GoFirst() // only now, so that the fleet does not inherit it
+	}
 	if !slices.Equal(r.lab.Shards(), r.Topology.Shards()) {
 		return fmt.Errorf("%s was prepared for another fleet: give the same file, size and shards", r.Prepared)
 	}
