@@ -266,3 +266,19 @@ func TestWarmBackendsOutlastAPromotionAndAChangedPasswordEndsIdleSessions(t *tes
 	_, err := stale.Exec(t.Context(), "select 1")
 	expectCode(t, err, "28000")
 }
+
+func TestAnIdlePooledSessionComesBackToNoOtherDatabaseOrRole(t *testing.T) {
+	t.Parallel()
+	d := startFleetWith(t, map[string]string{"cellmend.pool_size": "2", "cellmend.pool_roles": "app"}).startGateway(t)
+	d.psql(t, "s0001", "create role other; create role app login password 'secret' in role other; alter role app set role = other")
+	d.psql(t, "s0001", "create database shop")
+	const login = "user=app password=secret"
+	replaced, revoked := d.connect(t, "s0001.shop", login), d.connect(t, "s0001", login)
+	d.psql(t, "s0001", "drop database shop (force)")
+	d.psql(t, "s0001", "create database shop")
+	_, err := replaced.Exec(t.Context(), "select 1")
+	expectCode(t, err, "28000")
+	d.psql(t, "s0001", "revoke other from app")
+	_, err = revoked.Exec(t.Context(), "select 1")
+	expectCode(t, err, "28000")
+}

@@ -58,6 +58,8 @@ type ticket struct {
 	Term uint64
 	// Certificate is the gateway's at the login. Revoking that ends the ticket, also for a successor of the same name.
 	Certificate []byte
+	// Identity is that of a pooled session's login.
+	Identity string `json:",omitempty"`
 }
 
 func holderOf(client port.Client) string {
@@ -90,7 +92,8 @@ func (m moves) BeginTicket(ctx context.Context, client port.Client) func(relogin
 		if err := errors.Join(unread, stopped); err != nil {
 			return "", err
 		}
-		plain, _ := json.Marshal(ticket{holderOf(client), defaults, proof, record.GetTerm(), client.Certified.PeerCertificates[0].Raw}) // it has only plain values
+		t := ticket{holderOf(client), defaults, proof, record.GetTerm(), client.Certified.PeerCertificates[0].Raw, client.Gateway.Login}
+		plain, _ := json.Marshal(t) // it has only plain values
 		return sealedTicket.Seal(plain, m.secret())
 	}
 }
@@ -117,6 +120,10 @@ func (m moves) RedeemTicket(ctx context.Context, client port.Client, sealed stri
 	}
 	if defaults != t.Defaults {
 		return key, fmt.Errorf("%w: the default settings of its role or database have changed since it logged in", pgwire.ErrForbidden)
+	}
+	if now := client.Gateway.Login; t.Identity != "" && now != "" && t.Identity != now {
+		return key, fmt.Errorf("%w: since it logged in, its role or database has been replaced, or the role's rights to its login's settings have changed",
+			pgwire.ErrForbidden)
 	}
 	if client.Shown.Suffices {
 		return key, nil

@@ -25,6 +25,29 @@ type news struct {
 	catalog wal.LSN
 	// shown is when the last such commit was found to be shown.
 	shown time.Time
+	// writers has the transactions of such commits, until they are known to have ended.
+	writers roleWriters
+}
+
+// roleWriters is a range of transactions. The zero value has none.
+type roleWriters struct {
+	oldest, newest uint32
+	// prepared says that there is also a prepared one, whose ID is not known.
+	prepared bool
+	end      wal.LSN
+}
+
+func (w *roleWriters) add(commit wal.Commit) {
+	switch w.end = commit.End; {
+	case commit.ID == 0:
+		w.prepared = true
+	case w.oldest == 0:
+		w.oldest, w.newest = commit.ID, commit.ID
+	case int32(commit.ID-w.oldest) < 0: // IDs wrap round
+		w.oldest = commit.ID
+	case int32(commit.ID-w.newest) > 0:
+		w.newest = commit.ID
+	}
 }
 
 // newsroom wakes the routine checks for what happens in the engine and in its log. Package server does so for the server's files and
@@ -51,13 +74,15 @@ func (n newsroom) observe() {
 }
 
 // inspect takes whole records that begin at the boundary at, and returns the end of the last commit that changes a shared catalog, or 0.
-func (n newsroom) inspect(size wal.SegmentSize, records []byte, at wal.LSN) wal.LSN {
+func (n newsroom) inspect(size wal.SegmentSize, records []byte, at wal.LSN) (changed wal.LSN) {
 	e := n.e
 	version := func() int { return e.home.Version(currentData) }
 	e.front.Pools.Changes.Take(size, records, at, version)
-	changed := size.LastRoleChange(records, at, version)
+	for commit := range size.RoleChanges(records, at, version) {
+		changed = commit.End
+		e.get(func() { e.news.catalog = changed; e.news.writers.add(commit) })
+	}
 	if changed != 0 {
-		e.get(func() { e.news.catalog = changed })
 		e.home.Lull.Stir(server.CatalogChanged)
 	}
 	return changed

@@ -67,10 +67,10 @@ func (m moves) Account(ctx context.Context, client port.Client) (*port.Account, 
 	if row == nil || !relogin.IsVerifier(row[0]) || row[3] == "t" && !client.Attached && isOperatorsTool(client) {
 		return nil, nil // the server judges the login itself
 	}
-	login := pool.Login{User: user, Database: database, Identity: row[1], Config: config}
+	id, _ := strconv.ParseUint(row[2], 10, 32) // it is an OID
+	login := pool.Login{User: user, Database: database, DatabaseID: uint32(id), Identity: row[1], Config: config}
 	if e.get(func() { login.Standby, login.LogEnd = !e.leading, uint64(e.end) }); !login.Standby {
-		id, _ := strconv.ParseUint(row[2], 10, 32) // it is an OID
-		m.awaitSequences(ctx, uint32(id))
+		m.awaitSequences(ctx, login.DatabaseID)
 	}
 	return &port.Account{Login: login, Verifier: row[0], CheckUnchanged: func(ctx context.Context) error {
 		now, err := e.askAccount(e.judging(ctx, port.Client{}), query)
@@ -139,9 +139,31 @@ func (e *Engine) rolesUnchangedSince(ctx context.Context, returning bool) (shown
 		return shown, false
 	}
 	var changing bool
-	e.get(func() { changing, shown = e.news.catalog != 0, e.news.shown })
-	// A commit that has its quorum is shown a moment later, once its backend has woken.
-	return shown, !changing && time.Since(shown) >= access.RecentFor
+	var writers roleWriters
+	e.get(func() { changing, shown, writers = e.news.catalog != 0, e.news.shown, e.news.writers })
+	return shown, !changing && time.Since(shown) >= access.RecentFor && e.haveEnded(writers)
+}
+
+// writersQuery gives a row if a transaction in a range, or a prepared one if that is asked for, has yet to end.
+const writersQuery = `select 1 from pg_lock_status() where locktype = 'transactionid'
+	and (age(transactionid) between symmetric age('%d'::xid) and age('%d'::xid) or %t and pid is null)`
+
+// haveEnded reports whether the server shows the work of some transactions. A commit that has its quorum is shown only once its
+// backend goes on, and a slow disk or a stalled process can put that off for any time.
+func (e *Engine) haveEnded(writers roleWriters) bool {
+	if writers == (roleWriters{}) {
+		return true
+	}
+	row, err := e.access.AskForLogin(e.life, fmt.Sprintf(writersQuery, writers.oldest, writers.newest, writers.prepared))
+	if row != nil || err != nil {
+		return false
+	}
+	e.get(func() {
+		if e.news.writers == writers {
+			e.news.writers = roleWriters{}
+		}
+	})
+	return true
 }
 
 // holdersFile is for SQL to read, and the guard never does. It is outside the data, so that no backup or copy has it.

@@ -46,6 +46,10 @@ type backend struct {
 	planned bool
 	// folded says that a plan may have the value of one of its session's settings.
 	folded bool
+	// became says that its last session may have run under another role than that in settings.
+	became bool
+	// resolved says that it has compiled functions that suit only the search path and the role in settings.
+	resolved bool
 	// spoiled says that it can serve only the session that had it last, and that only until the session has had another.
 	spoiled bool
 
@@ -54,8 +58,19 @@ type backend struct {
 }
 
 // fits reports whether a session can have the backend. Nothing makes a backend forget that a custom setting exists.
-func (b *backend) fits(k *kind, custom []string) bool {
-	return b.kind == k && !b.spoiled && !slices.ContainsFunc(b.custom, func(name string) bool { return !slices.Contains(custom, name) })
+func (b *backend) fits(w *waiter) bool {
+	return b.kind == w.kind && !b.spoiled && (!b.resolved || searchPath(b.settings) == searchPath(w.settings)) &&
+		!slices.ContainsFunc(b.custom, func(name string) bool { return !slices.Contains(w.custom, name) })
+}
+
+// searchPath stands for the schemas that are searched under some settings. One of those may be named after the role.
+func searchPath(settings []setting) (path struct {
+	schemas, role string
+	given         bool
+}) {
+	path.schemas, path.given = valueOf(settings, "search_path")
+	path.role, _ = valueOf(settings, "role")
+	return path
 }
 
 // Refusal is the server's own answer to a login that it does not take.

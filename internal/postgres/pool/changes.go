@@ -58,7 +58,7 @@ const lastingQuery = `with touched as (select oid, relname, reltype from pg_clas
 select 'touched', relname::text, '' from touched
 union all select 'lasting', '', '' where age('%[2]d'::xid) not between 0 and 1000000000 or exists (select from (
 	select xmin from pg_type where oid = any (array(select reltype from touched))
-	union all select xmin from pg_type where typdefaultbin is not null
+	union all select xmin from pg_type where typdefaultbin is not null or typtype not in ('b', 'c')
 	union all select xmin from pg_trigger where tgrelid = any ('{%[1]s}')
 	union all select xmin from pg_policy where polrelid = any ('{%[1]s}')
 	union all select xmin from pg_attrdef where adrelid = any (array(select oid from touched))

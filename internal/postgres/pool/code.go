@@ -20,6 +20,8 @@ const maxCode = 64 << 20
 //   - opaque may do anything. So may builtin, which is each volatile function of the server's that is not known to be safe.
 //   - immutable is a function that the planner may run, and horizon has the oldest transaction whose work may be missing.
 //   - source has SQL or PL/pgSQL, library the file of a function in C, and setting a function's SET clause.
+//   - compiled is source in PL/pgSQL that goes by its caller's search path, and ambiguous is a name that types in several schemas have.
+//   - definer runs as its owner, and checker is a function in a domain's constraint.
 //   - uses has another name, which this one can reach: by a trigger, a view, a default, a policy, a cascade, a partition and so on.
 const codeQuery = `with unsafe as (
 	select oid, proname, prosrc from pg_proc where oid < 16384 and provolatile = 'v' and not 'internal'::regtype = any (proargtypes)
@@ -48,7 +50,15 @@ union all select 'horizon', '', pg_snapshot_xmin(pg_current_snapshot())::xid::te
 union all select 'immutable', proname, '' from pg_proc where oid >= 16384 and provolatile = 'i' and probin is null
 union all select 'uses', '` + anyDDL + `', proname from pg_event_trigger join pg_proc p on p.oid = evtfoid
 union all select 'uses', 'truncate', relname from pg_trigger join pg_class c on c.oid = tgrelid where tgtype & 32 <> 0
-union all select case when lanname in ('sql', 'plpgsql') then 'source' when lanname = 'c' then 'library' else 'opaque' end, proname,
+union all select 'definer', proname, '' from pg_proc where oid >= 16384 and prosecdef
+union all select 'checker', proname, '' from pg_constraint c join pg_depend d on classid = c.tableoid and objid = c.oid
+	join pg_proc p on refclassid = p.tableoid and refobjid = p.oid where contypid >= 16384
+union all select 'ambiguous', typname, '' from pg_type where oid >= 16384 and typarray <> 0 and not pg_is_other_temp_schema(typnamespace)
+	group by typname having count(*) > 1
+union all select 'uses', p.proname, b.proname from pg_proc p join pg_proc b using (prolang, prosrc)
+	where p.oid >= 16384 and prolang = 12 and b.oid < 16384 and b.provolatile <> 'i'
+union all select case when lanname = 'plpgsql' and strpos(concat(proconfig), 'search_path=') = 0 then 'compiled'
+			when lanname in ('sql', 'plpgsql') then 'source' when lanname = 'c' then 'library' else 'opaque' end, proname,
 		case when lanname = 'c' then probin else prosrc end
 	from pg_proc p join pg_language l on l.oid = prolang where p.oid >= 16384 and (lanname <> 'c' or provolatile <> 'i')
 		and (lanname <> 'internal' or prosrc in (select prosrc from unsafe))
@@ -62,8 +72,8 @@ union all select distinct 'uses', name, relname::text from pg_depend d join pg_c
 	where refclassid = 'pg_class'::regclass and relname <> name
 union all select distinct 'uses', name, proname::text from owner, regexp_matches(tree, ':funcid ([0-9]{1,4}) ', 'g') called, pg_proc p
 	where p.oid = called[1]::oid and provolatile <> 'i'
-union all select 'uses', '', proname from unsafe
-	where oid in (select oprcode from pg_operator where oid >= 16384 union all select castfunc from pg_cast where oid >= 16384
+union all select 'uses', '', proname from pg_proc
+	where oid < 16384 and provolatile <> 'i' and oid in (select oprcode from pg_operator where oid >= 16384 union all select castfunc from pg_cast where oid >= 16384
 		union all select unnest(array[aggtransfn, aggfinalfn, aggmtransfn, aggmfinalfn]) from pg_aggregate where aggfnoid::oid >= 16384)
 union all select 'uses', a.relname, b.relname from (
 		select inhparent, inhrelid from pg_inherits
@@ -113,9 +123,9 @@ type codeReader struct {
 	moved    map[uint32]uint32
 	// ends has the positions of the last changes, the newest first.
 	ends []wal.LSN
-	// immutable has the names of the functions that are marked so.
-	immutable []string
-	size      int
+	// listed has the names in the rows of the kinds that are judged together at the end. declares has the functions with a variable of each type.
+	listed, declares map[string][]string
+	size             int
 	// before has, for each commit's transaction, the count of the changes before it.
 	before map[string]uint64
 	// known is set if the query asks only whether that code still holds. outdated then says that it does not.
@@ -124,7 +134,7 @@ type codeReader struct {
 }
 
 func newCodeReader(count uint64) *codeReader {
-	return &codeReader{moved: map[uint32]uint32{}, before: map[string]uint64{}, code: code{
+	return &codeReader{moved: map[uint32]uint32{}, before: map[string]uint64{}, listed: map[string][]string{}, declares: map[string][]string{}, code: code{
 		count: count, shown: count, names: map[string]effect{}, users: map[string][]string{}, relations: map[uint32]string{}, functions: map[uint32]string{},
 	}}
 }
@@ -161,6 +171,12 @@ func (r *codeReader) row(kind, name, text string) {
 			r.users[other] = append(users, name)
 		}
 	}
+	if kind == "compiled" {
+		for _, declared := range declaredTypes(text) {
+			r.declares[declared] = append(r.declares[declared], name)
+		}
+		kind = "source"
+	}
 	if kind == "source" || kind == "library" {
 		r.worst.add(r.raise(name, effect{traits: runsCode}))
 	}
@@ -190,8 +206,8 @@ func (r *codeReader) row(kind, name, text string) {
 		r.outdated = r.outdated || r.known.names[name].has(pins|changes)
 	case "horizon":
 		r.horizon = uint32(number(text)) // with 0, every change has the code read in full
-	case "immutable":
-		r.immutable = append(r.immutable, name)
+	case "immutable", "definer", "checker", "ambiguous":
+		r.listed[kind] = append(r.listed[kind], name)
 	case "source":
 		r.worst.add(r.raise(name, scan(text, true, uses)))
 	case "uses":
@@ -240,11 +256,7 @@ func (r *codeReader) finish() *code {
 		}
 	}
 	r.spread(slices.Collect(maps.Keys(r.names)))
-	folded := slices.DeleteFunc(r.immutable, func(name string) bool { return !r.names[name].has(consults) })
-	for _, name := range folded {
-		r.worst.add(r.raise(name, effect{traits: folds}))
-	}
-	r.spread(folded)
+	r.judgeCaches()
 	for name, e := range r.names {
 		if inAnyRequest(name) {
 			r.everywhere.add(e)
@@ -252,6 +264,36 @@ func (r *codeReader) finish() *code {
 	}
 	r.worst.add(r.everywhere)
 	return new(r.code)
+}
+
+// judgeCaches finds the code that may leave something of its session's in a plan, or in another of a backend's caches.
+func (r *codeReader) judgeCaches() {
+	mark := func(names []string, with traits, applies func(name string) bool) {
+		names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return applies != nil && !applies(name) })
+		for _, name := range names {
+			r.worst.add(r.raise(name, effect{traits: with}))
+		}
+		r.spread(names)
+	}
+	// A request's words need not show an operator or a cast.
+	consulting := func(name string) bool { return r.names[name].has(consults) || r.names[""].has(consults) }
+	mark(r.listed["immutable"], folds, consulting)
+	// A domain's constraint is planned once in each backend.
+	mark(r.listed["checker"], spoils, func(name string) bool { return r.names[name].has(folds) })
+	// The value of a function that reads a table may be older than a later session.
+	mark(slices.Collect(maps.Values(r.relations)), consults, func(name string) bool { return !inAnyRequest(name) })
+	mark(r.listed["immutable"], folds, consulting)
+	// What such a function calls is planned with its owner's rights, and another session may call that itself.
+	calls := map[string]bool{}
+	for name, users := range r.users {
+		for _, user := range users {
+			calls[user] = calls[user] || user != name && r.names[name].has(runsCode)
+		}
+	}
+	mark(r.listed["definer"], becomes, func(name string) bool { return calls[name] })
+	for _, name := range r.listed["ambiguous"] {
+		mark(r.declares[name], resolves, nil)
+	}
 }
 
 // spread gives the effects of some names to all that can reach them.

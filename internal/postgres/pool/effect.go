@@ -30,6 +30,10 @@ const (
 	// consults says that it may read a setting or the role, and folds that it may do so in an IMMUTABLE function, whose value stays in a plan.
 	consults
 	folds
+	// becomes says that it may run under another role. Some rights are checked only as a plan is made.
+	becomes
+	// resolves says that it may compile a function whose variables' types depend on the search path. Nothing makes a backend forget those.
+	resolves
 )
 
 // A scanner shows these to its visitor as names: for a command that may fire an event trigger, and for a function of the database's own.
@@ -149,6 +153,11 @@ func (s *scanner) read(l lexer, inCode bool, depth int) {
 			} else {
 				s.traits |= namesStatements
 			}
+		case "explain":
+			if inCode { // a loop or a cursor may run one, and that may make a table
+				s.traits |= changes | varies
+				s.visit(anyDDL)
+			}
 		case "u":
 			if strings.HasPrefix(l.rest, `&"`) {
 				s.traits |= pins // the name is in escapes
@@ -215,6 +224,24 @@ func makesCode(l lexer) bool {
 		t = l.next()
 	}
 	return slices.ContainsFunc([]string{"function", "procedure", "extension"}, t.is)
+}
+
+// declaredTypes lists the first word of each variable's type in some PL/pgSQL.
+func declaredTypes(source string) (names []string) {
+	var declares bool
+	l := lexer{rest: source}
+	for t := l.next(); t.kind != end; t = l.next() {
+		if declares = t.is("declare") || declares && !t.is("begin"); !declares || !t.is("declare") && !t.is(";") {
+			continue
+		}
+		if ahead := l; !ahead.next().is("begin") {
+			if ahead.peek().is("constant") {
+				ahead.next()
+			}
+			names = append(names, ahead.next().text)
+		}
+	}
+	return names
 }
 
 // dotted takes the rest of a name that may have dots.
@@ -299,7 +326,11 @@ func (s *scanner) setting(name string, local bool) {
 	switch name {
 	case "seed", "dynamic_library_path", "extension_control_path", "temp_buffers":
 		s.traits |= pins
-	case "statement_timeout", "lock_timeout", "idle_in_transaction_session_timeout", "role", applicationName, "work_mem":
+	case "role":
+		s.traits |= becomes
+	case "session_authorization":
+		s.traits |= becomes | varies
+	case "statement_timeout", "lock_timeout", "idle_in_transaction_session_timeout", applicationName, "work_mem":
 	default:
 		switch {
 		case !plainName(name):

@@ -47,7 +47,12 @@ func (l *lexer) next() token {
 	switch c := l.rest[0]; {
 	case c|0x20 == 'e' && strings.HasPrefix(l.rest[1:], "'"):
 		l.rest = l.rest[1:]
-		return token{literal, l.quoted(true)}
+		text := l.quoted(true)
+		// It goes on in any literal that follows it, with its escapes.
+		for l.skipBlanks(); strings.HasPrefix(l.rest, "'"); l.skipBlanks() {
+			text = l.quoted(true) + `\` // that is no plain name
+		}
+		return token{literal, text}
 	case c == '\'':
 		return token{literal, l.quoted(l.escapes)}
 	case c == '"':

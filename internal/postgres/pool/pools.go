@@ -34,6 +34,8 @@ type Server interface {
 // Login is all that decides what a new backend is like. Its client has proved the password, and has passed the access rules.
 type Login struct {
 	User, Database string
+	// DatabaseID tells the database from an earlier one of its name, which may have had other code.
+	DatabaseID uint32
 	// Packet is the startup packet, with no application_name. Identity stands for the role, the database and their defaults.
 	Packet   []byte
 	Identity string
@@ -69,7 +71,7 @@ type Pools struct {
 
 	// mu guards all pools, their kinds and their queues.
 	mu      sync.Mutex
-	pools   map[[2]string]*pool
+	pools   map[poolKey]*pool
 	tending bool
 	// woken has the waiters that have left a queue since mu was taken.
 	woken []*waiter
@@ -79,7 +81,7 @@ type Pools struct {
 
 // New returns Pools with no backend. The caller must call Close.
 func New() *Pools {
-	p := &Pools{pools: map[[2]string]*pool{}, sessions: map[CancelKey]*Session{}}
+	p := &Pools{pools: map[poolKey]*pool{}, sessions: map[CancelKey]*Session{}}
 	p.life, p.stop = context.WithCancel(context.Background())
 	hurried, end := context.WithCancel(p.life)
 	end()
@@ -92,6 +94,11 @@ func (p *Pools) Close() {
 	p.stop()
 	p.running.Wait()
 	p.Flush()
+}
+
+type poolKey struct {
+	user, database string
+	databaseID     uint32
 }
 
 // pool is that of one role in one database.
@@ -149,8 +156,10 @@ func (p *Pools) Stats() (all []Stats) {
 		s.Busy = s.Backends - len(g.idle)
 		all = append(all, s)
 	}
-	slices.SortFunc(all, func(a, b Stats) int { return cmp.Or(cmp.Compare(a.User, b.User), cmp.Compare(a.Database, b.Database)) })
-	return all
+	byName := func(a, b Stats) int { return cmp.Or(cmp.Compare(a.User, b.User), cmp.Compare(a.Database, b.Database)) }
+	slices.SortFunc(all, func(a, b Stats) int { return cmp.Or(byName(a, b), b.Backends-a.Backends) })
+	// The pool of a database that has been replaced has no backends, and is left out.
+	return slices.CompactFunc(all, func(a, b Stats) bool { return byName(a, b) == 0 })
 }
 
 // Idle lists the processes of the backends that no session has. They have no request to run, so they may outlast a promotion.
@@ -193,7 +202,7 @@ func (p *Pools) Warm(ctx context.Context, login Login, backends int) error {
 
 // join counts one more user of a login's kind. The caller holds mu.
 func (p *Pools) join(login Login) *kind {
-	names, id := [2]string{login.User, login.Database}, login.Identity+"\x00"+string(login.Packet)
+	names, id := poolKey{login.User, login.Database, login.DatabaseID}, login.Identity+"\x00"+string(login.Packet)
 	g := p.pools[names]
 	if g == nil {
 		g = &pool{all: p, kinds: map[string]*kind{}, lent: map[*backend]Holder{}, stats: Stats{User: login.User, Database: login.Database}}
@@ -324,8 +333,16 @@ func (g *pool) close(b *backend) {
 	_ = b.socket.Close()
 	if delete(g.lent, b); !b.counted {
 		g.stats.Pinned--
-	} else if g.uncount(b.kind); g.backends == 0 {
-		g.code.Store(nil) // the next backend may be of a server with other data
+	} else {
+		g.uncount(b.kind)
+	}
+	g.forgetIfEmpty()
+}
+
+// forgetIfEmpty drops the code of a pool with no backend, since the next may be of a server with other data.
+func (g *pool) forgetIfEmpty() {
+	if g.backends == 0 {
+		g.code.Store(nil)
 	}
 }
 

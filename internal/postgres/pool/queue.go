@@ -21,9 +21,10 @@ const (
 
 // waiter is one session's wish for a backend. The pools' lock guards it.
 type waiter struct {
-	kind    *kind
-	custom  []string
-	address string
+	kind     *kind
+	custom   []string
+	settings []setting
+	address  string
 	// turn is that of the session's last transaction.
 	turn uint64
 
@@ -44,7 +45,7 @@ func (g *pool) borrow(w *waiter) (*backend, error) {
 		// The session's last backend needs no reset. Otherwise the longest idle goes, so that the others may still meet their last sessions.
 		i := slices.IndexFunc(g.idle, func(b *backend) bool { return b.turn == w.turn && w.turn != 0 })
 		if i < 0 {
-			i = slices.IndexFunc(g.idle, func(b *backend) bool { return b.fits(w.kind, w.custom) })
+			i = slices.IndexFunc(g.idle, func(b *backend) bool { return b.fits(w) })
 		}
 		if i < 0 {
 			break
@@ -138,7 +139,7 @@ func (g *pool) offer(b *backend) {
 	}
 	now := time.Now()
 	for i, w := range g.queue[:min(len(g.queue), lookAhead)] {
-		if b.fits(w.kind, w.custom) {
+		if b.fits(w) {
 			// The few before it move back, so that a long queue need not move up.
 			copy(g.queue[1:], g.queue[:i])
 			g.queue[0], g.queue, w.backend = nil, g.queue[1:], b
@@ -231,7 +232,8 @@ func (g *pool) open(k *kind, w *waiter) {
 
 // fail takes the error of a login. The kind's waiters go on with the backends that it has, as a plain server's sessions would.
 func (g *pool) fail(k *kind, err error) {
-	if g.uncount(k); k.backends > 0 || len(k.warmers) > 0 {
+	g.uncount(k)
+	if g.forgetIfEmpty(); k.backends > 0 || len(k.warmers) > 0 {
 		k.restUntil = time.Now().Add(openRest)
 	}
 	if k.backends > 0 {

@@ -32,7 +32,7 @@ func (s *Session) reset() {
 	}
 	_, hasUnnamed := l.statements[""]
 	unlike := l.varied || thorough && !slices.Equal(parsing(l.settings), parsing(s.state.settings))
-	if unlike && l.planned || l.folded {
+	if (unlike || l.became) && l.planned || l.folded {
 		commands, l.planned, l.folded = append(commands, "discard plans"), false, false
 	}
 	if delete(l.statements, ""); unlike && len(l.statements) > 0 {
@@ -62,14 +62,14 @@ func (s *Session) reset() {
 	if l.resetting = len(l.toServer) > 0 || hasUnnamed; l.resetting {
 		l.send(ownLastReset, nil, 'C', "S\x00")
 	}
-	l.varied, l.doubted, l.drew, l.settings, l.custom = false, false, false, s.state.settings, s.state.custom
+	l.varied, l.became, l.doubted, l.drew, l.settings, l.custom = false, false, false, false, s.state.settings, s.state.custom
 }
 
 // parsing leaves out the settings that have no bearing on how a statement is parsed.
 func parsing(settings []setting) (kept []setting) {
 	for _, set := range settings {
 		var s scanner
-		if s.setting(set.name, true); s.has(varies|pins) || set.name == "role" {
+		if s.setting(set.name, true); s.has(varies | pins | becomes) {
 			kept = append(kept, set)
 		}
 	}

@@ -192,7 +192,7 @@ func (s *Session) Interrupt() (mayBeSignalled bool) {
 
 // borrow gets the session a backend, or puts it in the queue, or refuses its request.
 func (s *Session) borrow() error {
-	w := &waiter{kind: s.kind, custom: s.state.custom, turn: s.turn, address: s.client.Address}
+	w := &waiter{kind: s.kind, custom: s.state.custom, settings: s.state.settings, turn: s.turn, address: s.client.Address}
 	w.wake = func() { s.wake(w) }
 	if b, err := s.kind.pool.borrow(w); b != nil || err != nil {
 		return s.borrowed(b, err)

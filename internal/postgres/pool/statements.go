@@ -90,8 +90,8 @@ func (s *Session) provideNamedIn(st *statement, isQuery bool) (ready bool) {
 	for name, named := range s.state.statements {
 		if name != "" && (e.has(listsStatements) || words[(&lexer{rest: `"` + name + `"`}).next().text]) {
 			if names = append(names, name); words["execute"] {
-				if l.run(named); len(named.effectUnder(l.code).bound) > 0 {
-					l.effect.traits |= pins // its parameters come in no Bind
+				if l.run(named); len(named.effectUnder(l.code).bound) > 0 || named.effectUnder(l.code).has(namesStatements) {
+					l.effect.traits |= pins // its parameters come in no Bind, or it runs yet another
 				}
 			}
 		}
@@ -100,8 +100,8 @@ func (s *Session) provideNamedIn(st *statement, isQuery bool) (ready bool) {
 		how = inFull
 	}
 	if isQuery {
-		// A Sync of the port's own would end the client's request, if that is open. The Query is then lost if the statement fails.
-		if (!l.mixed || l.aborted) && (!l.pipeline.InBatch() || !l.asked) {
+		// A Sync of the port's own would end the client's request, if that has more than a Close. The Query is then lost if the statement fails.
+		if (!l.mixed || l.aborted) && (!l.pipeline.Begun || !l.asked) {
 			how |= apart
 		} else {
 			how |= atRisk
@@ -124,6 +124,18 @@ func shapeOf(kind byte, body []byte) string {
 	return string(digest[:8])
 }
 
+// reading stands for the unusual settings that decide how a statement's text is split into values. A server does that only once.
+func (s *Session) reading(st *statement) (unusual string) {
+	value := func(name string) string { v, _ := valueOf(s.state.reported, name); return v }
+	if encoding := value("client_encoding"); encoding != value("server_encoding") && st.text != "" && inAnyRequest(st.text) {
+		unusual = encoding
+	}
+	if value("standard_conforming_strings") == "off" && strings.Contains(st.text, `\`) {
+		unusual += `\`
+	}
+	return unusual
+}
+
 // described takes part of the answer to one of the port's own Describe messages.
 func (s *Session) described(step step, kind byte, body []byte) {
 	l, st := s.loan, step.statement
@@ -132,9 +144,9 @@ func (s *Session) described(step step, kind byte, body []byte) {
 		st.types = string(body)
 	case kind == 't':
 	case step.purpose == ownDescribe:
-		st.shape, st.digest = shapeOf(kind, body), [sha256.Size]byte{}
+		st.shape, st.digest = shapeOf(kind, body)+s.reading(st), [sha256.Size]byte{}
 		s.keep(st)
-	case st.shape != "" && st.shape != shapeOf(kind, body):
+	case st.shape != "" && st.shape != shapeOf(kind, body)+s.reading(st):
 		// The client's own backend would have refused to run it. A message that is sure to fail puts this one in the same state.
 		delete(l.statements, st.name)
 		l.send(ownOther, nil, 'C', "S", st.name, "\x00")

@@ -13,6 +13,7 @@ const ownTransaction = "/* cellmend's pool */ set transaction isolation level re
 
 // surveyQuery takes the possible names of custom settings. It runs under the session's own settings and role, and gives rows of a kind,
 // a name and a value. The encoding comes first, since the rest is in it, and the role last, since it may lack the right to the others.
+// The numbers are those of its own operators, which a search path may hide.
 const surveyQuery = ownTransaction + `with listed as (select name, setting, vartype, context, source from pg_catalog.pg_settings)
 select kind, name, value from (
 	select case when context <> 'user' and pg_catalog.current_setting('is_superuser') = 'off' then 'holds'
@@ -22,6 +23,8 @@ select kind, name, value from (
 			given, pg_catalog.current_setting(given, true), 2
 		from pg_catalog.unnest('{%s}'::pg_catalog.text[]) given where pg_catalog.current_setting(given, true) is not null
 	union all select 'role', pg_catalog.current_setting('role'), session_user::pg_catalog.text, 3
+	union all select 'pins', '', '', 4 from pg_catalog.unnest('{93,96,98,254,531,607,608,643}'::pg_catalog.oid[]) used
+		where not pg_catalog.pg_operator_is_visible(used)
 	union all select 'superuser', '', '', 4 from pg_catalog.pg_roles where rolname = session_user and rolsuper and current_user <> session_user
 	union all select case when from_sql then 'pins' else 'statement' end, name, '', 4 from pg_catalog.pg_prepared_statements
 	union all select 'holds', '', '', 4 where exists (select from pg_catalog.pg_lock_status() where locktype = 'advisory' and pid = pg_catalog.pg_backend_pid())
@@ -114,6 +117,8 @@ func (s *Session) ask() bool {
 	l.spoiled, l.varied = l.spoiled || l.effect.has(spoils), l.varied || l.effect.has(varies)
 	l.doubted, l.drew = l.doubted || l.effect.has(changes|runsCode), l.drew || l.effect.has(draws)
 	l.planned, l.folded = l.planned || l.effect.has(runsCode), l.folded || l.effect.has(folds)
+	l.became, l.resolved = l.became || l.effect.has(becomes), l.resolved || l.effect.has(resolves)
+	l.spoiled = l.spoiled || l.resolved && l.effect.has(varies|becomes)
 	known := effect{custom: s.state.custom}
 	if unknown := known.add(effect{custom: l.effect.custom}); l.pinned || !unknown && !l.effect.has(changes) {
 		if !l.mixed {

@@ -30,6 +30,8 @@ type Gateway struct {
 	ticket string
 	// pools says that it can carry a pooled session.
 	pools bool
+	// Login is the Identity of a pooled client's login as the catalog has it now, once that is known.
+	Login string
 }
 
 // identify returns who has asked for a session, and its startup packet. The first packet is that, or a gateway's introduction.

@@ -106,6 +106,7 @@ func (s *portSession) openPooled(client Client, account *Account, packet []byte)
 	}()
 	var seal func(relogin.Proof) (string, error)
 	if client.Gateway != nil {
+		client.Gateway.Login = account.Login.Identity
 		seal = s.port.Usher.BeginTicket(s.ctx, client)
 	}
 	_ = s.client.Socket.SetDeadline(time.Now().Add(pgwire.GreetTimeout)) // if it is closed, the read says so
@@ -150,11 +151,13 @@ func (s *portSession) redeem(attachment pgwire.Attachment, warms bool) (Client, 
 	if err != nil {
 		return client, pool.Login{}, err
 	}
-	key, err := s.port.Usher.RedeemTicket(s.ctx, client, client.Gateway.ticket)
+	account, err := s.port.Usher.Account(s.ctx, client)
 	if err != nil {
 		return client, pool.Login{}, err
+	} else if account != nil {
+		client.Gateway.Login = account.Login.Identity
 	}
-	account, err := s.port.Usher.Account(s.ctx, client)
+	key, err := s.port.Usher.RedeemTicket(s.ctx, client, client.Gateway.ticket)
 	if err == nil && (account == nil || client.Shown.Suffices || s.replicates || s.answers.backup) {
 		err = fmt.Errorf("%w: the role can no longer log in to this database as it did", pgwire.ErrForbidden)
 	}

@@ -12,7 +12,7 @@ import (
 const forgetful = ` plpgsql llvmjit dict_snowball dict_int dict_xsyn unaccent euc2004_sjis2004
  amcheck auth_delay auto_explain autoinc basic_archive bloom btree_gin btree_gist citext cube earthdistance file_fdw fuzzystrmatch
  hstore insert_username _int lo ltree moddatetime pageinspect passwordcheck pg_buffercache pg_freespacemap pg_prewarm
- pg_stat_statements pg_trgm pg_visibility pg_walinspect pgcrypto pgoutput pgrowlocks pgstattuple refint seg sslinfo
+ pg_stat_statements pg_trgm pg_visibility pg_walinspect pgcrypto pgoutput pgrowlocks pgstattuple seg sslinfo
  tcn test_decoding tsm_system_rows tsm_system_time uuid
  pg_cron pg_partman_bgw pg_stat_kcache pg_wait_sampling pgaudit postgis vector wal2json `
 

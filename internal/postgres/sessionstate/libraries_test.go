@@ -40,7 +40,6 @@ func TestNoInstalledLibraryThatLetsASessionMoveCanMakeUpASetting(t *testing.T) {
 	understood := map[string]string{
 		"plpgsql":        "a survey reads its functions",
 		"pg_trgm":        "it sets only its own setting, which the server lists",
-		"refint":         "it runs only statements of its own making",
 		"amcheck":        "it sets only search_path, and puts that back before it returns",
 		"pg_cron":        "its jobs run in other processes",
 		"pg_partman_bgw": "it has no function that a session can call, and runs SQL only in its workers",

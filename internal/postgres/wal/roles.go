@@ -27,12 +27,22 @@ const (
 // the boundary at. Such a commit tells sessions to forget what they know of a catalog that all databases share, as the roles,
 // their members, settings and comments, and the databases are. version gives the server's major version, and is seldom called.
 func (s SegmentSize) LastRoleChange(records []byte, at LSN, version func() int) (changed LSN) {
-	for r, c := range s.detailedCommits(records, at) {
-		if r.length() >= shortestInvalidating && invalidates(c.gather(nil, r.length())[recordHeader:], version, decidesLogins) {
-			changed = r.end
-		}
+	for commit := range s.RoleChanges(records, at, version) {
+		changed = commit.End
 	}
 	return changed
+}
+
+// RoleChanges gives all those commits. That of a prepared transaction has no ID.
+func (s SegmentSize) RoleChanges(records []byte, at LSN, version func() int) iter.Seq[Commit] {
+	return func(yield func(Commit) bool) {
+		for r, c := range s.detailedCommits(records, at) {
+			if r.length() >= shortestInvalidating && invalidates(c.gather(nil, r.length())[recordHeader:], version, decidesLogins) &&
+				!yield(Commit{r.transaction(), r.end}) {
+				return
+			}
+		}
+	}
 }
 
 // AwaitsReplay reports whether whole records that begin at the boundary at have a commit with remote_apply.

@@ -1,0 +1,144 @@
+package postgres
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cellmend/internal/postgres/access"
+)
+
+// Two sessions take turns at one backend. Each step is a session's letter, its SQL, and any answer that a backend of its own would give.
+// A step may also prepare a statement, as "p: select 1" does, or run one, as "p" does.
+func TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother(t *testing.T) {
+	t.Parallel()
+	a, _, admin, _ := newPooledPair(t)
+	query(t, admin, `alter role app noinherit; revoke other from app; grant other to app; set check_function_bodies = off;
+		alter default privileges grant all on tables to public;
+		create function secret() returns text stable language sql as $$ select 'secret' $$;
+		revoke all on function secret from public; grant execute on function secret to other;
+		create function tell() returns text language plpgsql as $$ begin return secret(); end $$;
+		create function tenant() returns text immutable language sql as $$ select current_setting('app.tenant') $$;
+		create schema x; create schema y; grant usage on schema x, y to app; create table x.paid (v numeric(9, 2)); create table y.paid (v numeric(9));
+		create function rounded(n numeric) returns text language plpgsql as $$ declare v paid.v%type := n; begin return v; end $$`)
+	const tenants = "a set app.tenant = 1|b set app.tenant = 2|"
+	for _, c := range []struct{ name, schema, steps, undo string }{
+		{"a local role", "", "a p: select secret()|b p: select secret()|a begin; set local role other|a p => secret|a commit|b p => 42501", ""},
+		{"a role that is given up", "", "a set role other|a select tell() => secret|a reset role|b select tell() => 42501", ""},
+		{"a function's owner", "create function owned() returns text security definer return tell()", "a select owned() => secret|b select tell() => 42501", ""},
+		{"a function's role", "create function acting() returns text set role other return tell()", "a select acting() => secret|b select tell() => 42501", ""},
+		{"a type by the search path", "", "a set search_path = y, public|b set search_path = x, public|a select rounded(1.55) => 2|b select rounded(1.55) => 1.55", ""},
+		{"a type by a local search path", "", "a set local search_path = y, public; select rounded(1)|b begin; set local search_path = x, public|" +
+			"b select rounded(1.55) => 1.55|b commit", ""},
+		{"a table's value", "create table rates as select 1 as v; create function rate() returns int immutable language sql as 'table rates'",
+			"a p: select rate()|b p: select rate()|a p => 1|b update rates set v = 2|b p => 2", ""},
+		{"another name for current_setting", "create function given(text) returns text immutable language internal as 'show_config_by_name'",
+			tenants + "a p: select given('app.tenant')|b p: select given('app.tenant')|a p => 1|b p => 2", ""},
+		{"a domain's constraint", "create domain own text check (value = tenant())", tenants + "a select '1'::own => 1|b select '1'::own => 23514", "drop domain own"},
+		{"an operator that draws", "create operator @@@ (rightarg = regclass, function = nextval)", "a select @@@ 's'::regclass|b select lastval() => 55000",
+			"drop operator @@@ (none, regclass)"},
+		{"a continued literal", "", "a select e'a'\n'\\'', '\\', set_config('role', 'other', false), ''|b select current_user => app", ""},
+		{"an EXECUTE of an EXECUTE", "", "a p: select set_config('role', 'other', false)|a q: execute p|a execute q|b select 1|a select current_user => other", ""},
+		{"an EXPLAIN in a loop", `create function keep() returns void language plpgsql as $$ declare r record;
+			begin for r in explain analyze create temp table mine as select 7 loop end loop; end $$`, "a select keep()|b table mine => 42P01|a table mine => 7", ""},
+		{"a hidden operator", "create function x.never(text, text) returns bool return false; create operator x.= (leftarg = text, rightarg = text, function = x.never)",
+			"a set search_path = x, pg_catalog|b select 1|a show search_path => x, pg_catalog", "drop function x.never cascade"},
+		{"another encoding", "", "a set client_encoding = utf8|a p: select length('é')|a set client_encoding = latin1|b select 1|a p => 0A000", ""},
+		{"another kind of literal", "", `a p: select length('\\')|a set standard_conforming_strings = off|b select 1|a p => 0A000`, ""},
+	} {
+		query(t, admin, c.schema+"; select")
+		conns := map[byte]*pgconn.PgConn{'a': a.pooled(""), 'b': a.pooled("")}
+		for step := range strings.SplitSeq(c.steps, "|") {
+			sql, want, checked := strings.Cut(step[2:], " => ")
+			conn, got := conns[step[0]], ""
+			switch name, text, prepares := strings.Cut(sql, ": "); {
+			case prepares:
+				_, err := conn.Prepare(t.Context(), name, text, nil)
+				must(t, err)
+			case sql == "p":
+				result := conn.ExecPrepared(t.Context(), sql, nil, nil, nil).Read()
+				if got = firstOr(nil, result.Err); result.Err == nil {
+					got = string(result.Rows[0][0])
+				}
+			case checked:
+				got = outcome(t, conn, sql)
+			default:
+				query(t, conn, sql)
+			}
+			if got != want {
+				t.Errorf("with %s, %q gave %q", c.name, step, got)
+			}
+		}
+		must(t, errors.Join(conns['a'].Close(t.Context()), conns['b'].Close(t.Context())))
+		query(t, admin, c.undo+"; select pg_terminate_backend(pid, 30000) from pg_stat_activity where usename = 'app'")
+		eventually(t, "both have gone", func() bool { return a.poolStats().Sessions == 0 })
+	}
+}
+
+func TestAPoolDoesNotTakeADatabaseForAnEarlierOneOfItsName(t *testing.T) {
+	t.Parallel()
+	a, _, admin, _ := newPooledPair(t)
+	for _, name := range []string{"shop", "next"} {
+		query(t, admin, "create database "+name)
+		query(t, admin, "grant create on database "+name+" to app")
+	}
+	owner := a.pooled("dbname=next")
+	query(t, owner, "create schema app; create view v as select set_config('role', 'other', false)")
+	must(t, owner.Close(t.Context()))
+	owner = a.pooled("dbname=shop")
+	query(t, owner, "create schema app; create view v as select ''")
+	// The owner stays, so the pool does too. Its only backend leaves it, and the code is read for that one.
+	query(t, a.pooled("dbname=shop"), "select pg_backend_pid()")
+	query(t, admin, "select pg_terminate_backend(pid, 30000) from pg_stat_activity where datname in ('shop', 'next')")
+	query(t, admin, "alter database shop rename to last; alter database next rename to shop")
+	own, other := a.pooled("dbname=shop"), a.pooled("dbname=shop")
+	query(t, own, "table v")
+	if got := outcome(t, other, "select current_user") + " " + outcome(t, own, "select current_user"); got != "app other" {
+		t.Errorf("the other session and the view's reader have the roles %s", got)
+	}
+}
+
+func TestAChangedPasswordReachesLoginsThoughItsBackendStallsAfterTheCommit(t *testing.T) {
+	t.Parallel()
+	a, b, admin, stop := newPooledPair(t)
+	query(t, a.pooled(""), "select 1")
+	stop()
+	changed := begin(t, admin, "alter role app password 'other'")
+	var pid int
+	eventually(t, "it waits for its quorum", func() bool { pid, _ = strconv.Atoi(a.apart(waitingPids)); return pid != 0 })
+	must(t, syscall.Kill(pid, syscall.SIGSTOP))
+	defer func() { _ = syscall.Kill(pid, syscall.SIGCONT) }() // it may have ended
+	replicate(a, b)
+	eventually(t, "the commit has long had its quorum", func() (long bool) {
+		a.engine.get(func() { long = a.engine.news.catalog == 0 && time.Since(a.engine.news.shown) > access.RecentFor })
+		return long
+	})
+	a.pooled("")
+	must(t, syscall.Kill(pid, syscall.SIGCONT))
+	if <-changed == "error" {
+		t.Fatal("the password was not changed")
+	}
+	if _, err := a.dialPooled(""); firstOr(nil, err) != "28P01" {
+		t.Errorf("a login with the old password gave %v", err)
+	}
+}
+
+func TestAPooledSessionClosesAStatementInAFailedTransaction(t *testing.T) {
+	t.Parallel()
+	a, _, _, _ := newPooledPair(t)
+	conn := a.pooled("")
+	_, err := conn.Prepare(t.Context(), "p", "select 1", nil)
+	must(t, err)
+	query(t, a.pooled(""), "select 1")
+	outcome(t, conn, "begin; select 1 / 0")
+	conn.Frontend().SendClose(&pgproto3.Close{ObjectType: 'S', Name: "none"})
+	if got := outcome(t, conn, "execute p") + outcome(t, conn, "rollback") + " " + outcome(t, conn, "execute p"); got != "25P02 1" {
+		t.Errorf("the answers are %s", got)
+	}
+}
