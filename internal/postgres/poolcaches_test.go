@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"errors"
 	"strconv"
 	"strings"
 	"syscall"
@@ -15,7 +14,7 @@ import (
 )
 
 // Two sessions take turns at one backend. Each step is a session's letter, its SQL, and any answer that a backend of its own would give.
-// A step may also prepare a statement, as "p: select 1" does, or run one, as "p" does.
+// The letter x stands for a superuser, and c for a session that logs in at its first step. A step may also prepare a statement, as "p: select 1" does, or run one, as "p" does.
 func TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother(t *testing.T) {
 	t.Parallel()
 	a, _, admin, _ := newPooledPair(t)
@@ -36,6 +35,19 @@ func TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother(t *testing.T)
 		{"a type by the search path", "", "a set search_path = y, public|b set search_path = x, public|a select rounded(1.55) => 2|b select rounded(1.55) => 1.55", ""},
 		{"a type by a local search path", "", "a set local search_path = y, public; select rounded(1)|b begin; set local search_path = x, public|" +
 			"b select rounded(1.55) => 1.55|b commit", ""},
+		{"a revoked membership", `create role clerk; alter role app inherit; grant clerk to app;
+			create table files as select 1; alter table files enable row level security; create policy p on files to clerk using (true);
+			create function filed() returns int language plpgsql as $$ begin return (select count(*) from files); end $$`,
+			"a select filed() => 1|x revoke clerk from app|c select filed() => 0", ""},
+		{"a revoked BYPASSRLS", "alter role app bypassrls", "a p: select count(*) from files|b p: select count(*) from files|a p => 1|" +
+			"x alter role app nobypassrls|b p => 0", ""},
+		{"a column's new type", `create table fees (v numeric(9)); create function fee(n numeric) returns text language plpgsql set search_path = public
+			as $$ declare v public.fees.v%type := n; begin return v; end $$`,
+			"a select fee(1.55) => 2|x alter table fees alter v type numeric(9, 2)|c select fee(1.55) => 1.55", ""},
+		{"the time in a literal", "create function fresh() returns bool language plpgsql as $$ begin return now() = 'now'; end $$",
+			"a select fresh() => t|c select fresh() => t", ""},
+		{"the time in a plan", "create function began() returns timestamptz immutable language sql as 'select now()'",
+			"a p: select began() = now()|b p: select began() = now()|a p => t|b p => t", ""},
 		{"a table's value", "create table rates as select 1 as v; create function rate() returns int immutable language sql as 'table rates'",
 			"a p: select rate()|b p: select rate()|a p => 1|b update rates set v = 2|b p => 2", ""},
 		{"another name for current_setting", "create function given(text) returns text immutable language internal as 'show_config_by_name'",
@@ -53,9 +65,12 @@ func TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother(t *testing.T)
 		{"another kind of literal", "", `a p: select length('\\')|a set standard_conforming_strings = off|b select 1|a p => 0A000`, ""},
 	} {
 		query(t, admin, c.schema+"; select")
-		conns := map[byte]*pgconn.PgConn{'a': a.pooled(""), 'b': a.pooled("")}
+		conns := map[byte]*pgconn.PgConn{'a': a.pooled(""), 'b': a.pooled(""), 'x': admin}
 		for step := range strings.SplitSeq(c.steps, "|") {
 			sql, want, checked := strings.Cut(step[2:], " => ")
+			if conns[step[0]] == nil {
+				conns[step[0]] = a.pooled("")
+			}
 			conn, got := conns[step[0]], ""
 			switch name, text, prepares := strings.Cut(sql, ": "); {
 			case prepares:
@@ -75,7 +90,10 @@ func TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother(t *testing.T)
 				t.Errorf("with %s, %q gave %q", c.name, step, got)
 			}
 		}
-		must(t, errors.Join(conns['a'].Close(t.Context()), conns['b'].Close(t.Context())))
+		delete(conns, 'x')
+		for _, conn := range conns {
+			must(t, conn.Close(t.Context()))
+		}
 		query(t, admin, c.undo+"; select pg_terminate_backend(pid, 30000) from pg_stat_activity where usename = 'app'")
 		eventually(t, "both have gone", func() bool { return a.poolStats().Sessions == 0 })
 	}

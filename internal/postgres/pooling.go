@@ -135,6 +135,11 @@ func (e *Engine) judging(ctx context.Context, client port.Client) context.Contex
 func (e *Engine) rolesUnchangedSince(ctx context.Context, returning bool) (shown time.Time, unchanged bool) {
 	// The server shows a commit that does not wait there before the log has it.
 	hurried, end := context.WithCancel(ctx)
+	defer func() {
+		if !unchanged {
+			e.front.Pools.DoubtRights()
+		}
+	}()
 	if end(); !returning && e.commits.LogChanges(hurried) != nil {
 		return shown, false
 	}
@@ -158,6 +163,7 @@ func (e *Engine) haveEnded(writers roleWriters) bool {
 	if row != nil || err != nil {
 		return false
 	}
+	e.front.Pools.DoubtRights()
 	e.get(func() {
 		if e.news.writers == writers {
 			e.news.writers = roleWriters{}

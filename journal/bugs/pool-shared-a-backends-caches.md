@@ -11,6 +11,9 @@ A model that had not written the code. It ran 56 short scripts for two clients, 
 | The value of a function that it had no right to run, or a table in a schema that it had no right to use | The server checks those rights as it makes a plan. The last client had made that plan under `SET LOCAL ROLE`, a role that it gave up again, or a `SECURITY DEFINER` function. | Plans are discarded after any function may have run under a passing role. |
 | An amount rounded to another tenant's column type | PL/pgSQL looks up a variable's type once in each backend, by the first caller's search path. | If several schemas have that name, the backend fits only sessions with the same path and role. |
 | Another client's tenant, or a value that was older than its own session | An `IMMUTABLE` function read a table, or read a setting through an operator or another name for `current_setting`. A domain's constraint keeps such a value beyond `DISCARD PLANS`. | Plans are discarded, and for a domain the backend is closed. |
+| Rows that row security now hid from its role, even after a new login | The role had lost a membership or `BYPASSRLS`. The server's releases before August 2026, such as 17.10, keep their plans then. | Plans are discarded after any change of a role. |
+| An amount rounded to a column's former type, even after a new login | A backend keeps the type that PL/pgSQL took by `%TYPE`. | It is closed once that table changes. |
+| The time of another client's transaction | A plan kept `'now'`, or the value of an `IMMUTABLE` function that reads the clock. | Plans are discarded. |
 | Another client's role | A database was replaced by one of the same name, and the pool kept the first one's code. | A pool belongs to a database's OID. |
 | Another client's role | A literal that continued an `E'...'` was read without its escapes. | The lexer follows it. |
 | Another client's `lastval` | An operator or a function of the database's own stood for `nextval`. | The graph has every such use of the server's functions. |

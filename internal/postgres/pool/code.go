@@ -93,6 +93,8 @@ type code struct {
 	users map[string][]string
 	// relations has the names that a request may have for those, by OID, and functions has theirs by wal.FunctionKey.
 	relations, functions map[uint32]string
+	// copied has the names of the tables from whose columns functions take types.
+	copied map[string]bool
 	// everywhere is the effect of any request, and worst that of all the database's own names together.
 	everywhere, worst effect
 }
@@ -136,6 +138,7 @@ type codeReader struct {
 func newCodeReader(count uint64) *codeReader {
 	return &codeReader{moved: map[uint32]uint32{}, before: map[string]uint64{}, listed: map[string][]string{}, declares: map[string][]string{}, code: code{
 		count: count, shown: count, names: map[string]effect{}, users: map[string][]string{}, relations: map[uint32]string{}, functions: map[uint32]string{},
+		copied: map[string]bool{},
 	}}
 }
 
@@ -210,6 +213,10 @@ func (r *codeReader) row(kind, name, text string) {
 		r.listed[kind] = append(r.listed[kind], name)
 	case "source":
 		r.worst.add(r.raise(name, scan(text, true, uses)))
+		for _, table := range copiedTables(text) {
+			r.copied[table] = true
+			r.worst.add(r.raise(name, effect{traits: copies}))
+		}
 	case "uses":
 		if uses(strings.ToLower(text)); text == "pg_settings" { // to update a view of it sets something
 			r.worst.add(r.raise(name, effect{traits: changes | varies | resets}))
@@ -275,11 +282,12 @@ func (r *codeReader) judgeCaches() {
 		}
 		r.spread(names)
 	}
-	// A request's words need not show an operator or a cast.
-	consulting := func(name string) bool { return r.names[name].has(consults) || r.names[""].has(consults) }
+	consulting := func(name string) bool { return r.names[name].has(consults) }
 	mark(r.listed["immutable"], folds, consulting)
 	// A domain's constraint is planned once in each backend.
 	mark(r.listed["checker"], spoils, func(name string) bool { return r.names[name].has(folds) })
+	// A function's words need not show an operator or a cast.
+	mark(r.listed["immutable"], folds, func(string) bool { return consulting("") })
 	// The value of a function that reads a table may be older than a later session.
 	mark(slices.Collect(maps.Values(r.relations)), consults, func(name string) bool { return !inAnyRequest(name) })
 	mark(r.listed["immutable"], folds, consulting)

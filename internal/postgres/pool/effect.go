@@ -27,13 +27,15 @@ const (
 	resets
 	// begins says that it has a BEGIN.
 	begins
-	// consults says that it may read a setting or the role, and folds that it may do so in an IMMUTABLE function, whose value stays in a plan.
+	// consults says that it may read a setting, the role, a table or the time, and folds that it may do so in an IMMUTABLE function, whose value stays in a plan.
 	consults
 	folds
 	// becomes says that it may run under another role. Some rights are checked only as a plan is made.
 	becomes
 	// resolves says that it may compile a function whose variables' types depend on the search path. Nothing makes a backend forget those.
 	resolves
+	// copies says that it may compile a function that takes a variable's type from a column. A backend keeps that when the column changes.
+	copies
 )
 
 // A scanner shows these to its visitor as names: for a command that may fire an event trigger, and for a function of the database's own.
@@ -81,7 +83,9 @@ func builtinTraits(name string) (t traits, known bool) {
 		return changes, true
 	case "nextval", "setval", "insert", "update", "delete", "merge", "copy", "truncate":
 		return draws, true
-	case "current_setting", "show", "pg_settings", "pg_show_all_settings", "current_user", "current_role", "user":
+	case "current_setting", "show", "pg_settings", "pg_show_all_settings", "current_user", "current_role", "user",
+		"now", "current_date", "current_time", "current_timestamp", "localtime", "localtimestamp", "clock_timestamp", "statement_timestamp",
+		"transaction_timestamp", "random", "gen_random_uuid", "txid_current", "pg_current_xact_id":
 		return consults, true
 	case "pg_prepared_statements", "pg_prepared_statement":
 		return listsStatements, true
@@ -112,6 +116,9 @@ func (s *scanner) read(l lexer, inCode bool, depth int) {
 	last := token{sign, ";"}
 	var updates, defines bool
 	for t := l.next(); t.kind != end; last, t = t, l.next() {
+		if inCode && t.kind == literal && slices.Contains([]string{"now", "today", "tomorrow", "yesterday"}, strings.ToLower(t.text)) {
+			s.traits |= folds // it is read as the plan is made
+		}
 		if t.kind != word {
 			continue
 		}
@@ -240,6 +247,22 @@ func declaredTypes(source string) (names []string) {
 			}
 			names = append(names, ahead.next().text)
 		}
+	}
+	return names
+}
+
+// copiedTables lists the tables in some PL/pgSQL's uses of table.column%TYPE.
+func copiedTables(source string) (names []string) {
+	if !strings.Contains(source, "%") {
+		return nil
+	}
+	var last [4]token
+	l := lexer{rest: source}
+	for t := l.next(); t.kind != end; t = l.next() {
+		if t.is("type") && last[3].is("%") && last[1].is(".") {
+			names = append(names, last[0].text)
+		}
+		last = [4]token{last[1], last[2], last[3], t}
 	}
 	return names
 }

@@ -64,6 +64,7 @@ type Pools struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	turns   atomic.Uint64
+	rights  atomic.Uint64
 	// hurried is a context that has ended.
 	hurried context.Context
 	// prepared is the sum of the sessions' charged bytes.
@@ -173,6 +174,10 @@ func (p *Pools) Idle() (processes []uint32) {
 	}
 	return processes
 }
+
+// DoubtRights keeps the plans that backends have now from any other session. The server's releases before August 2026 keep a plan when
+// a role loses a membership or BYPASSRLS, and only a new backend would follow that.
+func (p *Pools) DoubtRights() { p.rights.Add(1) }
 
 // Flush ends the idle backends.
 func (p *Pools) Flush() {

@@ -32,8 +32,8 @@ func (s *Session) reset() {
 	}
 	_, hasUnnamed := l.statements[""]
 	unlike := l.varied || thorough && !slices.Equal(parsing(l.settings), parsing(s.state.settings))
-	if (unlike || l.became) && l.planned || l.folded {
-		commands, l.planned, l.folded = append(commands, "discard plans"), false, false
+	if rights := s.kind.pool.all.rights.Load(); (unlike || l.became) && l.planned || l.folded || l.rights != rights && l.turn != 0 {
+		commands, l.planned, l.folded, l.rights = append(commands, "discard plans"), false, false, rights
 	}
 	if delete(l.statements, ""); unlike && len(l.statements) > 0 {
 		commands = append(commands, "deallocate all")

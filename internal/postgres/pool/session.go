@@ -227,6 +227,10 @@ func (s *Session) borrowed(b *backend, err error) error {
 	if err != nil {
 		return s.refuse(err)
 	}
+	if b.turn != s.turn && s.kind.pool.all.Changes.hasOldTypes(b) {
+		s.kind.pool.discard(b)
+		return nil // the request asks for another
+	}
 	s.loan = &loan{backend: b, code: s.kind.pool.code.Load()}
 	s.client.Pump.Lend(b.socket)
 	if s.client.Uses(b.pid); b.turn != s.turn || b.turn == 0 {

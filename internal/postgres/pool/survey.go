@@ -119,6 +119,9 @@ func (s *Session) ask() bool {
 	l.planned, l.folded = l.planned || l.effect.has(runsCode), l.folded || l.effect.has(folds)
 	l.became, l.resolved = l.became || l.effect.has(becomes), l.resolved || l.effect.has(resolves)
 	l.spoiled = l.spoiled || l.resolved && l.effect.has(varies|becomes)
+	if l.effect.has(copies) {
+		l.noteCopies()
+	}
 	known := effect{custom: s.state.custom}
 	if unknown := known.add(effect{custom: l.effect.custom}); l.pinned || !unknown && !l.effect.has(changes) {
 		if !l.mixed {
