@@ -85,9 +85,6 @@ func (r restarter) takeWritten() (view, error) {
 	return v, e.settings.EndTerm()
 }
 
-// errUnfinished is for a record whose head fills a segment. A reader of the WAL may have that segment, and it would be written anew.
-var errUnfinished = errors.New("the server stopped in a record that runs into the next segment, so it needs a new timeline")
-
 // errShortRecovery means that the server has begun to write at a place where the log has other records.
 var errShortRecovery = errors.New("its recovery ended short of the log")
 
@@ -129,42 +126,26 @@ func (p *promotion) recoverInPlace(ctx context.Context) {
 	e.front.Drop()
 	e.leadership.stop()
 	e.supervision.stop()
-	next := notRestarting
-	if errors.Is(err, errUnfinished) {
-		next = beyondRestart
-	} else if errors.Is(err, errShortRecovery) {
+	if errors.Is(err, errShortRecovery) {
 		err = errors.Join(err, watchedReplica{e}.MarkLost())
 	}
 	e.announce(func() {
 		if e.server.fault == "" { // otherwise the server's own words say more
 			e.server, e.starts.Failure = serverState{fault: supervisor.Exited}, err
 		}
-		e.restart, e.stage = next, termRelaying
+		e.restart, e.stage = notRestarting, termRelaying
 	})
 }
 
 // alignWAL makes the stopped server's WAL end exactly where the log does. The log may have gated commits that were only in the server's memory.
+// An unfinished record is written over, even if its head fills segments: the archive gets none that the log does not have whole.
 func (p *promotion) alignWAL(ctx context.Context) error {
 	e, v := p.e, p.from
 	defer e.holdLog()()
-	written := stoppedWAL(e.home, v)
-	if v.end != v.SegmentSize.Floor(v.end) {
-		rest, err := written.Read(v.end, v.end+wal.PageSize-v.end%wal.PageSize)
-		if err != nil {
-			return err
-		}
-		if filled, err := written.HasPage(v.SegmentSize.Floor(v.end) + wal.LSN(v.SegmentSize) - 1); err != nil {
-			return err
-		} else if filled && len(wal.TrimZeros(rest)) > 0 {
-			return errUnfinished
-		}
-	} else if filled, err := written.HasPage(v.end + wal.LSN(v.SegmentSize) - 1); err != nil || filled {
-		return errors.Join(errUnfinished, err)
-	}
 	if err := completeStopped(ctx, e.home, v); err != nil {
 		return err
 	}
-	return walDir{e.home.Dir}.dropUnfinished(written, v.end)
+	return walDir{e.home.Dir}.dropUnfinished(stoppedWAL(e.home, v), v.end)
 }
 
 // awaitQuorum comes before the server starts, since its recovery makes every commit in the log visible at once.

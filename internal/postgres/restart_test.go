@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"syscall"
 	"testing"
@@ -129,6 +130,35 @@ func TestPrimaryThatYieldsAmidItsRestartFollowsTheNext(t *testing.T) {
 	replicate(b, a)
 	query(t, b.connect(), insert("next"))
 	eventually(t, "the old primary has both rows", func() bool { return a.run(countRows) == "2" })
+}
+
+func TestPrimaryThatCrashedInARecordOfSeveralSegmentsIsRestarted(t *testing.T) {
+	t.Parallel()
+	store := newArchive(t)
+	a, b, _ := newPair(t, store.settings("on")...)
+	backup := store.backUp(a)
+	fillSegment(t, a.connect(), "a")
+	awaitMark(t, a) // this archive's command would fail for good on a copy that the crash had cut short
+	query(t, a.connect(), insert("b"))
+	a.signalProcess("walsender", syscall.SIGSTOP)
+	v := a.engine.look()
+	written, size := stoppedWAL(a.engine.home, v), wal.LSN(v.SegmentSize)
+	// No commit follows the record, so the log can't take it early. Its tail is then removed, as if that had yet to be written.
+	tail := v.SegmentSize.Floor(v.end) + 2*size
+	a.apart(fmt.Sprintf("select pg_logical_emit_message(false, 'test', repeat('x', %d))", 2*size+wal.PageSize))
+	eventually(t, "the record fills two segments", func() bool { filled, _ := written.HasPage(tail - 1); return filled })
+	a.crash()
+	must(t, a.engine.home.RemoveAll(filepath.Join(serverWALDir, written.Name(tail))))
+	a.restartInPlace()
+	a.awaitRestarted()
+	if end := wal.LSN(a.state().End.Index); end >= tail {
+		t.Fatalf("the log ends at %s, so it has taken the record from %s to beyond %s", end, v.end, tail)
+	}
+	fillSegment(t, a.connect(), "c")
+	fillSegment(t, a.connect(), "d")
+	awaitMark(t, a)
+	store.restores(backup, "a b c d")
+	eventually(t, "the follower has every row", func() bool { return b.run(countRows) == "4" })
 }
 
 func TestCrashedPrimaryArchivesASegmentThatItHadYetToQueue(t *testing.T) {
