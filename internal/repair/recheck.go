@@ -38,7 +38,12 @@ func (c *termChange) recheck(next *api.Record, fenced, synced Answers) (Answers,
 		case synced.has(m.GetId()) && position(status) != position(synced[m.GetId()]):
 			return nil, fmt.Errorf("its log moved to %v after the sync", position(status))
 		}
-		return before, nil // the cover is judged on what it said at the fence
+		// The cover is judged on what it said at the fence, but these marks may be the first to show that its disk is old.
+		if status.GetWentBack() {
+			before = before.CloneVT()
+			before.WentBack = true
+		}
+		return before, nil
 	})
 	stillSynced := func(id string) bool { return synced.has(id) && round.Answers.has(id) }
 	if !round.Await(c.stepDeadline(), func() bool { return c.plan.covered(round.Answers) && c.plan.complete(next, stillSynced) }) {

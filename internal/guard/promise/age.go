@@ -19,6 +19,13 @@ type found struct {
 // WentBack reports whether the replica has been shown that its disk is older than an earlier run's, and has not been proven since.
 func (k *Keeper) WentBack() bool { return k.wentBack }
 
+// olderThanHosts reports whether the data directory lacks a run or a token that the replica wrote to the promise directory too.
+// A power cut between the two writes of a save looks the same. The shard then waits, as it does by default.
+func (k *Keeper) olderThanHosts(past Past) bool {
+	inData, lastRun := past.state.GetPromise(), past.hosts.GetBootId()
+	return lastRun != 0 && lastRun != inData.GetBootId() || shard.CompareTokens(inData.GetToken(), k.files.lastAccepted) < 0
+}
+
 // checkRecord looks for an earlier run in a record's synced ones. That had stored the record's term before it answered the fence.
 func (k *Keeper) checkRecord() {
 	listed := slices.ContainsFunc(k.Record().GetSynced(), func(b *api.Boot) bool { return b.GetReplica() == k.ID() })

@@ -58,7 +58,7 @@ func (k *Keeper) Recover(past Past, data engine.State) (wentBack bool) {
 	k.current.Identity, k.current.BootId = k.Identity, k.newBootID()
 	k.files.kept = k.current
 	if !k.proven {
-		k.found, k.wentBack = &found{state.GetPromise().GetToken().GetTerm(), data.Durable}, state.GetWentBack()
+		k.found, k.wentBack = &found{state.GetPromise().GetToken().GetTerm(), data.Durable}, state.GetWentBack() || k.olderThanHosts(past)
 		k.checkRecord()
 	}
 	k.files.startedUnderToken = shard.CompareTokens(k.Token(), k.files.lastAccepted) > 0

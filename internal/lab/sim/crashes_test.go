@@ -125,6 +125,51 @@ func TestMajorityThatReturnsGoesOnIfItsGroupTrustsReboots(t *testing.T) {
 	}
 }
 
+// Only c1 knows that b1 had got further, and its word first reaches b1 in the recheck of a term change.
+func TestNobodyCanVouchForADiskThatAnotherMemberKnowsToBeOld(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.load.start(requestEvery)
+		s.run(3 * time.Second)
+		s.hit(Misconfigure, "c1", fetchOff)
+		s.hit(KillAgents, "c1", 0)
+		s.hit(KillAgents, "b1", 0)
+		s.mustWrite()
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			_, asks := p.Request.(*api.ConfirmRequest)
+			return nil, asks
+		})
+		s.hit(PowerOff, "a1", 0)
+		s.replica("b1").images = s.replica("b1").images[:1]
+		s.hit(OldMachine, "b1", 0)
+		s.run(5 * time.Second)
+		runs, err := s.vouch("a1")
+		s.expect(len(runs) == 1 && err != nil && s.term() == 1 && s.replica("b1").status().GetWentBack(), "vouching for %v: %v", runs, err)
+		s.net.Route = s.net.route
+	})
+}
+
+// Every machine has rebooted, so no mark is left. But b1's promise directory has a run or a token that its data lacks.
+func TestNobodyCanVouchForDataThatIsOlderThanItsPromiseDirectory(t *testing.T) {
+	for _, since := range []Event{{Action: Restart}, {Action: Misconfigure, Variant: fetchOff}} {
+		tell(t, trusting("abc"), func(s story) {
+			b1 := s.replica("b1")
+			old := b1.data.Clone()
+			s.hitFor(since.Action, "b1", since.Variant, time.Millisecond)
+			s.run(5 * time.Second)
+			s.hit(Misconfigure, "c1", fetchOff)
+			s.hit(KillAgents, "c1", 0)
+			s.hit(KillAgents, "b1", 0)
+			s.mustWrite()
+			s.hit(PowerOff, "a1", 0)
+			s.hit(Reboot, "c1", 0)
+			b1.images = []image{{data: old, host: b1.machine.disk.Clone()}}
+			s.hit(OldMachine, "b1", 0)
+			s.run(20 * time.Second)
+			s.expect(s.term() == 1 && b1.status().GetWentBack(), "it went on from b1: %v", b1.status())
+		})
+	}
+}
+
 // Only a1 and b1 have the last write. a1 is then lost, and b1 comes back without it.
 func TestNobodyCanVouchForADiskThatIsEmptyOrKnownToBeOld(t *testing.T) {
 	for _, evidence := range []string{"empty", "an agent's mark", "a record"} {
