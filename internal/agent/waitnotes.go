@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"cellmend/api"
@@ -115,13 +116,17 @@ func (r *repairer) takeOverWaits(answers repair.Answers) {
 		return now.Add(-time.Duration(ms) * time.Millisecond)
 	}
 	r.handover.read = len(answers) > 0
+	// Only the primary can have heard from the replica since its note was left, so its word on an absence goes before the others'.
+	concerns := func(note *api.WaitNote) bool { return note.GetReplica() == r.member().GetId() }
+	primary := answers[r.shard.record().GetPrimary()]
+	primaryKnows := slices.ContainsFunc(primary.GetWaitNotes(), concerns)
 	for _, answer := range answers { // the outcome is the same in any order
 		for _, note := range answer.GetWaitNotes() {
-			if note.GetReplica() != r.member().GetId() || r.worked {
+			if !concerns(note) || r.worked {
 				continue
 			}
 			was.failing = earlier(was.failing, since(note.GetFailingMs()))
-			if r.status == nil {
+			if r.status == nil && (answer == primary || !primaryKnows) {
 				was.away, was.silent = earlier(was.away, since(note.GetAwayMs())), earlier(was.silent, since(note.GetSilentMs()))
 				r.dataBytes = max(r.dataBytes, answer.GetDataBytes()) // the length of the waits goes by it
 			}

@@ -113,7 +113,7 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 	}
 	status := g.Status()
 	if request.GetWantsWaitNotes() {
-		status.WaitNotes = g.waitNotes.Read()
+		status.WaitNotes = g.waitNotes.Read(func(id string, since time.Time) bool { return g.leader != nil && g.leader.SpokeSince(id, since) })
 	}
 	if byAgent && len(status.GetAlerts()) > 0 {
 		status.Complaint = g.db.Engine.State().Complaint

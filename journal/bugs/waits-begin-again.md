@@ -20,3 +20,9 @@ Two other places for the time were ruled out. The cell's store would need wall c
 The primary knows how long a follower has been silent, but would count a power cut of the whole cell, after which the agents would replace every replica whose machine boots later than theirs.
 
 The waits for a whole shard still begin again. The longest is 10 s, and P1 does not count them.
+
+## An outage that had ended was counted
+
+A model that had not written the code brought a follower back while its cell had no agent, and took it away again 12 s later. The next agent went on from the first outage's note, and replaced it after 3.5 s.
+The primary now leaves the absence out of a note if the follower has spoken to it since, and an agent prefers the primary's note.
+A follower that came back and never spoke to the primary is still counted as away throughout, for the 30 s that a note lasts.

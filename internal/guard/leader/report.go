@@ -22,6 +22,11 @@ func (l *Leader) Describe(status *api.Status) {
 // LogWhole reports whether the log has every entry that it has had in this term. Otherwise a new entry would take an old one's position.
 func (l *Leader) LogWhole() bool { return !l.shortened }
 
+// SpokeSince reports whether a request has come from a follower after an instant.
+func (l *Leader) SpokeSince(id string, since time.Time) bool {
+	return slices.ContainsFunc(l.followers, func(f *follower) bool { return f.member.GetId() == id && f.spoke.After(since) })
+}
+
 // Followers lists those whose next fetch is not overdue.
 func (l *Leader) Followers(withIndexes bool) []*api.Follower {
 	var list []*api.Follower

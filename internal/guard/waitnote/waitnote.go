@@ -38,8 +38,8 @@ func (b *Board) Post(note *api.WaitNote) {
 }
 
 // Read returns the notes, with their times brought up to now. It leaves out those that no agent has lately renewed,
-// since the replica may have been well in between.
-func (b *Board) Read() (notes []*api.WaitNote) {
+// since the replica may have been well in between. One that has spoken to this member since its note is no longer away or silent.
+func (b *Board) Read(spokeSince func(replica string, since time.Time) bool) (notes []*api.WaitNote) {
 	for _, p := range b.notes {
 		age := b.Sched.Now().Sub(p.at)
 		if age > b.Timing.WaitNoteLasts() {
@@ -51,9 +51,11 @@ func (b *Board) Read() (notes []*api.WaitNote) {
 			}
 			return env.Millis(time.Duration(ms)*time.Millisecond + age)
 		}
-		notes = append(notes, &api.WaitNote{
-			Replica: p.GetReplica(), AwayMs: aged(p.GetAwayMs()), SilentMs: aged(p.GetSilentMs()), FailingMs: aged(p.GetFailingMs()),
-		})
+		note := &api.WaitNote{Replica: p.GetReplica(), FailingMs: aged(p.GetFailingMs())}
+		if !spokeSince(p.GetReplica(), p.at) {
+			note.AwayMs, note.SilentMs = aged(p.GetAwayMs()), aged(p.GetSilentMs())
+		}
+		notes = append(notes, note)
 	}
 	return notes
 }

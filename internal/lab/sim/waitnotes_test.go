@@ -52,3 +52,19 @@ func TestRestartedAgentsDoNotCountAnOutageThatHasEnded(t *testing.T) {
 		s.expect(!s.replaced("b1")(), "b1 was replaced, though it was away for only 5 s at a time")
 	})
 }
+
+// No agent saw the first outage end, so their notes of it still stand.
+func TestRestartedAgentsDoNotCountAnOutageThatOnlyThePrimarySawEnd(t *testing.T) {
+	tell(t, withSpares("abc"), func(s story) {
+		away := &s.replica("b1").machine.node
+		heal := s.net.separate(0, func(n *node) bool { return n == away }, func(n *node) bool { return n != away })
+		s.run(6 * time.Second)
+		s.hitFor(KillAgents, "b1", 0, 12*time.Second)
+		heal()
+		s.run(11500 * time.Millisecond)
+		s.expect(notFollowing(s.replica("b1"), s.judge.newest()) == "", "b1 did not come back")
+		s.hitFor(PowerOff, "b1", 0, 5*time.Second)
+		s.run(20 * time.Second)
+		s.expect(!s.replaced("b1")(), "b1 was replaced, though it was away for only 5 s at a time")
+	})
+}
