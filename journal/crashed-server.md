@@ -33,6 +33,7 @@ Both end every session. So a failover is still the first remedy, and may overtak
 - A failover could act on a look from before the restart, and move a primary that served again. Seed 2000000000175 found that. An agent now looks again if its look was slow.
 - The guard took the engine's word that the log was whole. In 3 of 1,500 seeds, such as 2000000001294, the stand-in's log dropped an entry that a full disk had refused, and that a follower had.
   The restart then gave its position to another, and replicas differed. The guard now checks, and so does PostgreSQL's engine, which offers a gated commit before it has written it. Such a shard waits for a failover.
+  The simulation then asked its followers to follow, in seed 2000000001984. That was the oracle's error, since P1's clock stops while the primary is down.
 - The server queues a segment for the archive only once that has a write quorum, so a crash can lose the request. The restart queues such segments itself.
 
 ## The mutants

@@ -19,7 +19,7 @@ It would have to tell the disk at the power cut from an image of a moment before
 | A position in the cell's store, kept up to date | The last writes come after the last note, and the store may share the image. |
 | A third member in every write | That works, and is `k: 2` with a cohort of five. |
 
-So nothing proves a disk, and by default a shard still waits. Some evidence does show that a disk is old, and that is used: a record that lists an earlier run as synced, and a mark of an earlier run.
+So nothing proves a disk, and by default a shard still waits. Some evidence does show that a disk is old, and that is used: [a promise directory that is ahead of the data](bugs/old-disk-was-vouched-for.md), a record that lists an earlier run as synced, and a mark of an earlier run.
 It is only a best effort. A record need not list every member, and marks are in memory, so an image from the present term is not noticed once every machine has rebooted.
 
 ## The choice
@@ -33,4 +33,4 @@ The operator's word raises an unproven answer to a proven one, in the cover of a
 ## Results
 
 `cases/fixed/majority-returns-from-a-power-cut` has the figures for any build. With three PostgreSQL shards and two cells of three back, all waited until `cellmend vouch`, and took writes 0.5 s after it was begun.
-The mutants `vouch-unasked`, `vouch-old` and `vouch-empty` each take one condition out.
+The mutants `vouch-unasked`, `vouch-old`, `vouch-recheck`, `vouch-directory` and `vouch-empty` each take one condition out.

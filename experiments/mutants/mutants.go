@@ -163,6 +163,12 @@ func mutants() []mutant {
 		{"vouch-old", "the refusal to vouch for a disk that is known to be old", []edit{
 			{"internal/shard/vouch.go", " && !s.GetWentBack()", ""},
 		}},
+		{"vouch-recheck", "the refusal to vouch for a disk that the recheck shows to be old", []edit{
+			{"internal/repair/recheck.go", "if status.GetWentBack() {", "if false {"},
+		}},
+		{"vouch-directory", "the comparison of a rebooted replica's data with its promise directory", []edit{
+			{"internal/guard/promise/boot.go", " || k.olderThanHosts(past)", ""},
+		}},
 		{"vouch-empty", "the refusal to vouch for a disk that has lost data", []edit{
 			{"internal/shard/vouch.go", "StandingOf(s) == Unproven && !s.GetWentBack()", "s != nil && !s.GetProven()"},
 		}},
