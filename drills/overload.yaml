@@ -1,6 +1,7 @@
 about: >
   The load rises to about four times what a small PostgreSQL fleet can carry on four cores, and then falls. The writes that are
   acknowledged should never fall as it rises. Followers break at the peak, and no primary may move. Scale it to a machine with --rate.
+  Its goals are missed today, since the clients' own queue outgrows their patience. With `backlog: 128` under `load`, it does not.
 seed: 1
 length: 75s
 fleet:
@@ -10,8 +11,6 @@ fleet:
   shards: {small: 12, one-machine: 96}
   standard-group: {name: pay, cohort: 3}
 load:
-  # With no such bound, the clients' own queue outgrows their patience, and then costs them a connection for each request.
-  backlog: 128
   rate: {small: 1500, one-machine: 12000}
   changes:
     - {at: 8s, rate: {small: 3000, one-machine: 24000}}

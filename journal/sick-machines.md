@@ -45,6 +45,22 @@ A model made these on four cores of a shared virtual machine, whose own hypervis
 Each failure is that the lab could not log in to a standby in time, to break its setting. The size `one-machine`, which gives ten hosts two cores each, has not been run.
 With 90% taken, a primary stayed on a sick machine and lost writes to its clients' timeout, since no well machine had a tenth of its time idle.
 
+## What the slow repairs wait for
+
+A model that had not written the code ran the PostgreSQL drill again. Its ten hosts share three cores, since the clients have the fourth. So when those are full, no machine is well.
+
+| Writes a second | Calm | Well machines | Sick machines | Verdict |
+| --- | --- | --- | --- | --- |
+| 500, with 1.2 to 1.5 of the four cores idle | 30; 135 | 34; 141 | 78; 451 | passed, and met its goal |
+| 1,100, with 0.2 to 0.7 idle | 543; 2,140 | 1,035; 11,162 | 1,548; 12,668 | failed for a login |
+
+In the second run the well machines' settings were changed within 1.9 s at p99, and their replicas followed again within 2 s. **The rest was the drill's proof**, which is a write and a reading of it from the standby.
+Of the 37 repairs that took over 3 s, 19 last waited for that reading, 6 for the write, and 12 for a replica to give the right status within half a second.
+The clients' p99 was 12 s and 614 writes had no known outcome, so the collapse that is described below had begun.
+
+In a third run, on three cores, two replicas were made to print their stacks when a login had taken 2.5 s. Both had logins in `logins.Storm`, which holds one for up to 2.5 s on a swamped machine.
+`cpu.Swamped` counts the threads of the whole machine, so other work on cores that the fleet can't use sets it off too. Both were in a primary's queue, so the lab's failed logins to standbys are not traced to it. Nothing was changed.
+
 ## Overload
 
 `drills/overload.yaml` offers 12 shards 1,500, 3,000, 6,000 and 12,000 writes a second. These were acknowledged.
@@ -62,4 +78,24 @@ The first run had about 3,000 writes of unknown outcome and as many new sessions
 A port sees twelve connections with one request each, and so has no queue to refuse.
 
 So the second row is a change to the clients, and **no gain of the product's**. The default is as it was. By inference, the full-size runs met the same collapse on their hot shards, and plain servers would too once their queues were as long. Neither was tried.
-Cheaper logins would soften it.
+Cheaper logins would soften it. The shipped drill has the default clients, and so misses its goals.
+
+## Purging a client's queue
+
+Only refusals can shorten a queue that is in a client. `experiments/purge/gateway.patch` has a gateway recognise the collapse: three new sessions from one address are cancelled early and closed within 5 s.
+It then paces that client's logins, refuses 256 requests at once with `53300`, and lets only half of its sessions work, for 2 s in every 4.
+
+| Build, one run each | 1,500 | 3,000 | 6,000 | 12,000 |
+| --- | --- | --- | --- | --- |
+| without it; a build shared the cores in the last step | 1,704 | 2,537 | 2,060 | 18 |
+| a first form, with refusals at the port and no pacing; up to 30% was stolen in the third step | 1,596 | 2,421 | 975 | 8 |
+| the patch | 1,619 | 2,420 | 1,501 | 531 |
+
+**It lost.** It keeps a fifth of the capacity at five times the load, and was worse at two and a half times.
+
+- In the collapse, the oldest request has a few milliseconds left. Even a refusal from the port took longer than that, so each connection was still lost. Only those from the gateway got a client out.
+- Each refusal is work for the client. The drill's clients then filled their one core, and the gateways took half of another. More cores for the clients were not tried.
+- Before the first timeout, a pool with a queue looks like a batch job that sends one request after another, which must not be refused. So every client collapses once before it is recognised.
+- By reading: once a client has been purged, one early cancel in each minute purges it again, though it may be well by then. A session that has sent `BEGIN` is never refused, so such clients gain nothing.
+
+Most of the collapse's cost is in backends that start and end, which took two of the fleet's three cores. A cancelled or abandoned backend is not reused by a pool either.
