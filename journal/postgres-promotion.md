@@ -3,7 +3,7 @@
 A PostgreSQL outage grew with the data, because a promotion read every file whose date had changed. It grew with reports on the standbys, because their replay stood still.
 And an empty shard's promotion spent 130 to 200 ms on steps whose floor is about 20.
 
-**The outage grows with the tables that are being written, for up to 5 s, because [safety won](#why-busy-files-are-read-after-all).** The tables just below are of a version that skipped those files, and the unchanged ones too. They are from `cases/slow/postgres-promotion`, on four cores of a crowded machine with a shared, busy disk. Equal runs differed by up to 70%.
+**A promotion spares a busy file only where it has [ruled a stranger out](#ruling-a-stranger-out-beforehand). Otherwise the outage still grows with the tables that are being written.** The tables just below are of a version that skipped all those files, and the unchanged ones too. They are from `cases/slow/postgres-promotion`, on four cores of a crowded machine with a shared, busy disk. Equal runs differed by up to 70%.
 Each promotion now logs how long its steps took. "Before" is `de423988` with that log added.
 
 | Step of an empty shard on a tmpfs, ms | Before, two promotions | After, medians of five runs | What changed |
@@ -84,12 +84,12 @@ that has had the file open since before it was watched, and a cut by name that r
 | Read only each page's header, since the server itself refuses a wrong checksum. | A cached GB took 110 to 135 ms through a mapping and 160 to 230 with small reads, against 180 to read it whole. It still grows, and finds less. |
 | Skip what has stayed in the page cache since it was read. | The kernel does not say whether a page has left and come back, and this does nothing about an old descriptor. |
 | Read them all, however long that takes, as `de423988` did. | A shard that is larger than its memory would be down for minutes. |
-| Read what is in doubt with no limit, and then the other busy files for up to 5 s. | Chosen. It reads all that either of `8501e6a8` and `1cc90d75` does. |
+| Read what is in doubt with no limit, and then the other busy files for up to 5 s. | Chosen, for the files that the next section can't clear. |
 
 A server with over 1,000 files also went by events alone to learn which had changed, and so missed a write through a mapping or by another name, which `8501e6a8` found by the file's date.
 It now looks at every date. With the reading of unchanged files taken out, `TestAPromotionFindsAFileAmongManyThatWasWrittenThroughAMapping` failed in one run of three before that. The figures for 6,000 tables below are from before that, and a later run had 1,089, 3,959 and 1,136 ms, with 596 for files at the median.
 
-The watch now only decides which segments may be left when the 5 s are over. The figures are of `cases/slow/postgres-promotion` on a disk, with updates spread over the whole table, and three replicas on four cores.
+With that alone, the watch only decided which segments might be left when the 5 s were over. The figures are of `cases/slow/postgres-promotion` on a disk, with updates spread over the whole table, and three replicas on four cores.
 
 | Table | Outage of each kill, ms | Its step for files |
 | --- | --- | --- |
@@ -98,7 +98,7 @@ The watch now only decides which segments may be left when the 5 s are over. The
 | the same, out of the page cache | 7,326; 7,033 | 6,914; 6,474 |
 | 6,000 tables, each with an index and a sequence | 1,006; 2,062; 684 | 587; 240; 406 |
 
-So the goal of an outage that does not grow is missed. In those runs the old primary showed a new write 0.2 to 1.1 s after the outage had ended.
+In those runs the old primary showed a new write 0.2 to 1.1 s after the outage had ended.
 In a profile, half of the reading's processor time was the kernel's copying, a quarter the opening and closing of watched files, and a tenth the checks.
 The slow kill among the 6,000 tables promoted a former primary, which drew from [every sequence](#sequences) for 1.6 s.
 
@@ -106,6 +106,42 @@ With 2 GB under 1,200 transactions a second, and a compiler on the same cores, o
 A standby that had missed 1.4 GB of log took no copy, and was healthy 36 s after its machine's return.
 
 A planned move pays for the reading too. Its next primary could read while the old one still serves, but that takes a new request before the fence, and was not built.
+
+## Ruling a stranger out beforehand
+
+Two of those three kinds of harm can be ruled out with next to no reading. The third, harm from below the file system, is then found in a large busy file when it is in a large quiet one: at its next reading, which is just after the promotion.
+`8501e6a8` found it before, if 5 s were enough. That much is given up.
+
+| An opening that is older than the watch | Verdict |
+| --- | --- |
+| A read lease on each file before the server starts. | It says nothing of the files that are made later. |
+| Count by name from a file's creation on. | A directory's events alone are merged, and miss other names. |
+| Search every process's descriptors and mappings. | A guard is not root, and can't see root's. |
+| A write lease on a copy of the startup process's descriptor. | Chosen. The kernel grants it only if that is the file's sole opening, which it is for a moment after each restartpoint. It is taken again at each such moment, and corrects the count. |
+
+A cut by name takes all that follows it. So the promotion looks among a segment's last 32 pages for one that the server has not written since the segment was read. If there is none, it reads that 32 MiB and tries the part before.
+A table that is so hot that all of its pages have changed is thus read as before.
+My first version went by the checkpoint before the reading, and found no such page in a table that had just been loaded. It now goes by the earliest change that was still in a buffer.
+
+These are of `cases/slow/postgres-promotion` on a disk and four cores, one run each. `--timed` lets the servers spread their checkpoints. Without it, two are forced just before each kill.
+
+| Table and checkpoints | Seconds of load before each kill | Outage of each kill, ms | Median step for files |
+| --- | --- | --- | --- |
+| 3 GB, spread, with every busy file read | 15 | 1,479; 958; 1,021 | 701 |
+| 3 GB, spread | 45 | 2,445; 398; 364 | 159 |
+| the same, beside tests on those cores throughout | 70 | 3,087; 1,009 | 2,494 and 207 |
+| 64 MB, spread | 5 | 882; 413; 350 | 70 |
+| 3 GB, forced | 20 | 1,212; 525; 1,389 | 388 |
+
+So a standby that has settled fails over as quickly at 3 GB as at 64 MB. Both first kills with spread checkpoints were slow. They came just after the bulk load and beside other work, and were not traced.
+Neither 10 GB nor a cold cache was run.
+
+What stands in the way of an outage that never grows:
+
+- The kernel does not say who opened a file. An opening of the server's that ends before the guard has looked counts as a stranger's, and its segment must be read again, which takes about a second for each GB on an idle machine.
+  A restartpoint that wrote 74 pages in 8 ms did that, and so did a background writer that woke just after one. The guard now looks after 1 ms, where it waited 10. `fanotify` would name the process, but only to root, and the shipped units have no privilege.
+- A swamped machine puts that reading off, and a standby that has just started has all of it to do.
+- A stranger's opening can still be merged with another that comes in the same microsecond. If it stays open, it then goes unseen until the next lease.
 
 ## From the kill to the first write
 
@@ -169,7 +205,8 @@ With a report on each standby under 2,000 transactions a second, one was 283 MB 
 Short reads through a gateway had no gap over 0.1 s. One of the two reports was cancelled.
 
 Two later runs on four cores had outages of 3.0 and 2.9 s, for clients that try each replica in turn. In the one that was traced, the new primary took writes after 0.4 s.
-But the other standby, which was 290 MB behind, kept logins waiting for over 1.5 s, and the clients' `connect_timeout` was 2 s. What those logins waited for was not traced.
+But the other standby, which was 290 MB behind, kept logins waiting for over 1.5 s, and the clients' `connect_timeout` was 2 s. A later run, with an outage of 1.8 s, had one such login, and its stack was dumped.
+It was in `Storm.hold`, by which a standby on a swamped machine [makes a caller rest](postgres-fleet.md) that is back at once. So the cause was the load's sharing those four cores, and not the lag. That rest was left as it is, since large fleets need it.
 
 ## Preloading
 

@@ -3,9 +3,13 @@ package postgres
 import (
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/server"
@@ -16,7 +20,7 @@ const smallPages, largePages = 100, 4500
 
 // newPairWithWideTable also returns the standby's file of it.
 func newPairWithWideTable(t *testing.T, pages int) (a, b *node, stop func(), file string) {
-	a, b, stop = newPair(t, "autovacuum=off")
+	a, b, stop = newPair(t, "autovacuum=off", "bgwriter_lru_maxpages=0") // its brief openings would have the file read anyway
 	file = b.path(a.run("create table wide (n int, v text) with (fillfactor = 10)",
 		fmt.Sprintf("insert into wide select 0, repeat('x', 700) from generate_series(1, %d)", pages), "select pg_relation_filepath('wide')"))
 	b.settle(a, a.connect())
@@ -34,6 +38,18 @@ func zeroAPage(t *testing.T, file string) {
 func keepBusy(a, b *node) {
 	a.run("update wide set n = n + 1 where ctid = '(50,1)'")
 	b.hasReplayed(a)
+}
+
+// hasSpared reports whether a promotion did without a busy file. Its glance at the others often reads one of this size all the same.
+func (n *node) hasSpared() bool {
+	return strings.Contains(n.guardLog.String(), "files that only the server has written")
+}
+
+func (n *node) refusesToLeadUnspared(says string) {
+	n.t.Helper()
+	if n.refusesToLead(2, says); n.hasSpared() {
+		n.t.Error("the promotion had meant to leave the file unread")
+	}
 }
 
 func TestAPromotionReadsALargeFileThatChangedWithNoCause(t *testing.T) {
@@ -93,7 +109,7 @@ func TestAPromotionReadsALargeBusyFileThatOnlyItsServerSeemsToHaveWritten(t *tes
 	stop()
 	_, err = held.WriteAt(make([]byte, server.PageSize), 3*server.PageSize)
 	must(t, err)
-	b.refusesToLead(2, "block 3 is invalid")
+	b.refusesToLeadUnspared("block 3 is invalid")
 }
 
 func TestAPromotionFindsTheHarmedFileAmongMany(t *testing.T) {
@@ -129,4 +145,48 @@ func TestAPromotionFindsAFileAmongManyThatWasWrittenThroughAMapping(t *testing.T
 	clear(mapped)
 	must(t, syscall.Munmap(mapped))
 	b.refusesToLead(2, "block 3 is invalid")
+}
+
+// A cut by name needs no opening, and replay may fill the file up again before it is next measured.
+func TestAPromotionReadsALargeBusyFileThatWasCutAndFilledAgain(t *testing.T) {
+	t.Parallel()
+	a, b, stop, file := newPairWithWideTable(t, largePages)
+	// Measuring a file reads its last changed page, which must lie before the cut.
+	keepBusy(a, b)
+	b.settle(a, a.connect())
+	b.storesExtents()
+	for range 3 {
+		keepBusy(a, b)
+		time.Sleep(3 * integrity.LookEvery)
+	}
+	keepBusy(a, b)
+	stop()
+	servers := replaysDescriptor(t, b, file)
+	const left = 4000
+	must(t, os.Truncate(file, left*server.PageSize))
+	_, err := servers.WriteAt(make([]byte, (largePages-left)*server.PageSize), left*server.PageSize)
+	must(t, err)
+	b.refusesToLeadUnspared("is invalid") // either part may be read first
+}
+
+// replaysDescriptor returns a copy of the one through which a standby's startup process writes a file.
+func replaysDescriptor(t *testing.T, standby *node, file string) *os.File {
+	pid, err := strconv.Atoi(standby.run("select pid from pg_stat_activity where backend_type = 'startup'"))
+	must(t, err)
+	process, err := unix.PidfdOpen(pid, 0)
+	must(t, err)
+	defer unix.Close(process)
+	wanted, err := os.Stat(file)
+	must(t, err)
+	for theirs := range 1024 {
+		if open, err := os.Stat(fmt.Sprintf("/proc/%d/fd/%d", pid, theirs)); err == nil && os.SameFile(open, wanted) {
+			fd, err := unix.PidfdGetfd(process, theirs, 0)
+			must(t, err)
+			copied := os.NewFile(uintptr(fd), file)
+			t.Cleanup(func() { must(t, copied.Close()) })
+			return copied
+		}
+	}
+	t.Fatal("replay does not have the file open")
+	return nil
 }

@@ -79,6 +79,7 @@ type node struct {
 	// logging is locked to stall the server's log, and warning to stall the engine's.
 	logging, warning sync.Mutex
 	serverLog        keptLog
+	guardLog         keptLog
 }
 
 type stallingWriter struct {
@@ -199,7 +200,7 @@ func (n *node) start() {
 		Sched: n.turns, Stepper: n.loops, Dir: n.dir, Shard: n.shard, Programs: programs(n.t), Password: password, Creds: n.creds,
 		Disk: disk.NewOS(n.turns), FreeSpace: func(string) (uint64, error) { return roomy - n.used.Load(), nil },
 		Settings:  append([]string{"shared_buffers=16MB", "wal_level=logical", "max_prepared_transactions=2"}, n.settings...),
-		Log:       slog.New(slog.NewTextHandler(stallingWriter{n.t.Output(), &n.warning}, nil)),
+		Log:       slog.New(slog.NewTextHandler(stallingWriter{io.MultiWriter(n.t.Output(), &n.guardLog), &n.warning}, nil)),
 		ServerLog: stallingWriter{io.MultiWriter(output, &n.serverLog, checkpointCounter{&n.checkpoints}), &n.logging},
 	}
 	must(n.t, n.do(func() (err error) { n.engine, err = Open(opts, openGate{n}); return err }))

@@ -54,7 +54,7 @@ func (s *scrubber) inspect(ctx context.Context, parts []part, how inspection) (l
 				continue
 			}
 			judged := len(flaws) == 0 || lost[parts[i].File]
-			if s.noteRead(parts[i], judged, len(flaws) > 0); !judged || parts[i].state == (partState{}) {
+			if s.noteRead(parts[i], v, judged, len(flaws) > 0); !judged || parts[i].state == (partState{}) {
 				left++
 			}
 		}

@@ -47,6 +47,8 @@ type reading struct {
 	when    time.Time
 	state   partState
 	settled wal.LSN
+	// written is as its view gave it.
+	written wal.LSN
 	// reported says that it had a flaw. The catalog excuses a table whose creation is uncommitted, so it is reported again after askAgainAfter.
 	reported bool
 	// repeated says that the reading before found the file as this one did. So the log had been followed past all that is in it.
@@ -171,7 +173,7 @@ func (s *scrubber) overdue(p part) bool {
 	return redated && p.IsRelation() && !s.mayHaveWritten(p.Segment(), last.settled)
 }
 
-func (s *scrubber) noteRead(p part, judged, flawed bool) {
+func (s *scrubber) noteRead(p part, v view, judged, flawed bool) {
 	if !judged {
 		p.state = partState{}
 	}
@@ -182,7 +184,7 @@ func (s *scrubber) noteRead(p part, judged, flawed bool) {
 	if !flawed {
 		last.checked = p.surveyed
 	}
-	s.read[p.Page] = reading{time.Now(), p.state, p.settled, judged && flawed, repeated, last.checked, p.last, p.empty}
+	s.read[p.Page] = reading{time.Now(), p.state, p.settled, v.written(p.File), judged && flawed, repeated, last.checked, p.last, p.empty}
 }
 
 // forgetOthers drops what is known of the files that have gone.

@@ -21,12 +21,14 @@ import (
 //   - each segment that anything but the server may have written since it was last read (vouched.go);
 //   - the files that the server has had cause to write, smallest first, up to busyPages.
 //
-// It then reads the other busy files for up to busyTime, since a disk can harm them and leave no sign, and unchanged files for a glance.
+// Of the other busy files, it spares what is proved to have been neither opened (server/leases.go) nor cut (server/uncut.go) by a stranger.
+// Those are then as sure as a file that has not changed. It reads the rest for up to busyTime, and unchanged files for a glance.
 // What is left is read first of all once the term is open. See journal/postgres-promotion.md.
 
 const (
 	// busyPages are 32 MiB.
 	busyPages = 4096
+	partMiB   = partPages * server.PageSize >> 20
 	// busyTime leaves time for another promotion within the promise of a repair.
 	busyTime = 5 * time.Second
 	// The routine readings begin again clientsFirst after a promotion that has left some busy file unread, and else othersFirst after.
@@ -63,19 +65,26 @@ func (s *scrubber) readForPromotion(ctx context.Context, others time.Duration) e
 	due, _ := s.divide(s.surveyInSteps(ctx, changed), 0)
 	var first, last []part
 	for _, p := range due {
-		if busy[p.Segment()] {
-			last = append(last, p)
-		} else {
+		switch spared, only := busy[p.Segment()]; {
+		case !only:
 			first = append(first, p)
+		case p.Block >= spared:
+			last = append(last, p)
+		default:
+			unread++
 		}
+	}
+	if unread > 0 {
+		s.c.opts.Log.Info("files that only the server has written will be read only after the promotion", "mib", unread*partMiB)
 	}
 	began := time.Now()
 	err := s.hurry(ctx, first, time.Time{})
 	if err == nil {
 		err = s.hurry(ctx, last, time.Now().Add(busyTime))
 	}
-	if unread = len(s.notReadSince(last, began)); err == nil && unread > 0 {
-		s.c.opts.Log.Warn("some of the files that replay has been writing will be read only after the promotion", "mib", unread*partPages*server.PageSize>>20)
+	if late := len(s.notReadSince(last, began)); err == nil && late > 0 {
+		unread += late
+		s.c.opts.Log.Warn("some of the files that replay has been writing will be read only after the promotion", "mib", late*partMiB)
 	}
 	if err == nil && others > 0 {
 		// A disk can change a page and leave no trace.
@@ -132,10 +141,12 @@ func (s *scrubber) changedFiles() []wal.File {
 }
 
 // onlyBusySegments returns those of some changed files' segments that a promotion may leave unread, if it runs out of time.
-func (s *scrubber) onlyBusySegments(changed []wal.File) map[wal.Page]bool {
+// Each has the block before which its parts need no reading at all.
+func (s *scrubber) onlyBusySegments(changed []wal.File) map[wal.Page]uint32 {
 	type busyFile struct {
-		pages    uint32
-		segments []wal.Page
+		pages uint32
+		// segments has what onlyBusy gave for each.
+		segments map[wal.Page]wal.LSN
 	}
 	var busy []busyFile
 	vouched := s.takeDoubts()
@@ -147,10 +158,13 @@ func (s *scrubber) onlyBusySegments(changed []wal.File) map[wal.Page]bool {
 		if err != nil || pages < s.leastPages(file) {
 			continue
 		}
-		b := busyFile{pages: pages}
+		b := busyFile{pages: pages, segments: map[wal.Page]wal.LSN{}}
 		for at := (wal.Page{File: file}); at.Block < pages; at.Block += wal.SegmentPages {
-			if vouched[at] && s.onlyBusy(at, pages) {
-				b.segments = append(b.segments, at)
+			if _, known := vouched[at]; !known {
+				continue
+			}
+			if written, only := s.onlyBusy(at, pages); only {
+				b.segments[at] = written
 			}
 		}
 		if len(b.segments) > 0 {
@@ -158,11 +172,13 @@ func (s *scrubber) onlyBusySegments(changed []wal.File) map[wal.Page]bool {
 		}
 	}
 	slices.SortFunc(busy, func(a, b busyFile) int { return cmp.Compare(a.pages, b.pages) })
-	segments, taken := map[wal.Page]bool{}, uint64(0)
+	segments, taken := map[wal.Page]uint32{}, uint64(0)
 	for _, b := range busy {
 		if taken += uint64(b.pages); taken > busyPages {
-			for _, segment := range b.segments {
-				segments[segment] = true
+			for segment, written := range b.segments {
+				if segments[segment] = 0; vouched[segment].Complete {
+					segments[segment] = s.files.Uncut(segment, b.pages, partPages, written)
+				}
 			}
 		}
 	}
@@ -180,22 +196,28 @@ func (s *scrubber) leastPages(file wal.File) uint32 {
 }
 
 // onlyBusy reports whether nothing calls for a reading of a segment, but that the server may have written it. Its file has so many pages.
-func (s *scrubber) onlyBusy(segment wal.Page, pages uint32) bool {
+// It also returns how far the server had written the file's changes, before all of the segment's last readings.
+func (s *scrubber) onlyBusy(segment wal.Page, pages uint32) (written wal.LSN, only bool) {
 	var lastRead wal.LSN
+	written = math.MaxUint64
 	s.mu.Lock()
 	for at := segment; at.Block < pages && at.Block-segment.Block < wal.SegmentPages; at.Block += partPages {
 		last := s.read[at]
 		if last.reported || last.when.IsZero() && at.Block < s.inherited[at.File] {
 			s.mu.Unlock()
-			return false
+			return 0, false
 		}
 		// The parts are read in turn, so the oldest reading says how long the segment's date has gone unexplained.
 		if !last.when.IsZero() && (lastRead == 0 || last.settled < lastRead) {
 			lastRead = last.settled
 		}
+		// A part that has been added since those readings has only later changes.
+		if !last.when.IsZero() || at == segment {
+			written = min(written, max(last.settled, last.written))
+		}
 	}
 	s.mu.Unlock()
-	return s.mayHaveWritten(segment, lastRead)
+	return written, s.mayHaveWritten(segment, lastRead)
 }
 
 // mayHaveWritten reports whether the server has had cause to write a segment, since it had written all that came before settled.

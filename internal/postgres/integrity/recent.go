@@ -130,7 +130,9 @@ func (s *scrubber) findBuffers(ctx context.Context, pause time.Duration) error {
 type view struct {
 	stretch
 	unwritten server.Unwritten
-	primary   bool
+	// pending has, for each file with unwritten changes, where the earliest begins that is its page's last.
+	pending map[wal.File]wal.LSN
+	primary bool
 	// forgiven is as in the extents.
 	forgiven wal.LSN
 }
@@ -149,9 +151,25 @@ func (s *scrubber) takeView(ctx context.Context, parts []part) (view, error) {
 			files[p.File] = true
 		}
 		v.unwritten, err = r.buffers.Unwritten(files)
+		v.pending = map[wal.File]wal.LSN{}
+		for page := range v.unwritten.Pages {
+			if stamp := r.changes.Stamps(page.File).Of(page.Block); stamp.Loose() {
+				v.pending[page.File] = v.settled
+			} else if stamp != 0 {
+				v.pending[page.File] = min(v.written(page.File), stamp.At())
+			}
+		}
 	}
 	v.primary = s.c.opts.Replica.Snapshot().Promoted
 	return v, err
+}
+
+// written returns an address such that the server has already written each of a file's pages whose last change ends by then.
+func (v view) written(file wal.File) wal.LSN {
+	if pending, some := v.pending[file]; some {
+		return pending
+	}
+	return v.applied
 }
 
 // counts reports whether a change since the checkpoint is sure to have been made to a buffer or a file.

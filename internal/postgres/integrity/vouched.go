@@ -51,16 +51,16 @@ func (s *scrubber) watchLarge(files []wal.File) {
 }
 
 // takeDoubts returns the segments that are vouched for just now.
-func (s *scrubber) takeDoubts() map[wal.Page]bool {
+func (s *scrubber) takeDoubts() map[wal.Page]server.Doubt {
 	openers := s.watcher()
 	if openers == nil {
 		return nil
 	}
-	doubts, vouched := openers.Doubts(), map[wal.Page]bool{}
+	doubts, vouched := openers.Doubts(), map[wal.Page]server.Doubt{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for segment, doubted := range doubts {
-		v := s.vouchers[segment]
+	for segment, doubt := range doubts {
+		v, doubted := s.vouchers[segment], doubt.Since
 		if doubted.After(v.doubted) {
 			if v.doubted, v.checked = doubted, false; doubted.Sub(v.spell) >= vouchEvery {
 				v.spell = doubted
@@ -70,7 +70,9 @@ func (s *scrubber) takeDoubts() map[wal.Page]bool {
 			}
 			s.vouchers[segment] = v
 		}
-		vouched[segment] = v.checked
+		if v.checked {
+			vouched[segment] = doubt
+		}
 	}
 	return vouched
 }

@@ -24,6 +24,8 @@ const (
 	maxHolders = 64
 	// Each asking earns a rest of askingRest times as long as it took, of which askingBurst may have been taken beforehand.
 	askingRest, askingBurst = 50, 5 * time.Second
+	// hearAfter is short, since a restartpoint with little to write has a file open for only a few milliseconds.
+	hearAfter = time.Millisecond
 )
 
 // Openers tells whether anything but a server may have written some of its segments. The kernel does not say who writes a file, but it
@@ -62,6 +64,17 @@ type watchedFile struct {
 	holders      map[holder]bool
 	// doubted is the last time at which a stranger may have written it, unless one has it open.
 	doubted time.Time
+	// counted says that open is known to leave out no opening, not even one from before the watch (leases.go).
+	// recount asks for that to be proved again, since the events of two processes at one instant may have been merged.
+	counted, recount bool
+}
+
+// Doubt is what is known of who has written a segment and its visibility map.
+type Doubt struct {
+	// Since is the time since which nothing but the server has opened them for writing, or kept such an opening.
+	Since time.Time
+	// Complete rules out a stranger that had one open before the watch began, too.
+	Complete bool
 }
 
 // surplus is how many more openings there are than the server accounts for.
@@ -94,9 +107,8 @@ func (o *Openers) Watch(segments []wal.Page) {
 	}
 }
 
-// Doubts returns, for watched segments, the time since which only the server has written them and their visibility maps.
-// It leaves out any for which there is none.
-func (o *Openers) Doubts() map[wal.Page]time.Time {
+// Doubts leaves out the segments that are not watched, and those that a stranger is known to have open.
+func (o *Openers) Doubts() map[wal.Page]Doubt {
 	// None of the guard's own openings may be under way.
 	o.files.reading.Lock()
 	defer o.files.reading.Unlock()
@@ -121,15 +133,17 @@ func (o *Openers) Doubts() map[wal.Page]time.Time {
 		}
 	}
 	o.match()
-	doubts := map[wal.Page]time.Time{}
+	doubts := map[wal.Page]Doubt{}
 	for segment, files := range found {
+		doubt, matched := Doubt{Complete: true}, !o.deaf
 		for _, w := range files {
-			if o.deaf || w.surplus() != 0 {
-				delete(doubts, segment)
-				break
-			} else if w.doubted.After(doubts[segment]) {
-				doubts[segment] = w.doubted
+			if w.doubted.After(doubt.Since) {
+				doubt.Since = w.doubted
 			}
+			doubt.Complete, matched = doubt.Complete && w.counted, matched && w.surplus() == 0
+		}
+		if matched {
+			doubts[segment] = doubt
 		}
 	}
 	return doubts
@@ -196,7 +210,7 @@ func (o *Openers) listen(ctx context.Context, events *os.File) {
 	var next time.Time
 	raw, _ := events.SyscallConn() // it is not nil
 	_ = raw.Read(func(uintptr) bool {
-		for sched.Rest(ctx, gatherFor) && o.hearsUnmatched() {
+		for sched.Rest(ctx, hearAfter) && o.hearsUnmatched() {
 			if began := time.Now(); began.After(next) {
 				if earliest := began.Add(-askingBurst); next.Before(earliest) {
 					next = earliest
@@ -266,7 +280,7 @@ func (o *Openers) note(watch int, mask uint32) {
 	case mask&unix.IN_CLOSE_NOWRITE != 0:
 		w.open--
 	case mask&unix.IN_CLOSE_WRITE != 0:
-		w.open, w.closed = w.open-1, w.closed+1
+		w.open, w.closed, w.recount = w.open-1, w.closed+1, true
 	case mask&unix.IN_IGNORED != 0:
 		if delete(o.byWatch, watch); o.byName[w.name] == w {
 			delete(o.byName, w.name)
@@ -295,12 +309,13 @@ func (o *Openers) match() {
 	for _, w := range o.byWatch {
 		// The server had it open before it was watched.
 		if surplus := w.surplus(); surplus < 0 {
-			w.open, w.doubted = w.open-surplus, time.Now()
+			w.open, w.doubted, w.counted = w.open-surplus, time.Now(), false
 		}
 		if w.surplus() == 0 {
 			w.closed = max(w.closed, 0)
 		}
 	}
+	o.proveCounts()
 }
 
 func (o *Openers) holders() map[inode]map[holder]bool {

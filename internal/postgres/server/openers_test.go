@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -64,8 +65,51 @@ func (s *watchedSegment) open(path string) *os.File {
 }
 
 func (s *watchedSegment) doubted() (time.Time, bool) {
-	when, known := s.openers.Doubts()[s.page]
-	return when, known
+	doubt, known := s.openers.Doubts()[s.page]
+	return doubt.Since, known
+}
+
+func (s *watchedSegment) complete() bool { return s.openers.Doubts()[s.page].Complete }
+
+// The watch begins only with the first call of Doubts.
+func TestAStrangerThatIsOlderThanTheWatchIsNotRuledOut(t *testing.T) {
+	for name, hold := range map[string]func(s *watchedSegment) (release func() error){
+		"a descriptor":       func(s *watchedSegment) func() error { return s.open(s.path).Close },
+		"the visibility map": func(s *watchedSegment) func() error { return s.open(s.path + mapFork).Close },
+		"a mapping": func(s *watchedSegment) func() error {
+			file := s.open(s.path)
+			mapped, err := syscall.Mmap(int(file.Fd()), 0, PageSize, syscall.PROT_WRITE, syscall.MAP_SHARED)
+			s.check(err, file.Close())
+			return func() error { return syscall.Munmap(mapped) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWatchedSegment(t)
+			release := hold(s)
+			first, _ := s.doubted()
+			for _, command := range []string{":", "exec 3>&-", "exec 3<>" + s.path} {
+				if s.child(command); s.complete() {
+					t.Fatalf("it was ruled out after %q", command)
+				}
+			}
+			s.check(release())
+			if now, _ := s.doubted(); !now.After(first) || !s.complete() {
+				t.Fatalf("once it had gone, the doubt went from %v to %v", first, s.openers.Doubts())
+			}
+		})
+	}
+}
+
+func TestStrangersAreRuledOutOnceTheServerHasHadOnlyOneOpening(t *testing.T) {
+	s := newWatchedSegment(t)
+	if s.child("exec 4<>" + s.path); s.complete() {
+		t.Fatal("nothing can have proved that")
+	}
+	for _, command := range []string{"exec 4>&-", "exec 4<>" + s.path + " 5<>" + s.path, "exec 3>&- 4>&- 5>&-"} {
+		if s.child(command); !s.complete() {
+			t.Fatalf("they are not ruled out after %q", command)
+		}
+	}
 }
 
 func TestTheServersAndTheGuardsOwnOpeningsRaiseNoDoubt(t *testing.T) {
@@ -78,6 +122,24 @@ func TestTheServersAndTheGuardsOwnOpeningsRaiseNoDoubt(t *testing.T) {
 		if now, known := s.doubted(); !known || !now.Equal(first) {
 			t.Fatalf("after %q the doubt went from %v to %v", command, first, now)
 		}
+	}
+}
+
+func TestTheGuardsParallelReadersRaiseNoDoubt(t *testing.T) {
+	s := newWatchedSegment(t)
+	first, _ := s.doubted()
+	var readers sync.WaitGroup
+	for range 4 {
+		readers.Go(func() {
+			// The kernel's queue holds the events of all of these, even if the watch gets no turn meanwhile.
+			for range 900 {
+				_, _ = s.files.Read(s.page, nil) // only its opening matters
+			}
+		})
+	}
+	readers.Wait()
+	if now, known := s.doubted(); !known || !now.Equal(first) {
+		t.Fatalf("the doubt went from %v to %v", first, now)
 	}
 }
 

@@ -51,6 +51,8 @@ type Files struct {
 	checksums    bool
 	// reading is shared by whoever has a running server's segment or visibility map open, so that Openers can wait for them.
 	reading sync.RWMutex
+	// turns keep two readers from opening or closing one file at the same instant, which the kernel may tell Openers of as one event.
+	turns [16]sync.Mutex
 }
 
 // ErrPageSize is for the data of a server that was built with another size than PageSize.
@@ -277,6 +279,29 @@ func (f *Files) descriptor(name string) (int, error) {
 	}
 }
 
+// openCounted is descriptor for a running server's segment or visibility map of a file. The caller must call closeCounted.
+func (f *Files) openCounted(file wal.File, name string) (int, error) {
+	f.reading.RLock()
+	turn := f.turnOf(file)
+	turn.Lock()
+	defer turn.Unlock()
+	fd, err := f.descriptor(name)
+	if err != nil {
+		f.reading.RUnlock()
+	}
+	return fd, err
+}
+
+func (f *Files) closeCounted(file wal.File, fd int) {
+	defer f.reading.RUnlock()
+	turn := f.turnOf(file)
+	turn.Lock()
+	defer turn.Unlock()
+	_ = unix.Close(fd) // it was only read
+}
+
+func (f *Files) turnOf(file wal.File) *sync.Mutex { return &f.turns[int(file.Number)%len(f.turns)] }
+
 // readAt fills buffer, or as much of it as the file has.
 func readAt(fd int, buffer []byte, at int64) (n int, _ error) {
 	for n < len(buffer) {
@@ -333,16 +358,14 @@ func (f *Files) Touched(page wal.Page) time.Time {
 
 // Read fills as much of buffer as it can with whole pages, from one on and within one segment. It returns none at the file's end.
 func (f *Files) Read(from wal.Page, buffer []byte) ([]byte, error) {
-	f.reading.RLock()
-	defer f.reading.RUnlock()
 	name := f.Name(from)
-	segment, err := f.descriptor(name)
+	segment, err := f.openCounted(from.File, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	defer unix.Close(segment)
+	defer f.closeCounted(from.File, segment)
 	n, err := readAt(segment, buffer, int64(from.Block%f.segmentPages)*PageSize)
 	if err != nil {
 		err = &fs.PathError{Op: "read", Path: f.root + "/" + name, Err: err}

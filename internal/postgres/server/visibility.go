@@ -3,8 +3,6 @@ package server
 import (
 	"encoding/binary"
 
-	"golang.org/x/sys/unix"
-
 	"cellmend/internal/postgres/wal"
 )
 
@@ -29,13 +27,11 @@ type VisibilityMap struct {
 // As in the server, a page of the map that fails its check says nothing.
 func (f *Files) VisibilityMap(table wal.File, run wal.Run) VisibilityMap {
 	m := VisibilityMap{first: run.From - run.From%wal.MappedPages}
-	f.reading.RLock()
-	defer f.reading.RUnlock()
-	file, err := f.descriptor(f.Name(wal.Page{File: table}) + mapFork)
+	file, err := f.openCounted(table, f.Name(wal.Page{File: table})+mapFork)
 	if err != nil {
 		return m
 	}
-	defer unix.Close(file)
+	defer f.closeCounted(table, file)
 	page := make([]byte, PageSize)
 	for block := run.From / wal.MappedPages; block <= (run.To-1)/wal.MappedPages; block++ {
 		if n, err := readAt(file, page, int64(block)*PageSize); err != nil || n < PageSize {
