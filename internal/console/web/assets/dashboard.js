@@ -195,8 +195,11 @@ async function show() {
   entries = FIRST_ENTRIES;
   drawSide();
   $('side').scrollTop = 0;
+  const focused = document.activeElement;
   await refreshDetail();
-  if (opened() && matchMedia('(max-width: 900px)').matches) {
+  // The viewer may have begun a search meanwhile, and must not lose the keyboard.
+  const searching = document.activeElement === $('find') && (focused !== $('find') || sought());
+  if (opened() && !searching && matchMedia('(max-width: 900px)').matches) {
     $('side').scrollIntoView();
     $('side').focus({preventScroll: true});
   }
