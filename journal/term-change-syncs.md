@@ -1,6 +1,6 @@
 # A term change's syncs
 
-**A failover's record is written with no sync, which cut the stampede from 19 s to 6.** It was taken out once, and [the last section](#why-it-was-taken-out-and-what-let-it-back) says why.
+**A failover's record is written with no sync. That once cut the stampede from 19 s to 6, but [shows no gain in today's](#in-nodes-it-gains-nothing), which takes 8 s either way.** It was taken out once, and [the last section](#why-it-was-taken-out-and-what-let-it-back) says why.
 
 ## The problem
 
@@ -39,6 +39,21 @@ The first version let a new file's only half count as unsynced, and a power cut 
 The goal of 2,000 is missed, and is below what the release took on a tmpfs. What remains has not been profiled, and the syncs were not counted again. Packed replicas have since moved into [nodes](nodes.md), which these runs do not cover.
 
 The mutant `unsynced-fence` leaves the token unsynced too. The simulation finds it breaking P2 in 416 of 1,500 seeds.
+
+## In nodes it gains nothing
+
+Once it was back, we ran the same drill again, on a quiet machine of 32 cores and its disk, with the builds in turn. Both pack their replicas into nodes. Every run passed, with no needless failover.
+
+| Build | Median | Slowest |
+| --- | --- | --- |
+| `1cc90d75`, which syncs the record | 4,463; 3,303; 4,658 | 9,676; 7,906; 7,995 |
+| `5e9a8553`, which does not | 4,826; 4,597; 4,338 | 8,827; 7,838; 7,623 |
+
+So `1cc90d75` had already lost most of the 19 s, by some other change, and the syncs are no longer what the stampede waits for. The slowest repair of a replica during it was longer with the newer build: 5,770; 5,502; 4,240 against 5,067; 1,628; 3,690.
+One more run, under `perf` and with much steal, took 15,323. It kept 20 to 28 cores busy for most of the drill, and not only during the stampede.
+In the busiest 3 s after its midpoint, agents, stores and hosts had 52% of the samples, replicas 34% and the drill 13%. Waking threads and collecting garbage led the profile. **The limit is now the processors.**
+
+We kept the change, since a failover still makes fewer syncs, and it closes the old gap in the promise file. What that gains on a slower disk is not measured.
 
 ## Why it was taken out, and what let it back
 
