@@ -46,4 +46,5 @@ It is a field of the replica's registration instead, so it ends with the replica
 In `cases/fixed/hot-shard-gets-room`, one of twelve PostgreSQL shards runs a busy loop. It showed as 1.01 processors, and the others as 0.02 or less, with guards in nodes.
 `rebalance` moved its one neighbouring primary and then had nothing to do, and `rebalance --replicas` moved five or six replicas and left the pinned one.
 
-No run has measured what any of this gains in throughput or repair time. The automatic moves and the weighted choice have run only in the simulation.
+No run has measured what any of this gains in throughput or repair time. The weighted choice has run only in the simulation.
+In one run on PostgreSQL, a host with a core of its own led three shards, of which one ran a busy loop. About a minute later the other two had moved, both to the same host, and the hot one stayed.

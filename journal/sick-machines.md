@@ -20,7 +20,8 @@ Where hosts share cores, a robbed host reports less idle time than it has.
 
 - A machine that loses two fifths of its time is sick, though no commit is slow. In the first run, at a light load, nothing was drained, and the well machines' slowest repair went from 8 ms to 116.
 - Followers are replaced off a machine that has been sick for a minute, four at a time for each agent. One that has been behind or under repair for 10 s goes at once, up to 16 at a time.
-  They are placed as an operator's `replace` is. As a fault of each replica, the copy would have been retired whenever the emptier machine looked well. Only the simulation has shown this.
+  They are placed as an operator's `replace` is. As a fault of each replica, the copy would have been retired whenever the emptier machine looked well. In one run of an idle simdb lab on one core, three of nine hosts lost 55%.
+  Their 18 replicas were each copied once, evenly over the other six, within 100 s. One look of `status` meanwhile showed a shard down, which was not traced.
 - [Restarts, stores, agents and hosts go further ahead](bugs/late-repair-on-full-processors.md).
 - [Disks and links are judged more fairly](stalled-disks-at-a-start.md).
 
