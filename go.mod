@@ -43,6 +43,7 @@ require (
 
 require (
 	github.com/go-sql-driver/mysql v1.11.0
+	github.com/google/pprof v0.0.0-20261213200306-ca7c90aa472b
 	github.com/landlock-lsm/go-landlock v0.11.3
 	github.com/xdg-go/stringprep v1.0.5
 )

@@ -3,60 +3,49 @@ package node
 import (
 	"bytes"
 	"fmt"
-	"runtime"
 	"runtime/pprof"
 	"sync"
 	"time"
-	"unsafe"
+
+	"github.com/google/pprof/profile"
 )
 
-// mark is the runtime's handle on a set of profile labels, which a goroutine inherits from the one that started it.
-type mark = unsafe.Pointer
-
-// census finds the runs that have a goroutine. Runs that end together share one count.
+// census finds the replicas that have a goroutine. Runs that end together share one count.
 type census struct {
 	mu    sync.Mutex
 	taken time.Time
-	marks map[mark]bool
+	// names is nil if the last count failed.
+	names map[string]bool
 }
 
-// has reports whether some goroutine has a mark, by a count that began after the call.
-func (c *census) has(m mark) bool {
+// has reports whether a replica may have a goroutine, by a count that began after the call.
+func (c *census) has(name string) bool {
 	asked := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.taken.After(asked) {
 		c.taken = time.Now()
-		c.marks = marked()
+		c.names = labelled()
 	}
-	return c.marks[m]
+	return c.names == nil || c.names[name]
 }
 
-// marked reads the runtime's own list. To encode a profile from it and parse that takes several times as long, and each restart waits for it.
-func marked() map[mark]bool {
-	for {
-		room := runtime.NumGoroutine()*9/8 + 16
-		labels := make([]mark, room)
-		if count, whole := goroutineProfile(make([]stackRecord, room), labels); whole {
-			marks := map[mark]bool{}
-			for _, m := range labels[:count] {
-				marks[m] = true
-			}
-			return marks
+// labelled reads the binary form of the profile. The text takes several times as long to make, and each restart waits for it.
+func labelled() map[string]bool {
+	var packed bytes.Buffer
+	_ = pprof.Lookup("goroutine").WriteTo(&packed, 0) // A buffer takes all.
+	goroutines, err := profile.ParseData(packed.Bytes())
+	if err != nil {
+		return nil
+	}
+	names := map[string]bool{}
+	for _, sample := range goroutines.Sample {
+		for _, name := range sample.Label[labelKey] {
+			names[name] = true
 		}
 	}
+	return names
 }
-
-// stackRecord has the layout of the runtime's. This package's tests fail on a release of Go that changes it, or either function below.
-type stackRecord struct{ _ []uintptr }
-
-//go:linkname goroutineProfile runtime.pprof_goroutineProfileWithLabels
-func goroutineProfile(stacks []stackRecord, labels []mark) (count int, whole bool)
-
-// ownMark is the calling goroutine's.
-//
-//go:linkname ownMark runtime/pprof.runtime_getProfLabel
-func ownMark() mark
 
 // stacksOf returns the stacks of a replica's goroutines.
 func stacksOf(name string) (stacks string) {

@@ -22,7 +22,7 @@ func (n *node) awaitRemains(r *run) {
 	for pause := time.Millisecond; ; pause = min(2*pause, 200*time.Millisecond) {
 		time.Sleep(pause) // The first lets the goroutines that have been told to end do so, since a count takes longer.
 		var locks string
-		if !n.census.has(r.mark) {
+		if !n.census.has(r.name()) {
 			if locks = locksUnder(r.launch.Dir); locks == "" {
 				return
 			}

@@ -25,8 +25,6 @@ type run struct {
 	launch replica.Launch
 	began  time.Duration
 	stop   context.CancelCauseFunc
-	// mark is on each of its goroutines.
-	mark mark
 	// gone is closed once the run has let go of its lock, and has left the node's list.
 	gone chan struct{}
 	// noting is held to change the replica's Seat.
@@ -113,7 +111,6 @@ func (n *node) run(ctx context.Context, r *run, locked func()) error {
 	locked()
 	hooks.Shared = shared
 	pprof.Do(ctx, pprof.Labels(labelKey, r.name()), func(ctx context.Context) {
-		r.mark = ownMark()
 		err = replica.RunLocked(ctx, r.launch, r.watchingHeat(n.Engine), hooks)
 	})
 	hooks.Ended()
