@@ -18,6 +18,7 @@ import (
 	"cellmend/internal/disk"
 	"cellmend/internal/engine"
 	"cellmend/internal/lab/inject"
+	"cellmend/internal/node"
 	"cellmend/internal/postgres"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/serverlog"
@@ -30,7 +31,8 @@ func replicaCommand(programs *programsFlag) *cobra.Command {
 	var audit auditLog
 	var unconfined bool
 	var options postgres.Options
-	cmd := program.ReplicaCommand("cellmend-postgres replica --set shared_buffers=8GB", func() (_ replica.Engine, err error) {
+	var cmd *cobra.Command
+	cmd = program.ReplicaCommand("cellmend-postgres replica --set shared_buffers=8GB", func() (_ replica.Engine, err error) {
 		for _, setting := range options.Settings {
 			if err := server.CheckSetting(setting); err != nil {
 				return nil, err
@@ -42,6 +44,12 @@ func replicaCommand(programs *programsFlag) *cobra.Command {
 		options.PasswordFile = os.Getenv("PGPASSFILE")
 		if err := errors.Join(forgetClientVariables(), findSelfOnPath()); err != nil {
 			return nil, err
+		}
+		// The host starts replicas alone if their program does not become a node, and there Landlock can confine their servers.
+		if path := cmd.Flag(node.Flag).Value.String(); path != "" {
+			if err := server.TryNamespaces(cmd.Context(), filepath.Dir(path)); err != nil {
+				return nil, fmt.Errorf("replicas can't share a process on this machine: allow user namespaces (%w)", err)
+			}
 		}
 		// A host gives a replica one thread, and this one carries every client's traffic.
 		runtime.SetDefaultGOMAXPROCS()

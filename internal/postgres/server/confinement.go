@@ -51,13 +51,28 @@ func (l *Launcher) Confine(ctx context.Context, planner enclosure.Planner, log *
 		return nil
 	}
 	if planner.NoLandlock {
-		return fmt.Errorf("in namespaces: %w; by Landlock: only in a process of its own, which it gets at its next start", noNamespaces)
+		return fmt.Errorf("in namespaces: %w; by Landlock: only in a process of its own", noNamespaces)
 	}
 	if err := try(true); err != nil {
 		return fmt.Errorf("in namespaces: %w; by Landlock: %w", noNamespaces, err)
 	}
 	log.Warn("the server is confined by Landlock, which hides less and needs more restarts: allow user namespaces", "error", noNamespaces)
 	return nil
+}
+
+// TryNamespaces fails if this machine can't confine a server in namespaces. It works in a folder of its own under dir.
+func TryNamespaces(ctx context.Context, dir string) (err error) {
+	trial, err := os.MkdirTemp(dir, ".trial-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(trial)) }()
+	home, err := OpenHome(filepath.Join(trial, "data", "home"), "") // The owner of a home's grandparent decides its user.
+	if err != nil {
+		return err
+	}
+	planner := enclosure.Planner{Local: func() enclosure.Walls { return enclosure.Walls{Hidden: []string{dir}} }, NoLandlock: true}
+	return errors.Join(home.Confine(ctx, planner, slog.Default()), home.Close())
 }
 
 // ConfineLike gives a home the walls of another, if that has any.
