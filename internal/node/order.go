@@ -23,6 +23,8 @@ type order struct {
 	Launch string        `json:"launch"`
 	Began  time.Duration `json:"began"`
 	Kill   bool          `json:"kill,omitempty"`
+	// Guards is the most replicas that the host will put in the node, or 0 if it does not say.
+	Guards int `json:"guards,omitempty"`
 }
 
 // reply is sent once as a greeting, and once for the order.
@@ -39,8 +41,8 @@ var ErrAbsent = errors.New("the node does not answer")
 const greetingTimeout, stoppedLook = 2 * time.Second, 100 * time.Millisecond
 
 // Start has the Seat's node run a replica, and returns once that holds its lock. If it gives up first, so does the node.
-func (s Seat) Start(launchFile string, timeout time.Duration) error {
-	return s.send(order{Launch: launchFile, Began: s.Began}, timeout)
+func (s Seat) Start(launchFile string, guards int, timeout time.Duration) error {
+	return s.send(order{Launch: launchFile, Began: s.Began, Guards: guards}, timeout)
 }
 
 // Kill has the Seat's node end the run. It returns as that begins, and the replica's lock shows when it is done.

@@ -12,6 +12,7 @@ import (
 
 	"cellmend/internal/replica"
 	"cellmend/internal/sched"
+	"cellmend/internal/transport/lobby"
 )
 
 const (
@@ -49,6 +50,7 @@ func (n *node) start(wanted context.Context, o order) error {
 	if err != nil {
 		return err
 	}
+	lobby.SharedBy(o.Guards)
 	ctx, stop := context.WithCancelCause(n.life)
 	r := &run{launch: launch, began: o.Began, stop: stop, gone: make(chan struct{})}
 	if err := n.enter(wanted, o.Launch, r); err != nil {

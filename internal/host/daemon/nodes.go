@@ -93,7 +93,7 @@ func (n *nodes) start(r *api.Registration, command []string) error {
 			n.forget(id)
 			break
 		}
-		if err = seat.Start(n.layout.LaunchFile(id), startTimeout); err == nil {
+		if err = seat.Start(n.layout.LaunchFile(id), n.Guards, startTimeout); err == nil {
 			return nil
 		}
 		// With this the node no longer takes the lock. If it has already, the replica is running there after all.

@@ -29,6 +29,8 @@ const (
 	maxStrangers = 1024
 	loginTimeout = 10 * time.Second
 	keyBits      = 2048
+	// A session has a socket to its client, and one to the server.
+	filesPerSession = 2
 )
 
 // Backend is one run of a server in one role.
@@ -111,6 +113,7 @@ type Port struct {
 	admit func(context.Context) (*Service, error)
 	tls   *tls.Config
 	pool  *proxy.Pool
+	files *lobby.Claim
 	// key lets a client on this machine give its password without TLS.
 	key func() (*rsa.PrivateKey, error)
 }
@@ -119,7 +122,7 @@ type Port struct {
 // It goes by the processors that the runtime has now, so it must come before sched.Govern takes the idle ones away.
 func New(config *tls.Config, admit func(context.Context) (*Service, error)) *Port {
 	newKey := func() (*rsa.PrivateKey, error) { return rsa.GenerateKey(rand.Reader, keyBits) }
-	return &Port{admit: admit, tls: config, pool: proxy.NewPool(runtime.GOMAXPROCS(0) / 2), key: sync.OnceValues(newKey)}
+	return &Port{admit: admit, tls: config, pool: proxy.NewPool(runtime.GOMAXPROCS(0) / 2), files: lobby.SessionsClaim(filesPerSession), key: sync.OnceValues(newKey)}
 }
 
 // Prepare does work that the first client would otherwise wait for, which takes about as long as a failover.
@@ -165,11 +168,18 @@ func (p *Port) serve(ctx context.Context, arrivals *arrival.Meter, conn net.Conn
 		return // It was a follower's or a balancer's check that the port is open.
 	}
 	defer service.clients.Add(-1)
-	if service.clients.Add(1) > int64(lobby.Sessions(service.backend.MaxClients(), 2)) {
+	if service.clients.Add(1) > int64(lobby.Sessions(service.backend.MaxClients(), filesPerSession)) {
 		arrivals.Note(arrival.Full)
 		wire.Refuse(conn, wire.TooManyConnections, errors.New("too many connections: raise max_connections"))
 		return
 	}
+	if p.files.Full() {
+		arrivals.Note(arrival.Full)
+		wire.Refuse(conn, wire.TooManyConnections, errors.New("too many connections for the open files that this replica shares with others: raise its host's limit on them"))
+		return
+	}
+	p.files.Take()
+	defer p.files.Release()
 	pump, err := p.pool.Add(service.ctx, client)
 	if err != nil {
 		wire.Refuse(conn, wire.Unavailable, err)

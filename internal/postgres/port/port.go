@@ -96,6 +96,7 @@ type Port struct {
 	arrivals *arrival.Meter
 	// limit is how many sessions Serve takes.
 	limit  int
+	files  *lobby.Claim
 	strays stray.Expected
 	holder holder
 	// kept counts the gateways' connections that wait for a session.
@@ -106,7 +107,7 @@ type Port struct {
 func New(replica Replica, config *tls.Config) *Port {
 	p := &Port{
 		Pools: pool.New(), replica: replica, tls: pgwire.Offered(config), lobby: lobby.New(maxGreeting),
-		pool: proxy.NewPool(runtime.GOMAXPROCS(0) / 2), limit: lobby.Sessions(maxSessions, filesPerSession),
+		pool: proxy.NewPool(runtime.GOMAXPROCS(0) / 2), limit: lobby.Sessions(maxSessions, filesPerSession), files: lobby.SessionsClaim(filesPerSession),
 	}
 	p.holder.sessions, p.Moves.Port = map[*heldSession]struct{}{}, &p.holder
 	return p
@@ -139,7 +140,7 @@ func (p *Port) Serve(ctx context.Context, listener net.Listener) error {
 
 func (p *Port) begin(ctx context.Context, conn net.Conn, sessions *sync.WaitGroup) error {
 	// A connection that has not said who it is gives way, so that strangers can't lock clients out.
-	if p.Sessions() >= p.limit && p.lobby.Evict() == nil {
+	if (p.Sessions() >= p.limit || p.files.Full()) && p.lobby.Evict() == nil {
 		p.arrivals.Note(arrival.Full)
 		return conn.Close()
 	}
@@ -152,7 +153,9 @@ func (p *Port) begin(ctx context.Context, conn net.Conn, sessions *sync.WaitGrou
 	}
 	s := &portSession{port: p, pump: pump, client: proxy.End{Socket: socket, Conn: socket}, arrived: arrived}
 	p.lobby.Enter(conn)
+	p.files.Take()
 	sessions.Go(proxy.Contained(func() {
+		defer p.files.Release()
 		defer arrived.Leave()
 		if s.run(func() { p.lobby.Leave(conn) }); s.kept {
 			arrived.Leave()

@@ -86,6 +86,7 @@ type server struct {
 
 	// strangers are the connections that have not authenticated.
 	strangers *lobby.Lobby
+	files     *lobby.Claim
 	arrivals  *arrival.Meter
 	memory    *memory
 	batches   sync.Pool
@@ -103,7 +104,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 		return errors.New("the database port needs a password")
 	}
 	options.Connections = lobby.Sessions(cmp.Or(options.Connections, DefaultConnections), 1)
-	s := &server{Options: options, conns: map[net.Conn]struct{}{}, arrivals: arrival.MeterOf(listener)}
+	s := &server{Options: options, conns: map[net.Conn]struct{}{}, files: lobby.SessionsClaim(1), arrivals: arrival.MeterOf(listener)}
 	s.strangers, s.memory, s.stopping = lobby.New(options.Connections), newMemory(cmp.Or(options.Memory, DefaultMemory)), ctx.Done()
 	s.batches.New = func() any { return new(batch) }
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -136,7 +137,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 func (s *server) admit(conn net.Conn) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.conns) >= s.Connections {
+	if len(s.conns) >= s.Connections || s.files.Full() {
 		evicted := s.strangers.Evict()
 		if evicted == nil {
 			return false
@@ -145,6 +146,7 @@ func (s *server) admit(conn net.Conn) bool {
 	}
 	s.conns[conn] = struct{}{}
 	s.strangers.Enter(conn)
+	s.files.Take()
 	return true
 }
 
@@ -153,6 +155,7 @@ func (s *server) trust(conn net.Conn) { s.strangers.Leave(conn) }
 func (s *server) drop(conn net.Conn) {
 	conn.Close()
 	s.strangers.Leave(conn)
+	s.files.Release()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.conns, conn)

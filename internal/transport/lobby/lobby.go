@@ -18,6 +18,7 @@ import (
 // Lobby is safe for concurrent use.
 type Lobby struct {
 	limit int
+	claim *Claim
 
 	mu     sync.Mutex
 	guests map[net.Conn]*guest
@@ -39,15 +40,17 @@ type guest struct {
 
 // New returns a Lobby for limit connections, or for a quarter of the files that
 // the process may open if that is fewer.
-func New(limit int) *Lobby {
-	return &Lobby{limit: share(limit, strangersShare), guests: map[net.Conn]*guest{}, crowds: map[crowd]*list.List{}}
+func New(limit int) *Lobby { return newIn(strangers, limit) }
+
+func newIn(files *pot, limit int) *Lobby {
+	return &Lobby{limit: share(limit, int(files.parts)), claim: files.claim(1), guests: map[net.Conn]*guest{}, crowds: map[crowd]*list.List{}}
 }
 
 // Enter takes a new connection, and closes another if there is no room.
 func (l *Lobby) Enter(conn net.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.guests) >= l.limit {
+	if len(l.guests) >= l.limit || l.claim.Full() {
 		l.evict()
 	}
 	l.serial++
@@ -99,10 +102,12 @@ func (l *Lobby) add(g *guest) {
 		l.crowds[g.crowd] = list.New()
 	}
 	l.guests[g.conn], g.place = g, l.crowds[g.crowd].PushBack(g)
+	l.claim.Take()
 }
 
 func (l *Lobby) remove(g *guest) {
 	delete(l.guests, g.conn)
+	l.claim.Release()
 	guests := l.crowds[g.crowd]
 	if guests.Remove(g.place); guests.Len() == 0 {
 		delete(l.crowds, g.crowd)
