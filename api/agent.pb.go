@@ -283,7 +283,9 @@ type Sighting struct {
 	// The thousandths of a processor that it takes, if its host has measured that.
 	Millicores *uint32 `protobuf:"varint,44,opt,name=millicores,proto3,oneof" json:"millicores,omitempty"`
 	// As in its Registration.
-	Pinned        bool `protobuf:"varint,45,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	Pinned bool `protobuf:"varint,45,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	// Its host lists it so in its ReplicaCosts.
+	Outgrown      bool `protobuf:"varint,64,opt,name=outgrown,proto3" json:"outgrown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +393,13 @@ func (x *Sighting) GetMillicores() uint32 {
 func (x *Sighting) GetPinned() bool {
 	if x != nil {
 		return x.Pinned
+	}
+	return false
+}
+
+func (x *Sighting) GetOutgrown() bool {
+	if x != nil {
+		return x.Outgrown
 	}
 	return false
 }
@@ -1081,7 +1090,7 @@ const file_agent_proto_rawDesc = "" +
 	"\x05agent\x18\v \x01(\tR\x05agent\x12\x12\n" +
 	"\x04cell\x18\f \x01(\tR\x04cell\x12-\n" +
 	"\x04copy\x18\x1f \x01(\v2\x19.cellmend.v1.CopyProgressR\x04copy\x12&\n" +
-	"\x0fevidence_age_ms\x18  \x01(\rR\revidenceAgeMs\"\xfd\x02\n" +
+	"\x0fevidence_age_ms\x18  \x01(\rR\revidenceAgeMs\"\x99\x03\n" +
 	"\bSighting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12+\n" +
@@ -1096,7 +1105,8 @@ const file_agent_proto_rawDesc = "" +
 	"\n" +
 	"millicores\x18, \x01(\rH\x00R\n" +
 	"millicores\x88\x01\x01\x12\x16\n" +
-	"\x06pinned\x18- \x01(\bR\x06pinnedB\r\n" +
+	"\x06pinned\x18- \x01(\bR\x06pinned\x12\x1a\n" +
+	"\boutgrown\x18@ \x01(\bR\boutgrownB\r\n" +
 	"\v_millicores\"@\n" +
 	"\tWriteRate\x12\x1d\n" +
 	"\n" +

@@ -66,6 +66,7 @@ func (m *Sighting) CloneVT() *Sighting {
 	r.Wanted = m.Wanted
 	r.WriteRate = m.WriteRate.CloneVT()
 	r.Pinned = m.Pinned
+	r.Outgrown = m.Outgrown
 	if rhs := m.Millicores; rhs != nil {
 		tmpVal := *rhs
 		r.Millicores = &tmpVal
@@ -409,6 +410,9 @@ func (this *Sighting) EqualVT(that *Sighting) bool {
 		return false
 	}
 	if this.Pinned != that.Pinned {
+		return false
+	}
+	if this.Outgrown != that.Outgrown {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -952,6 +956,18 @@ func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Outgrown {
+		i--
+		if m.Outgrown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Pinned {
 		i--
@@ -1810,6 +1826,9 @@ func (m *Sighting) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Millicores))
 	}
 	if m.Pinned {
+		n += 3
+	}
+	if m.Outgrown {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2809,6 +2828,26 @@ func (m *Sighting) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Pinned = bool(v != 0)
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outgrown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Outgrown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

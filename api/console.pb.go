@@ -452,6 +452,7 @@ type Glance struct {
 	WriteRate  *WriteRate `protobuf:"bytes,53,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
 	Millicores *uint32    `protobuf:"varint,54,opt,name=millicores,proto3,oneof" json:"millicores,omitempty"`
 	Pinned     bool       `protobuf:"varint,55,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	Outgrown   bool       `protobuf:"varint,64,opt,name=outgrown,proto3" json:"outgrown,omitempty"`
 	// As in its Status.
 	DataBytes     uint64 `protobuf:"varint,56,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -617,6 +618,13 @@ func (x *Glance) GetMillicores() uint32 {
 func (x *Glance) GetPinned() bool {
 	if x != nil {
 		return x.Pinned
+	}
+	return false
+}
+
+func (x *Glance) GetOutgrown() bool {
+	if x != nil {
+		return x.Outgrown
 	}
 	return false
 }
@@ -4333,7 +4341,7 @@ const file_console_proto_rawDesc = "" +
 	"\x0fglobal_store_up\x18\x02 \x01(\bR\rglobalStoreUp\x12\"\n" +
 	"\rcell_store_up\x18\x03 \x01(\bR\vcellStoreUp\x12\x14\n" +
 	"\x05build\x18\x04 \x01(\tR\x05build\x12\x14\n" +
-	"\x05level\x18\x05 \x01(\rR\x05level\"\xce\x05\n" +
+	"\x05level\x18\x05 \x01(\rR\x05level\"\xea\x05\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\tR\areplica\x12\x12\n" +
@@ -4357,7 +4365,8 @@ const file_console_proto_rawDesc = "" +
 	"\n" +
 	"millicores\x186 \x01(\rH\x00R\n" +
 	"millicores\x88\x01\x01\x12\x16\n" +
-	"\x06pinned\x187 \x01(\bR\x06pinned\x12\x1d\n" +
+	"\x06pinned\x187 \x01(\bR\x06pinned\x12\x1a\n" +
+	"\boutgrown\x18@ \x01(\bR\boutgrown\x12\x1d\n" +
 	"\n" +
 	"data_bytes\x188 \x01(\x04R\tdataBytesB\r\n" +
 	"\v_millicores\"\x88\x01\n" +

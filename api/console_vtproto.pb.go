@@ -81,6 +81,7 @@ func (m *Glance) CloneVT() *Glance {
 	r.ContactOld = m.ContactOld
 	r.WriteRate = m.WriteRate.CloneVT()
 	r.Pinned = m.Pinned
+	r.Outgrown = m.Outgrown
 	r.DataBytes = m.DataBytes
 	if rhs := m.Millicores; rhs != nil {
 		tmpVal := *rhs
@@ -1510,6 +1511,9 @@ func (this *Glance) EqualVT(that *Glance) bool {
 		return false
 	}
 	if this.DataBytes != that.DataBytes {
+		return false
+	}
+	if this.Outgrown != that.Outgrown {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3767,6 +3771,18 @@ func (m *Glance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Outgrown {
+		i--
+		if m.Outgrown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.DataBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DataBytes))
@@ -7530,6 +7546,9 @@ func (m *Glance) SizeVT() (n int) {
 	if m.DataBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DataBytes))
 	}
+	if m.Outgrown {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9793,6 +9812,26 @@ func (m *Glance) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outgrown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Outgrown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -315,7 +315,9 @@ type ReplicaCosts struct {
 	// It differs for each measurement.
 	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	// Thousandths of a processor, by replica. One that has just started is left out.
-	Millicores    map[string]uint32 `protobuf:"bytes,2,rep,name=millicores,proto3" json:"millicores,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Millicores map[string]uint32 `protobuf:"bytes,2,rep,name=millicores,proto3" json:"millicores,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The replicas that are hot and share a process. Each would get its own if it were restarted.
+	Outgrown      []string `protobuf:"bytes,3,rep,name=outgrown,proto3" json:"outgrown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +362,13 @@ func (x *ReplicaCosts) GetNumber() uint64 {
 func (x *ReplicaCosts) GetMillicores() map[string]uint32 {
 	if x != nil {
 		return x.Millicores
+	}
+	return nil
+}
+
+func (x *ReplicaCosts) GetOutgrown() []string {
+	if x != nil {
+		return x.Outgrown
 	}
 	return nil
 }
@@ -792,12 +801,13 @@ const file_machine_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18\x02 \x01(\x04R\tdiskBytes\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x03 \x01(\x04R\tfreeBytes\"\xb0\x01\n" +
+	"free_bytes\x18\x03 \x01(\x04R\tfreeBytes\"\xcc\x01\n" +
 	"\fReplicaCosts\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12I\n" +
 	"\n" +
 	"millicores\x18\x02 \x03(\v2).cellmend.v1.ReplicaCosts.MillicoresEntryR\n" +
-	"millicores\x1a=\n" +
+	"millicores\x12\x1a\n" +
+	"\boutgrown\x18\x03 \x03(\tR\boutgrown\x1a=\n" +
 	"\x0fMillicoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xdc\x02\n" +

@@ -94,6 +94,11 @@ func (m *ReplicaCosts) CloneVT() *ReplicaCosts {
 		}
 		r.Millicores = tmpContainer
 	}
+	if rhs := m.Outgrown; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Outgrown = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -323,6 +328,15 @@ func (this *ReplicaCosts) EqualVT(that *ReplicaCosts) bool {
 		if !ok {
 			return false
 		}
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Outgrown) != len(that.Outgrown) {
+		return false
+	}
+	for i, vx := range this.Outgrown {
+		vy := that.Outgrown[i]
 		if vx != vy {
 			return false
 		}
@@ -720,6 +734,15 @@ func (m *ReplicaCosts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Outgrown) > 0 {
+		for iNdEx := len(m.Outgrown) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Outgrown[iNdEx])
+			copy(dAtA[i:], m.Outgrown[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Outgrown[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if len(m.Millicores) > 0 {
 		for k := range m.Millicores {
@@ -1169,6 +1192,12 @@ func (m *ReplicaCosts) SizeVT() (n int) {
 			_ = v
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
+		}
+	}
+	if len(m.Outgrown) > 0 {
+		for _, s := range m.Outgrown {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -1923,6 +1952,38 @@ func (m *ReplicaCosts) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Millicores[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outgrown", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Outgrown = append(m.Outgrown, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

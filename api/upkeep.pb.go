@@ -252,7 +252,9 @@ type PlacedReplica struct {
 	// What it weighs on its host, in ordinary primaries, whether or not it leads.
 	StandingWeight uint32 `protobuf:"varint,51,opt,name=standing_weight,json=standingWeight,proto3" json:"standing_weight,omitempty"`
 	// As in its Registration.
-	Pinned        bool `protobuf:"varint,52,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	Pinned bool `protobuf:"varint,52,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	// As in its Sighting.
+	Outgrown      bool `protobuf:"varint,64,opt,name=outgrown,proto3" json:"outgrown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +383,13 @@ func (x *PlacedReplica) GetStandingWeight() uint32 {
 func (x *PlacedReplica) GetPinned() bool {
 	if x != nil {
 		return x.Pinned
+	}
+	return false
+}
+
+func (x *PlacedReplica) GetOutgrown() bool {
+	if x != nil {
+		return x.Outgrown
 	}
 	return false
 }
@@ -757,7 +766,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\aremoved\x18\x06 \x01(\bR\aremoved\x12\x14\n" +
 	"\x05group\x18, \x01(\tR\x05group\x12\x1f\n" +
 	"\vlead_weight\x182 \x01(\rR\n" +
-	"leadWeight\"\xb4\x03\n" +
+	"leadWeight\"\xd0\x03\n" +
 	"\rPlacedReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x16\n" +
@@ -774,7 +783,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"\funrestrained\x18\v \x01(\bR\funrestrained\x12\x16\n" +
 	"\x06weight\x182 \x01(\rR\x06weight\x12'\n" +
 	"\x0fstanding_weight\x183 \x01(\rR\x0estandingWeight\x12\x16\n" +
-	"\x06pinned\x184 \x01(\bR\x06pinned\"\xb1\x01\n" +
+	"\x06pinned\x184 \x01(\bR\x06pinned\x12\x1a\n" +
+	"\boutgrown\x18@ \x01(\bR\boutgrown\"\xb1\x01\n" +
 	"\n" +
 	"PlacedHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

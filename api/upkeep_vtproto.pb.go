@@ -120,6 +120,7 @@ func (m *PlacedReplica) CloneVT() *PlacedReplica {
 	r.Weight = m.Weight
 	r.StandingWeight = m.StandingWeight
 	r.Pinned = m.Pinned
+	r.Outgrown = m.Outgrown
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -406,6 +407,9 @@ func (this *PlacedReplica) EqualVT(that *PlacedReplica) bool {
 		return false
 	}
 	if this.Pinned != that.Pinned {
+		return false
+	}
+	if this.Outgrown != that.Outgrown {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -783,6 +787,18 @@ func (m *PlacedReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Outgrown {
+		i--
+		if m.Outgrown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Pinned {
 		i--
@@ -1379,6 +1395,9 @@ func (m *PlacedReplica) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StandingWeight))
 	}
 	if m.Pinned {
+		n += 3
+	}
+	if m.Outgrown {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2341,6 +2360,26 @@ func (m *PlacedReplica) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Pinned = bool(v != 0)
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outgrown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Outgrown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,8 +20,8 @@ That form could not be used: writes stopped with the host, and a guard that hung
 A panic with the guard's turn is caught, and ends only that replica. The SQL ports already kept a panic to its session. A panic on any other goroutine still ends the node.
 A shard's other members are not warned, since its successor is promoted before a warning could arrive. So one input can crash a node for each member, once.
 
-A hot replica is only marked, and moves at its next start. Moving a running primary takes a switchover, which is an agent's to decide. We first took 8,000 turns a second for hot.
-A guard at 100 writes a second takes about 400, and one at 1,400 only about 3,400, so the mark is at 2,500.
+A host marks a hot replica by its processor time, and `rebalance` restarts it alone. A node used to count its guards' turns instead, so the mark of one that ran alone wore off in an hour.
+Agents do not move it. For a primary that takes two switchovers, which end direct sessions and long transactions, so a bulk load would cut itself off. We have not measured what a hot guard costs its neighbours.
 
 ## What it gains
 
@@ -94,11 +94,11 @@ A killed replica in a node was noticed after 104 to 173 ms, against 20 alone. Th
 | Part | Before | Change | After |
 | --- | --- | --- | --- |
 | The guard and its server stop. | 11 to 27 ms | none | |
-| One count of the goroutines, in a benchmark of 2,000 | 7.5 ms | It reads the runtime's list, and encodes no profile. | 2.7 ms |
+| One count of the goroutines, in a benchmark of 2,000 | 7.5 ms | Reading the runtime's own list took 2.7 ms, but linked to two of its internals, and was taken out. | 7.5 ms |
 | How many counts it takes | 2 to 5 | Closing an inotify instance no longer holds up the run's end. | 1 or 2 |
 | The search for locks | 4 to 6 ms | Skipping sockets gained nothing, and was taken out. | |
 
-The first count now also waits a millisecond, which was not timed. With only the first change, a killed follower on 32 cores was noticed after 55 ms at the median, and 78 at most.
+The first count now also waits a millisecond, which was not timed. With only the runtime's list, a killed follower on 32 cores was noticed after 55 ms at the median, and 78 at most.
 
 ## The outages on busy cores
 

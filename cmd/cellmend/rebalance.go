@@ -54,6 +54,7 @@ to its emptiest. A shard that is held, or is not healthy, is left alone.
 A shard that takes several times the usual processor time or writes counts as that many, so its
 neighbours move away. With --replicas, so does one that is several times the usual size.
 Nothing moves to a host that is sick or has no slack, and no replica that "replace --to" has pinned is moved.
+A hot replica that shares a process is restarted in its own. A primary steps down for that, and then leads again.
 
 It stops at the first step that fails. One that was cut short is finished by running it again.`,
 		Example: "  cellmend rebalance --dry-run\n  cellmend rebalance --replicas --spare a-host3",
@@ -88,6 +89,9 @@ func describeBalance(done upkeep.Balance, dryRun bool) string {
 		}
 	}
 	lines = append(lines, fmt.Sprintf("%s %d replicas and %d primaries.", verb, len(done.Replicas), len(done.Primaries)))
+	if len(done.Parted) > 0 {
+		lines = append(lines, fmt.Sprintf("%s these hot replicas to processes of their own: %s.", verb, strings.Join(done.Parted, ", ")))
+	}
 	if len(done.Skipped) > 0 {
 		lines = append(lines, fmt.Sprintf("Left %d shards alone that are held or not healthy, such as %s.", len(done.Skipped), done.Skipped[0]))
 	}

@@ -79,6 +79,7 @@ func (a *Agent) Survey(name string) *api.Survey {
 		for _, r := range s.replicas {
 			sighting := &api.Sighting{Shard: name, Member: r.member(), Status: r.status, Second: len(s.before) > 0, WriteRate: r.writeRate()}
 			sighting.Millicores, sighting.Pinned = a.verdicts.Millicores(r.member()), r.registration.GetPinned()
+			sighting.Outgrown = a.verdicts.Outgrown(r.member())
 			if r.status != nil {
 				sighting.AgeMs, sighting.LagMs = uint32(now.Sub(r.heard).Milliseconds()), uint32(r.lag.at(r.heard).Milliseconds())
 			}

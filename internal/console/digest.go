@@ -192,7 +192,7 @@ func glance(s *api.Sighting) *api.Glance {
 	g.Build, g.SlowDisk = status.GetBuild(), fault.SlowDisk(timing.Default(), status)
 	g.PrimaryShutOut, g.ContactOld = status.GetPrimaryShutOut(), contactOld(status, s.GetAgeMs())
 	g.FarLag, g.WriteRate = farLagOf(s), s.GetWriteRate()
-	g.Millicores, g.DataBytes = s.Millicores, status.GetDataBytes()
+	g.Millicores, g.Outgrown, g.DataBytes = s.Millicores, s.GetOutgrown(), status.GetDataBytes()
 	if declared := status.GetDeclared(); declared.GetRevision() > 0 {
 		g.Declared = declared
 	}

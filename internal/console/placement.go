@@ -75,7 +75,7 @@ func (v *view) placed(s *shardView, holds repair.Holds) *api.PlacedShard {
 		member := shard.Member(s.record, r.id)
 		placed.Replicas = append(placed.Replicas, &api.PlacedReplica{
 			Id: r.id, Host: r.host, Member: member != nil, Answers: r.heard(), ShouldLead: slices.Contains(leaders, member), SlowDisk: r.slowDisk, Declared: r.declared, Build: r.build,
-			Pinned: r.pinned, Replaced: s.replaced(&r), Unrestrained: placed.GetRestraint() != "" && !byMode && holdOn(r) == nil,
+			Pinned: r.pinned, Outgrown: r.outgrown, Replaced: s.replaced(&r), Unrestrained: placed.GetRestraint() != "" && !byMode && holdOn(r) == nil,
 			AwaitsReplacement: slices.ContainsFunc(s.faults, func(open *api.OpenFault) bool {
 				f := open.GetFault()
 				return f.GetReplica() == r.id && slices.ContainsFunc(v.table, func(e fault.Entry) bool { return e.Name == f.GetName() && e.Remedy == fault.Replace })

@@ -61,8 +61,9 @@ type replicaView struct {
 	noWitness bool
 	farLag    *api.FarLag
 	// wanted means that it does not answer, and still has a place in its shard.
-	wanted bool
-	pinned bool
+	wanted   bool
+	pinned   bool
+	outgrown bool
 	// These are what it takes. The first two are nil unless they are measured.
 	writeRate  *api.WriteRate
 	millicores *uint32
@@ -153,7 +154,7 @@ func replicaOf(g *api.Glance, cell string, fresh bool) replicaView {
 		id: g.GetReplica(), cell: cell, host: g.GetHost(), condition: g.GetCondition(), term: g.GetTerm(), build: g.GetBuild(),
 		status: g.GetStatus(), fresh: fresh, slowDisk: g.GetSlowDisk(), declared: g.GetDeclared(),
 		backups: g.GetBackups(), farLag: g.GetFarLag(), wanted: g.GetWanted(), noWitness: g.GetPrimaryShutOut() || g.GetContactOld(),
-		pinned: g.GetPinned(), writeRate: g.GetWriteRate(), millicores: g.Millicores, dataBytes: g.GetDataBytes(),
+		pinned: g.GetPinned(), outgrown: g.GetOutgrown(), writeRate: g.GetWriteRate(), millicores: g.Millicores, dataBytes: g.GetDataBytes(),
 	}
 }
 
@@ -195,7 +196,7 @@ func (s *shardView) see(r replicaView) {
 	case known == nil:
 		s.replicas = append(s.replicas, r)
 	case cmp.Or(cmp.Compare(r.weight(), known.weight()), cmp.Compare(r.term, known.term)) >= 0:
-		r.pinned = r.pinned || known.pinned // A replica's own answer does not say.
+		r.pinned, r.outgrown = r.pinned || known.pinned, r.outgrown || known.outgrown // A replica's own answer does not say.
 		*known = r
 	}
 }

@@ -7,18 +7,10 @@ import (
 	"log/slog"
 	"runtime/pprof"
 	"strings"
-	"sync"
 	"time"
 
 	"cellmend/internal/replica"
-	"cellmend/internal/sched"
 	"cellmend/internal/transport/lobby"
-)
-
-const (
-	// A replica is hot if its guard has taken hotTurns a second for a whole heatLook. That is roughly 1,000 writes a second on a primary.
-	hotTurns = 2500
-	heatLook = 10 * time.Second
 )
 
 // run is one run of a replica.
@@ -28,16 +20,12 @@ type run struct {
 	stop   context.CancelCauseFunc
 	// gone is closed once the run has let go of its lock, and has left the node's list.
 	gone chan struct{}
-	// noting is held to change the replica's Seat.
-	noting sync.Mutex
 }
 
 func (r *run) name() string { return r.launch.Identity.GetReplica() }
 
 // note changes the run's Seat. A failure costs the replica at most a strike, or spares it one.
 func (r *run) note(edit func(*Seat)) {
-	r.noting.Lock()
-	defer r.noting.Unlock()
 	if seat := ReadSeat(r.launch.WitnessPath); seat.Began == r.began {
 		edit(&seat)
 		_ = seat.Write(r.launch.WitnessPath)
@@ -113,7 +101,7 @@ func (n *node) run(ctx context.Context, r *run, locked func()) error {
 	locked()
 	hooks.Shared = shared
 	pprof.Do(ctx, pprof.Labels(labelKey, r.name()), func(ctx context.Context) {
-		err = replica.RunLocked(ctx, r.launch, r.watchingHeat(n.Engine), hooks)
+		err = replica.RunLocked(ctx, r.launch, n.Engine, hooks)
 	})
 	hooks.Ended()
 	if replica.Killed(ctx) {
@@ -143,21 +131,4 @@ func (r *run) logf(format string, args ...any) {
 	}
 	defer log.Close()
 	fmt.Fprintf(log, format+"\n", args...)
-}
-
-// watchingHeat has a replica that turns out to be hot run alone from its next start. Until then its load gives the node more processors.
-func (r *run) watchingHeat(open replica.Engine) replica.Engine {
-	return open.With(func(ctx context.Context, env *replica.Env) {
-		for last, told := env.Real.Turns(), false; sched.Rest(ctx, time.Until(sched.BeatAfter(time.Now(), heatLook))); {
-			turns := env.Real.Turns()
-			if turns-last >= uint64(hotTurns*heatLook/time.Second) {
-				r.note(func(seat *Seat) { seat.Banish("it is hot") })
-				if !told {
-					env.Log.Info("this replica is hot, and will have a process to itself from its next start", "turns", (turns-last)/uint64(heatLook/time.Second))
-				}
-				told = true
-			}
-			last = turns
-		}
-	})
 }

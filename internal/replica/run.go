@@ -36,14 +36,6 @@ import (
 // Engine opens a database for its guard. It is called with the turn.
 type Engine func(env *Env, gate engine.Gate) (engine.Engine, error)
 
-// With returns an Engine that also runs a function beside the database, as Env.Serve does.
-func (open Engine) With(beside func(context.Context, *Env)) Engine {
-	return func(env *Env, gate engine.Gate) (engine.Engine, error) {
-		env.Serve(func(ctx context.Context) error { beside(ctx, env); return nil })
-		return open(env, gate)
-	}
-}
-
 // ErrKilled is the cause of the end of a replica's context in a node, when it is to end as if its process had been killed.
 var ErrKilled = errors.New("the replica was killed")
 

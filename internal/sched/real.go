@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -25,7 +24,6 @@ type Real struct {
 	clock   deadlines
 	// ready counts the coroutines that have been woken, and do not have the turn yet.
 	ready int
-	turns atomic.Uint64
 	// panicked is nil unless panics are contained.
 	panicked func(error)
 	idle     []*parked // reused, since a wait is on every write's path
@@ -90,7 +88,6 @@ func newReal() *Real {
 
 // release gives up the turn. The last coroutine that has work to do leaves the alarm exactly right.
 func (r *Real) release() {
-	r.turns.Add(1)
 	if !r.stopped {
 		r.clock.arm(r.ready == 0)
 	}
@@ -146,9 +143,6 @@ func (r *Real) halt() (first bool) {
 	}
 	return first
 }
-
-// Turns counts the times that the turn has been taken. It needs no turn.
-func (r *Real) Turns() uint64 { return r.turns.Load() }
 
 // Done is closed by Stop, so that a blocking call can end early.
 func (r *Real) Done() <-chan struct{} { return r.done }

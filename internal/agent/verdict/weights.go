@@ -34,6 +34,11 @@ func (ms *Machines) Millicores(replica *api.Member) *uint32 {
 	return nil
 }
 
+// Outgrown reports whether a replica of the agent's cell is hot, and shares a process.
+func (ms *Machines) Outgrown(replica *api.Member) bool {
+	return slices.Contains(ms.machine(replica.GetHost()).costs.GetOutgrown(), replica.GetId())
+}
+
 // Excess is how much the replicas of a machine of the agent's cell weigh beyond one each.
 func (ms *Machines) Excess(host string) int { return ms.machine(host).heft.excess }
 

@@ -43,11 +43,13 @@ type Balance struct {
 	// Hot names the shards that weighed more than one, and Pinned the replicas that had to stay.
 	Hot    []string `json:"hot"`
 	Pinned []string `json:"pinned"`
+	// Parted names the hot replicas that were restarted to give each a process to itself.
+	Parted []string `json:"parted"`
 }
 
 // Rebalance returns what it has done, even if it fails.
 func (j *Job) Rebalance(ctx context.Context, b Balancing) (Balance, error) {
-	done := Balance{[]Move{}, []Move{}, []string{}, []string{}, []string{}, []string{}, []string{}}
+	done := Balance{[]Move{}, []Move{}, []string{}, []string{}, []string{}, []string{}, []string{}, []string{}}
 	fleet, err := j.Client.Placement(ctx)
 	if err != nil {
 		return done, err
@@ -94,7 +96,8 @@ func (j *Job) Rebalance(ctx context.Context, b Balancing) (Balance, error) {
 		switch {
 		case b.DryRun || len(moves) == 0:
 			done.Primaries, done.SlowHosts = append(done.Primaries, moves...), passedOver(fleet)
-			return done, nil
+			done.Parted, err = j.partHot(ctx, fleet, b.DryRun)
+			return done, err
 		case round > maxRounds:
 			return done, fmt.Errorf("the fleet keeps changing, and %d primaries are still to move, such as that of %s", len(moves), moves[0].Shard)
 		}

@@ -124,7 +124,7 @@ func Run(ctx context.Context, opts Options) error {
 	if err != nil {
 		return err
 	}
-	gauge.Register(mux, turns, gauged{m, settings.FS})
+	gauge.Register(mux, turns, gauged{m, settings.FS, opts.Sharing})
 	toHosts := mtls.NewDialer(creds, mtls.Options{Source: self.Addr})
 	defer toHosts.Close()
 	if opts.Latest == nil {

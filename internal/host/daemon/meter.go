@@ -19,7 +19,8 @@ import (
 // gauged is the real gauge.Machine.
 type gauged struct {
 	*machine
-	fs disk.FS
+	fs      disk.FS
+	sharing Sharing
 }
 
 func (m gauged) Totals() (cpu.Totals, error) { return m.totals() }
@@ -52,10 +53,21 @@ func (m gauged) Processes() (processes []gauge.Process) {
 	return processes
 }
 
+func (m gauged) NoteHot(ids []string) {
+	if m.sharing.Guards < 2 {
+		return
+	}
+	m.sched.Outside(func() {
+		for _, id := range ids {
+			node.NoteHot(m.layout.WitnessPath(id))
+		}
+	})
+}
+
 // readNode puts each of a node's children down to the replica in whose data it works, as both kinds of server do.
 func (m gauged) readNode(pid int, ids []string) gauge.Process {
 	shared, _ := cpu.Used(pid)
-	process := gauge.Process{ID: pid, Shared: shared, Replicas: map[string]time.Duration{}}
+	process := gauge.Process{ID: pid, Shared: shared, MayBeLeft: m.sharing.Addr == "", Replicas: map[string]time.Duration{}}
 	dirs := make([]string, len(ids))
 	for i, id := range ids {
 		dirs[i], _ = filepath.EvalSymlinks(m.layout.DataDir(id)) // A replica that has none has no server.

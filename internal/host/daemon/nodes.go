@@ -78,6 +78,9 @@ func (n *nodes) start(r *api.Registration, command []string) error {
 	if n.Addr == "" && (n.Guards < 2 || slices.Contains(n.Alone, r.GetShard())) {
 		return errAlone
 	}
+	if node.WasHot(witness) {
+		seat.Banish("it is hot")
+	}
 	if n.Addr == "" && seat.Alone() {
 		n.log.Info("a replica gets a process to itself", "replica", id, "why", seat.Why)
 		return errAlone

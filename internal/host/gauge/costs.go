@@ -12,6 +12,8 @@ type Process struct {
 	// Replicas has the processor time that is known to be each one's, and Shared is the rest.
 	Replicas map[string]time.Duration
 	Shared   time.Duration
+	// MayBeLeft says that it is a node, whose replicas could each have a process.
+	MayBeLeft bool
 }
 
 // costsBetween returns the thousandths of a processor that each replica took between two readings. It leaves out one that has
@@ -43,6 +45,7 @@ func costsBetween(first, second []Process, elapsed time.Duration) map[string]uin
 type meter struct {
 	capacity *api.Capacity
 	costs    *api.ReplicaCosts
+	heat     heat
 	// last is the latest reading, which began at a time. reading is set while another is under way.
 	last    []Process
 	at      time.Time
@@ -59,7 +62,12 @@ func (g *gauge) refresh() {
 	g.sched.Go(func() {
 		at := g.sched.Now()
 		processes := g.machine.Processes()
-		m.costs = &api.ReplicaCosts{Number: uint64(g.sched.Wall().UnixNano()), Millicores: costsBetween(m.last, processes, at.Sub(m.at))}
+		costs := costsBetween(m.last, processes, at.Sub(m.at))
+		heat, hot, outgrown := m.heat.after(costs, processes)
+		if len(hot) > 0 {
+			g.machine.NoteHot(hot)
+		}
+		m.costs, m.heat = &api.ReplicaCosts{Number: uint64(g.sched.Wall().UnixNano()), Millicores: costs, Outgrown: outgrown}, heat
 		m.last, m.at, m.capacity = processes, at, g.machine.Capacity()
 		m.reading = false
 	})

@@ -21,6 +21,8 @@ type Machine interface {
 	Capacity() *api.Capacity
 	// Processes lists those that run replicas.
 	Processes() []Process
+	// NoteHot is told of the replicas that should not share a process.
+	NoteHot(ids []string)
 }
 
 type gauge struct {

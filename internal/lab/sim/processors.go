@@ -139,3 +139,6 @@ func (m *machine) rob(wait time.Duration) {
 func (m *machine) sick() bool {
 	return m.pressedBy == RobMachine && m.fleet.world.Elapsed()-m.robbedSince > 3*time.Second
 }
+
+// NoteHot has nothing to note, since no simulated replicas share a process.
+func (*machine) NoteHot([]string) {}
