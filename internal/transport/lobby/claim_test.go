@@ -66,7 +66,8 @@ func TestTheLobbiesOfANodeHoldAQuarterOfItsFilesTogether(t *testing.T) {
 			t.Error("a lobby has no room for anyone")
 		}
 		t.Cleanup(func() {
-			for l.Evict() != nil {
+			for range len(l.guests) {
+				l.Evict()
 			}
 		})
 	}
