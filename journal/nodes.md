@@ -139,10 +139,27 @@ It now stops at the first states that rule a crowd out. Two fleets of eight shar
 The rest is flat. Calls between replicas take about a quarter, the runtime's monitor and its poller an eighth each, the port a tenth, and the checks of files 6%.
 Heartbeats were not put on a common beat. By our estimate, the short first wait after each write would add as many as it merged.
 
+## The checks, with nodes of 16
+
+Each ran once with `CELLMEND_GUARDS_PER_NODE=16`, on four crowded cores. The drills and the labs of `cmd/` ran before ports shared out their files. Most of these fleets have few shards, so their nodes were far from full.
+
+| Check | Result |
+| --- | --- |
+| `drills/upgrade.yaml` from `1cc90d75`, on simdb, PostgreSQL 15 and MySQL 8.4 | passed |
+| the gate's 13 labs of `cmd/cellmend-postgres`, and that of `cmd/cellmend-mysql` on 8.4 | passed |
+| `TestCluster`, `TestEveryHostIsReplaced`, and `TestOnRealProcesses` of the drills and of joining | passed |
+| 24 of `cases/fixed`, below | passed |
+| `blocked-log-stops-repairs`, `early-failover-forgets-the-fork` and `founder-dies-just-after-its-promotion` | not reached, since they look for a process with `--launch` in its command |
+| the other cases, the gate's lab of a machine that loses half its time, PostgreSQL 18 and MySQL 9 | not run |
+
+`machines.py`, `mixed.py`, `regions.py` and `storeops.py` in `cases/lib` all find a replica in that way, which must change before nodes are the default.
+
+These cases passed: `confined-server-misses-a-mount`, `crashed-server-waits-for-the-global-store`, `exec-waits-on-frozen-machine`, `gateway-keeps-a-hung-primarys-sessions`, `gateway-login-cut-by-failover`, `hot-shard-gets-room`, `lost-library-keeps-standby-down`, `majority-returns-from-a-power-cut`, `mysql-copy-drops-the-kept-log`, `mysql-follower-reads-have-no-bound`, `mysql-gateway-takes-a-follower-for-the-primary`, `mysql-old-file-in-place-is-promoted`, `mysql-release-takes-an-old-disk`, `mysql-restarted-follower-skips-commits`, `mysql-reused-xid-stops-followers`, `mysql-user-forces-failover`, `mysql-xa-makes-a-deposed-primary-damaged`, `old-primary-keeps-leftover-rows`, `rewinding-port-hangs-up`, `semi-sync-reader-is-turned-away`, `short-disk-stall-moves-patient-primary`, `standbys-keep-a-dead-lock`, `superuser-reads-a-later-group`, `superuser-reads-other-shards`.
+
+A primary's stream was also ended again and again under writes in a node: 40 times on PostgreSQL, and 48 on MySQL. No term changed, no descriptors built up, and no write was lost.
+In another such run on MySQL, a follower refused a reader as 10.6 s stale, 3 s after the writes had stopped and its shard was called healthy. We have not traced that, and it did not come again in one more run.
+
 ## The default
 
-Nodes stay off. A node's end keeps P1 on 32 cores, but three things would be worse than with a process for each replica.
-
-- A hot shard leaves its node only at its next start.
-- Each port allows itself half of the process's open files, so two crowded shards can leave their neighbours none.
-- Where servers are confined by Landlock, a replica's first start fails.
+Nodes stay off. A node's end keeps P1 on 32 cores, [Landlock](bugs/a-node-failed-under-landlock.md) costs no failed start, and [crowded ports](bugs/crowded-ports-used-up-a-node.md) spare their neighbours.
+A hot replica still stays in its node until a `rebalance` or its next start.
