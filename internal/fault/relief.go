@@ -199,7 +199,7 @@ func (s relief) toldOfOutage() []string {
 	return s.quickerThan(s.stall())
 }
 
-// refuges lists the members that could lead at once, from a machine with room, and commit without a sick one.
+// refuges lists the members that could lead at once, from a machine with room.
 func (s relief) refuges() []string {
 	if !s.evacuated() {
 		return nil
@@ -215,10 +215,12 @@ func (s relief) welcoming() []string {
 	if !s.Serving() {
 		return nil
 	}
+	sick := func(id string) bool { return s.machineOf(id).GetState() == api.MachineState_MACHINE_SICK }
 	sound := func(id string) bool {
 		a := s.Answers[id]
 		follows := Acknowledges(a) && a.GetStreaming() && inTouch(a, s.Record)
-		return follows && !SlowDisk(s.Timing, a) && s.machineOf(id).GetState() != api.MachineState_MACHINE_SICK
+		// Every commit of a sick primary waits for a sick machine already, and a follower has far less to do there.
+		return follows && !SlowDisk(s.Timing, a) && (!sick(id) || sick(s.Record.GetPrimary()))
 	}
 	return s.members(func(id string, a *api.Status) bool {
 		welcome := hasRoom(s.machineOf(id)) && !slices.Contains(s.Leaving, id) && !s.network().mayKeepClientsOut(id)

@@ -84,6 +84,22 @@ func TestSickMachineIsDrainedAsOneEvent(t *testing.T) {
 	}
 }
 
+// The observers' machines are well, so that the two that are robbed stand out.
+func TestSickMachineIsDrainedThoughAFollowersMachineIsSickToo(t *testing.T) {
+	t.Parallel()
+	shape := manyShards("abc", 3)
+	shape.Observers = "de"
+	tell(t, shape, func(s story) {
+		s.loadEveryShard()
+		m, other, well := s.primary().machine, s.replica("b1").machine, s.replica("c1").machine
+		s.press(RobMachine, 5*time.Millisecond, other)
+		s.run(10 * time.Second)
+		s.expectVerdict(other, api.MachineState_MACHINE_SICK)
+		s.press(RobMachine, 30*time.Millisecond, m)
+		s.until(20*time.Second, "the well member leads every shard", func() bool { return s.primariesOn(well) == len(s.shards) })
+	})
+}
+
 func TestShortageThatPassesMovesNoPrimary(t *testing.T) {
 	t.Parallel()
 	tell(t, manyShards("abc", 6), func(s story) {
