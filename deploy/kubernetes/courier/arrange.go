@@ -16,6 +16,8 @@ import (
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
+	"cellmend/api"
+	"cellmend/deploy/kubernetes/parcel"
 	"cellmend/internal/config"
 	"cellmend/internal/plan"
 )
@@ -36,7 +38,7 @@ func (n *node) fit() bool {
 }
 
 // found writes the first configuration, with a cell for each zone.
-func (s *shift) found(ctx context.Context) error {
+func (s *shift) found(ctx context.Context, heard map[string]*reports) error {
 	daemons, err := s.API.AppsV1().DaemonSets(s.Namespace).Get(ctx, s.Name+"-node", metav1.GetOptions{})
 	if err != nil {
 		return err
@@ -50,9 +52,14 @@ func (s *shift) found(ctx context.Context) error {
 		if n.pod != nil {
 			placed++
 		}
-		if n.fit() {
-			zones[n.cell] = append(zones[n.cell], n.address)
+		if !n.fit() {
+			continue
 		}
+		// Only its report shows that a node has no fleet already.
+		if r := heard[n.address]; r == nil || r.control == nil {
+			return fmt.Errorf("%s has not answered yet: check its pod, and that the courier may reach the port %s of %s", n.name, parcel.Control.Port(), n.address)
+		}
+		zones[n.cell] = append(zones[n.cell], n.address)
 	}
 	if placed < int(daemons.Status.DesiredNumberScheduled) || daemons.Status.ObservedGeneration == 0 {
 		return errors.New("some nodes have no pod yet")
@@ -225,45 +232,99 @@ func seatsOf(cfg *config.Config) (seats []seat) {
 	return seats
 }
 
+// storeName is the name of a member's store in agents' reports.
+func (s seat) storeName(cfg *config.Config) string {
+	if s.store == &cfg.Global {
+		return "global"
+	}
+	return s.cell
+}
+
 func (s seat) storeDigest() string { return (&config.Config{Global: *s.store}).Digest() }
 
 // reseat moves each part of a forgotten node to the least busy node of its cell that has no part of its kind.
 func (s *shift) reseat(cfg *config.Config, nodes map[string]*node) {
-	seats, taken := seatsOf(cfg), map[string]bool{}
+	seats, enrolled := seatsOf(cfg), map[string]bool{}
 	for _, e := range s.vault.Nodes {
-		taken[e.Cell+" "+e.Address] = true
+		enrolled[e.Cell+" "+e.Address] = true
 	}
-	var moved []seat
-	for _, lost := range seats {
-		if taken[lost.cell+" "+lost.machine()] {
+	lost := func(at seat) bool { return !enrolled[at.cell+" "+at.machine()] }
+	var emptied []seat
+	for _, at := range seats {
+		if !lost(at) {
 			continue
 		}
-		best, least := "", len(seats)
-		for _, name := range slices.Sorted(maps.Keys(s.vault.Nodes)) {
-			e := s.vault.Nodes[name]
-			there := slices.DeleteFunc(slices.Clone(seats), func(other seat) bool { return other.machine() != e.Address })
-			sameKind := slices.ContainsFunc(there, func(other seat) bool { return other.store == lost.store })
-			if e.Cell == lost.cell && nodes[name].fit() && nodes[name].address == e.Address && !sameKind && len(there) < least {
-				best, least = e.Address, len(there)
+		fellows := slices.DeleteFunc(slices.Clone(seats), func(other seat) bool { return other.store != at.store })
+		stay := slices.DeleteFunc(slices.Clone(fellows), lost)
+		switch {
+		case at.store == nil:
+			s.move([]seat{at}, seats, nodes)
+		case 2*len(stay) <= len(fellows):
+			// Empty members can join only a majority, so the store starts afresh, and agents refill it.
+			if s.move(slices.DeleteFunc(slices.Clone(fellows), func(other seat) bool { return !lost(other) }), seats, nodes) {
+				slog.Warn("a store has lost its majority, so all its members start empty", "store", at.storeName(cfg))
+				emptied = append(emptied, fellows...)
 			}
+		case 2*s.latest.Load().working(at.storeName(cfg), stay) <= len(fellows):
+			s.said.Log(at.name+" is not moved yet", errors.New("the other members of its store make no majority: bring their nodes back, or delete those too"))
+		case s.move([]seat{at}, seats, nodes):
+			emptied = append(emptied, at)
 		}
-		if best == "" {
-			s.said.Log(lost.name+" has no node", fmt.Errorf("add a node to the zone %s", lost.cell))
-			continue
-		}
-		slog.Info("moved a part", "part", lost.name, "from", lost.machine(), "to", best)
-		for _, addr := range lost.addrs {
-			_, port, _ := net.SplitHostPort(*addr) // the configuration has been checked
-			*addr = net.JoinHostPort(best, port)
-		}
-		// The old node may still be running, and must not act as this part any more.
-		s.vault.Revoke, moved = append(s.vault.Revoke, lost.name), append(moved, lost)
 	}
 	for _, at := range seats {
 		if m := s.vault.Members[at.name]; at.store != nil && m == nil {
 			s.vault.Members[at.name] = &member{Store: at.storeDigest()}
-		} else if m != nil && slices.Contains(moved, at) {
+		} else if m != nil && slices.Contains(emptied, at) {
 			m.Moves, m.Store = m.Moves+1, at.storeDigest()
 		}
 	}
+}
+
+// working counts those of a store's members that agents last found in touch with a leader, and whose Nodes still exist.
+func (v *view) working(store string, members []seat) (n int) {
+	if v == nil {
+		return 0
+	}
+	for _, line := range v.overview.GetStores() {
+		for _, at := range members {
+			if line.GetName() == store && line.GetReach() == api.Reach_REACH_UP &&
+				!slices.Contains(slices.Concat(line.GetMembersDown(), line.GetMembersUnknown()), at.name) &&
+				slices.ContainsFunc(v.places, func(p *place) bool { return p.address == at.machine() }) {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// move moves some parts of one kind, or none unless each has a place. Until then their old nodes may return with their data.
+func (s *shift) move(lost, seats []seat, nodes map[string]*node) bool {
+	var places []string
+	for _, at := range lost {
+		best, least := "", len(seats)
+		for _, name := range slices.Sorted(maps.Keys(s.vault.Nodes)) {
+			e := s.vault.Nodes[name]
+			there := slices.DeleteFunc(slices.Clone(seats), func(other seat) bool { return other.machine() != e.Address })
+			sameKind := slices.Contains(places, e.Address) || slices.ContainsFunc(there, func(other seat) bool { return other.store == at.store })
+			if e.Cell == at.cell && nodes[name].fit() && nodes[name].address == e.Address && !sameKind && len(there) < least {
+				best, least = e.Address, len(there)
+			}
+		}
+		if best == "" {
+			s.said.Log(at.name+" has no node", fmt.Errorf("add a node to the zone %s", at.cell))
+			return false
+		}
+		places = append(places, best)
+	}
+	for i, at := range lost {
+		slog.Info("moved a part", "part", at.name, "from", at.machine(), "to", places[i])
+		for _, addr := range at.addrs {
+			_, port, _ := net.SplitHostPort(*addr) // the configuration has been checked
+			*addr = net.JoinHostPort(places[i], port)
+		}
+		// The old node may still be running, and must not act as this part any more.
+		s.vault.Revoke = append(s.vault.Revoke, at.name)
+		s.vault.Moves++
+	}
+	return true
 }

@@ -172,8 +172,12 @@ func (c *Courier) work(ctx context.Context) error {
 func (s *shift) pass(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
+	heard := askNodes(ctx, s.cluster.list())
+	if err := errors.Join(s.vault.refresh(ctx), s.vault.check(heard)); err != nil {
+		return err
+	}
 	if s.vault.Fleet == "" {
-		if err := s.found(ctx); err != nil {
+		if err := s.found(ctx, heard); err != nil {
 			return fmt.Errorf("the fleet is not founded yet: %w", err)
 		}
 	}
@@ -185,7 +189,7 @@ func (s *shift) pass(ctx context.Context) error {
 	if err := s.vault.save(ctx); err != nil {
 		return err
 	}
-	v, closeOrders, err := s.look(ctx)
+	v, closeOrders, err := s.look(ctx, heard)
 	if err != nil {
 		return err
 	}

@@ -52,14 +52,18 @@ func (s *shift) retire(ctx context.Context, v *view) (err error) {
 		if !slices.ContainsFunc(v.places, func(p *place) bool { return p.host.GetAlive() && p.host.GetCell() == cell.Name }) {
 			continue
 		}
-		// The drain keeps agents from replacing the host's replicas.
-		if !upkeep.FindHost(v.placement, name).GetAlive() && drainOf(v, name) {
-			if _, failed := s.cellmend(ctx, "undrain", name); failed != nil {
-				err = errors.Join(err, failed)
-				continue
-			}
+		var failed error
+		switch host := upkeep.FindHost(v.placement, name); {
+		case host.GetAlive() && !host.GetDrained():
+			// The command would drain it too, but the courier could not end that drain if the node came back midway.
+			_, failed = s.cellmend(ctx, "drain", name, "--reason", forDeletion)
+		case !host.GetAlive() && drainOf(v, name):
+			// The drain keeps agents from replacing the host's replicas.
+			_, failed = s.cellmend(ctx, "undrain", name)
 		}
-		_, failed := s.cellmend(ctx, "retire", name)
+		if failed == nil {
+			_, failed = s.cellmend(ctx, "retire", name)
+		}
 		if err = errors.Join(err, failed); failed == nil {
 			slog.Info("retired a host", "host", name)
 		}

@@ -17,6 +17,7 @@ const (
 	reasonPrefix = "Kubernetes: "
 	forCordon    = reasonPrefix + "the node is cordoned"
 	forEviction  = reasonPrefix + "a pod is being evicted"
+	forDeletion  = reasonPrefix + "the node has been deleted"
 	forUpgrade   = reasonPrefix + "its pod is being replaced"
 )
 
@@ -96,7 +97,12 @@ func (s *shift) letGo(ctx context.Context, v *view, p *place) error {
 	if unsafe == nil && p.anchor != nil && !released(p.anchor) {
 		slog.Info("a node may go", "node", p.name)
 	}
-	return errors.Join(unsafe, s.cluster.hold(ctx, p.node, unsafe != nil))
+	var unplaced error
+	// With its anchor deleted, nothing would keep `kubectl drain` from calling this node empty.
+	if unsafe != nil && p.host.GetAlive() && !p.host.GetDrained() {
+		unplaced = s.cluster.placeAnchor(ctx, p.node)
+	}
+	return errors.Join(unsafe, unplaced, s.cluster.hold(ctx, p.node, unsafe != nil))
 }
 
 // vacate drains a node, and fails unless it could be switched off now.

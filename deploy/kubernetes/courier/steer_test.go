@@ -157,6 +157,13 @@ func TestTheNodeThatIsBeingEmptiedGoesFirstAndAlone(t *testing.T) {
 	w.expect("a: held, b: free drained, c: held")
 }
 
+func TestACordonedNodeThatIsNeededGetsItsAnchorBack(t *testing.T) {
+	w := newWorld(t)
+	w.cordoned["a"], w.down["b"] = true, true
+	check(t, w.cluster.remove(t.Context(), w.view().places[0].anchor))
+	w.expect("a: held, b: held, c: held")
+}
+
 func TestAnEvictionBecomesADrainThatOutlastsTheCourier(t *testing.T) {
 	w := newWorld(t)
 	w.evict("b", `"dryRun": ["All"]`)

@@ -42,7 +42,8 @@ func (s *shift) ownConfig() (*config.Config, error) { return config.Load(s.confi
 
 // deliveries returns the content of a node's Secret.
 func (s *shift) deliveries(cfg *config.Config, e *enrolment) (map[string][]byte, error) {
-	control, host := parcel.Delivery{Fleet: s.vault.Fleet}, parcel.Delivery{Fleet: s.vault.Fleet, Cell: e.Cell, Address: e.Address, Token: e.Token}
+	control := parcel.Delivery{Fleet: s.vault.Fleet, Moves: s.vault.Moves}
+	host := parcel.Delivery{Fleet: s.vault.Fleet, Moves: s.vault.Moves, Cell: e.Cell, Address: e.Address, Token: e.Token}
 	for _, at := range seatsOf(cfg) {
 		if at.store == nil && at.cell == e.Cell {
 			host.Agents = append(host.Agents, *at.addrs[1])

@@ -47,11 +47,11 @@ func (s *shift) broken(p *place) bool {
 }
 
 func (p *place) hasPrograms(image string) bool {
-	return p.reports(func(r *parcel.Report) bool { return r.Programs == image })
+	return p.both(func(r *parcel.Report) bool { return r.Programs == image })
 }
 
 func (p *place) hasRevision(revision string) bool {
-	return p.reports(func(r *parcel.Report) bool { return r.Revision == revision })
+	return p.both(func(r *parcel.Report) bool { return r.Revision == revision })
 }
 
 // upgradePrograms gives one more anchor the new image, from which it installs the programs.

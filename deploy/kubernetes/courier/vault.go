@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
@@ -29,6 +32,8 @@ type memory struct {
 	// Nodes are those that are enrolled, and Members the stores' members, each by name.
 	Nodes   map[string]*enrolment `json:"nodes"`
 	Members map[string]*member    `json:"members"`
+	// Moves counts the parts that have moved.
+	Moves int `json:"moves,omitempty"`
 	// Revoke names the parts that have moved, and whose old keys have yet to be revoked.
 	Revoke []string `json:"revoke,omitempty"`
 	// Published is the digest of the configuration that the running parts have been sent.
@@ -81,7 +86,41 @@ func openVault(ctx context.Context, secrets typedcorev1.SecretInterface, name, d
 	return v, v.Files.Write(dir)
 }
 
-// save fails with errVaultChanged if the Secret is not as it was read.
+// refresh has the next save put the Secret back if it has been deleted, or replaced by an outdated copy.
+// It fails with errVaultChanged after any other change.
+func (v *vault) refresh(ctx context.Context) error {
+	stored, err := v.secrets.Get(ctx, v.secret.Name, metav1.GetOptions{})
+	switch {
+	case apierrors.IsNotFound(err):
+		stored = &corev1.Secret{ObjectMeta: metav1.ObjectMeta{Name: v.secret.Name}}
+	case err != nil:
+		return err
+	case !bytes.Equal(stored.Data[vaultKey], v.secret.Data[vaultKey]):
+		var theirs memory
+		if parcel.Open(stored.Data[vaultKey], &theirs) != nil || theirs.Fleet != v.Fleet || theirs.Moves >= v.Moves {
+			return errVaultChanged
+		}
+		slog.Warn("the fleet's Secret was replaced by an outdated copy, so the present one is put back")
+	}
+	v.secret = stored
+	return nil
+}
+
+// check fails if the nodes know more than the vault does. To go on would stop their stores and agents, or give the gateways another fleet's keys.
+func (v *vault) check(heard map[string]*reports) error {
+	for _, address := range slices.Sorted(maps.Keys(heard)) {
+		switch r := heard[address].control; {
+		case r == nil || r.Fleet == "":
+		case v.Fleet == "":
+			return fmt.Errorf("the Secret %s is missing, and the node at %s has its fleet's data: restore the Secret, or empty the nodes' folders to found a new fleet", v.secret.Name, address)
+		case r.Fleet == v.Fleet && r.Moves > v.Moves:
+			return fmt.Errorf("the Secret %s is from before some of the fleet's parts moved, as the node at %s shows: restore a later copy", v.secret.Name, address)
+		}
+	}
+	return nil
+}
+
+// save fails if the Secret is not as it was last read.
 func (v *vault) save(ctx context.Context) (err error) {
 	if v.Files, err = parcel.ReadFiles(v.dir); err != nil {
 		return err
@@ -96,13 +135,7 @@ func (v *vault) save(ctx context.Context) (err error) {
 	} else {
 		next, err = v.secrets.Update(ctx, next, metav1.UpdateOptions{})
 	}
-	if apierrors.IsNotFound(err) && v.secret.Data != nil {
-		// It has been deleted, and this is the last copy of the fleet's keys.
-		v.secret = &corev1.Secret{ObjectMeta: metav1.ObjectMeta{Name: v.secret.Name}}
-	}
-	if apierrors.IsConflict(err) || apierrors.IsAlreadyExists(err) {
-		return errVaultChanged
-	} else if err == nil {
+	if err == nil {
 		v.secret = next
 	}
 	return err

@@ -35,11 +35,13 @@ type view struct {
 	departed []string
 }
 
+// reports are those of a node's supervisors. Each is nil if its supervisor has not answered.
+type reports struct{ control, hosting *parcel.Report }
+
 // place is an enrolled node.
 type place struct {
 	*node
-	// A report is nil if that supervisor has not answered.
-	control, hosting *parcel.Report
+	reports
 	// hostName is empty if no host has joined at the node's address, and host is nil if agents don't list that one.
 	hostName string
 	host     *api.PlacedHost
@@ -47,14 +49,14 @@ type place struct {
 	seated bool
 }
 
-// reports tells whether both of a node's supervisors have answered, and pass a test.
-func (p *place) reports(test func(*parcel.Report) bool) bool {
-	return p.control != nil && p.hosting != nil && test(p.control) && test(p.hosting)
+// both tells whether both of a node's supervisors have answered, and pass a test.
+func (r reports) both(test func(*parcel.Report) bool) bool {
+	return r.control != nil && r.hosting != nil && test(r.control) && test(r.hosting)
 }
 
 // running reports whether the node has all its parts.
 func (p *place) running() bool {
-	return p.reports(func(r *parcel.Report) bool { return r.Delivery != "" }) && p.host.GetAlive()
+	return p.both(func(r *parcel.Report) bool { return r.Delivery != "" }) && p.host.GetAlive()
 }
 
 // settled reports whether nothing is missing, so that a part may be restarted.
@@ -70,22 +72,36 @@ func (v *view) storesWhole() bool {
 	})
 }
 
-// look asks the nodes and the agents. It sets s.orders, which serve until done is called.
-func (s *shift) look(ctx context.Context) (v *view, done func(), err error) {
+// askNodes returns the nodes' reports, by address.
+func askNodes(ctx context.Context, nodes map[string]*node) map[string]*reports {
 	const atOnce = 32
-	v = new(view)
-	nodes := s.cluster.list()
 	var asking errgroup.Group
 	asking.SetLimit(atOnce)
-	for _, name := range slices.Sorted(maps.Keys(s.vault.Nodes)) {
-		if n := nodes[name]; n != nil && n.address == s.vault.Nodes[name].Address {
-			p := &place{node: n}
-			v.places = append(v.places, p)
-			asking.Go(func() error { p.control = askSupervisor(ctx, n.address, parcel.Control); return nil })
-			asking.Go(func() error { p.hosting = askSupervisor(ctx, n.address, parcel.Host); return nil })
+	heard := map[string]*reports{}
+	for _, n := range nodes {
+		if r := new(reports); n.address != "" {
+			heard[n.address] = r
+			asking.Go(func() error { r.control = askSupervisor(ctx, n.address, parcel.Control); return nil })
+			asking.Go(func() error { r.hosting = askSupervisor(ctx, n.address, parcel.Host); return nil })
 		}
 	}
 	_ = asking.Wait() // none fails
+	return heard
+}
+
+// look asks the agents. It sets s.orders, which serve until done is called.
+func (s *shift) look(ctx context.Context, heard map[string]*reports) (v *view, done func(), err error) {
+	v = new(view)
+	nodes := s.cluster.list()
+	for _, name := range slices.Sorted(maps.Keys(s.vault.Nodes)) {
+		if n := nodes[name]; n != nil && n.address == s.vault.Nodes[name].Address {
+			p := &place{node: n}
+			if r := heard[n.address]; r != nil {
+				p.reports = *r
+			}
+			v.places = append(v.places, p)
+		}
+	}
 	for _, p := range v.places {
 		var silent error
 		if p.control == nil || p.hosting == nil {

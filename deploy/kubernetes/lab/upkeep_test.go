@@ -72,6 +72,51 @@ func TestANodeThatIsLostForGoodOrWipedIsReplaced(t *testing.T) {
 	l.finish()
 }
 
+// Each of the two nodes has a member of the global store, and still runs as its Node is deleted.
+func TestAFleetOutlastsTwoDeletedNodesAndTheLossOfItsSecret(t *testing.T) {
+	f := newCluster(t, 4, 5).install("postgres")
+	l := f.startLoad(f.service())
+	backUp := func(name string) {
+		f.run("kubectl get secret shop-fleet -o 'jsonpath={.data.fleet}' | base64 -d > %s/%s", f.own, name)
+	}
+	restore := func(name string) {
+		f.run("kubectl create secret generic shop-fleet --from-file fleet=%s/%s --dry-run=client -o yaml | kubectl apply -f -", f.own, name)
+	}
+	awaitLog := func(text string) {
+		f.await("the courier to say "+text, func() bool {
+			log, _ := f.try("kubectl logs deploy/shop-courier") // it may not have started
+			return strings.Contains(log, text)
+		})
+	}
+	backUp("early")
+	f.run("kubectl delete node node1 node2")
+	f.await("the store's new start", func() bool {
+		_, err := f.try("ls -d $LAB/node[345]/var/lib/cellmend/default/shop/control/stores/global-3.1")
+		return err == nil
+	})
+	f.cut(1)
+	f.cut(2)
+	f.boot(1, 2)
+	f.awaitNodes(1, 2)
+	f.await("health", func() bool { f.copyFiles(); return f.whole() && len(f.hosts()) == 5 })
+
+	t.Log("A courier with no Secret, or with an outdated one, changes nothing.")
+	backUp("late")
+	f.run("kubectl scale deploy/shop-courier --replicas 0 && kubectl wait --for delete pod -l app.kubernetes.io/component=courier --timeout 2m")
+	stores := f.processes("cellmend store")
+	f.run("kubectl delete secret shop-fleet && kubectl scale deploy/shop-courier --replicas 1")
+	awaitLog("shop-fleet is missing")
+	restore("early")
+	awaitLog("restore a later copy")
+	l.awaitWrites()
+	if now := f.processes("cellmend store"); !slices.Equal(now, stores) || f.secret("shop-client", "password") != f.password {
+		t.Errorf("the password has changed, or the stores' members, from %v to %v", stores, now)
+	}
+	restore("late")
+	f.run("kubectl rollout status deploy/shop-courier --timeout 3m")
+	l.finish()
+}
+
 func TestTheBudgetHoldsANodeThatIsNeeded(t *testing.T) {
 	f := newCluster(t).install("postgres", "nodes.returnAfter=15s")
 	l := f.startLoad(f.service())

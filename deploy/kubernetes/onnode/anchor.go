@@ -2,6 +2,7 @@ package onnode
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -37,9 +38,13 @@ func (a Anchor) Deliver() error {
 		if err != nil {
 			return err
 		}
-		// A courier that has lost its Secret founds a new fleet, whose keys would shut the old one's data out.
-		if _, last, err := readDelivery(a.Disk.delivery(role)); err == nil && last.Fleet != next.Fleet {
-			return fmt.Errorf("this node has the data of an earlier fleet of the same name: restore that fleet's Secret, or empty its folder on the node")
+		// The courier looks for these too, but only on the nodes that answer it.
+		switch _, last, err := readDelivery(a.Disk.delivery(role)); {
+		case err != nil: // a new node has none
+		case last.Fleet != next.Fleet:
+			return errors.New("this node has the data of an earlier fleet of the same name: restore that fleet's Secret, or empty its folder on the node")
+		case last.Moves > next.Moves:
+			return errors.New("the fleet's Secret is from before some of its parts moved: restore a later copy")
 		}
 		if err := parcel.WriteFile(a.Disk.delivery(role), sealed, 0o600); err != nil {
 			return err

@@ -145,6 +145,17 @@ func TestANodeRefusesAnotherFleet(t *testing.T) {
 	}
 }
 
+func TestANodeRefusesADeliveryFromBeforeAMove(t *testing.T) {
+	n := newNode(t)
+	check(t, n.deliver(parcel.Delivery{Fleet: "fleet", Moves: 2}))
+	if n.deliver(parcel.Delivery{Fleet: "fleet", Moves: 1}) == nil {
+		t.Error("it was taken")
+	}
+	s := n.supervise(parcel.Control)
+	n.await("a report that shows the courier as much", func() bool { r, _ := s.current(); return r.Fleet == "fleet" && r.Moves == 2 })
+	check(t, n.deliver(parcel.Delivery{Fleet: "fleet", Moves: 3}))
+}
+
 func TestWitnessesMustBeInMemory(t *testing.T) {
 	// This folder is on every Linux machine, and is never a tmpfs.
 	s := &Supervisor{Role: parcel.Host, Witnesses: "/proc"}

@@ -121,6 +121,7 @@ func (s *Supervisor) follow(ctx context.Context, units map[parcel.Unit]*running)
 	}
 	s.change(func(r *parcel.Report) {
 		r.Delivery, r.Programs, s.delivery = parcel.Digest(sealed), string(programs), delivery
+		r.Fleet, r.Moves = delivery.Fleet, delivery.Moves
 		r.Upgraded = r.Upgraded || before.Programs != "" && before.Programs != r.Programs
 	})
 	for unit, step := range wanted {

@@ -27,6 +27,8 @@ func (r Role) Port() string { return map[Role]string{Control: "7404", Host: "740
 type Delivery struct {
 	// Fleet is made at random when the fleet is founded.
 	Fleet string `json:"fleet"`
+	// Moves counts the fleet's parts that have moved, so a lower count tells of an outdated copy of the fleet's Secret.
+	Moves int `json:"moves,omitempty"`
 
 	// The control role gets the machine's bundle, and the parts to run from it.
 	Files Files  `json:"files,omitempty"`
@@ -54,6 +56,9 @@ type Report struct {
 	// Delivery is the Digest of the one that it runs with, and Programs the image that its programs came from.
 	Delivery string `json:"delivery"`
 	Programs string `json:"programs"`
+	// Fleet and Moves are that delivery's.
+	Fleet string `json:"fleet,omitempty"`
+	Moves int    `json:"moves,omitempty"`
 	// Upgraded says that the programs have changed since its container started, so that replicas may run older ones.
 	Upgraded bool `json:"upgraded,omitempty"`
 	// Revision is that of its pod's template.
