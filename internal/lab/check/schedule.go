@@ -237,8 +237,8 @@ func (s *schedule) judgeCommitsBefore(limit int64) {
 			needless = false
 			s.SickMachineMoves++
 		}
+		// This is no excuse, since the fleet's own writes may have stalled the disk, and the stall may have been shorter than the shard's patience.
 		if needless && s.thefts.escapesStall(last.record, next.record, next.began) {
-			needless = false
 			s.StalledDiskMoves++
 		}
 		if next.record.Primary != last.record.Primary {
@@ -294,7 +294,7 @@ func (s *schedule) close() {
 		s.Notes = append(s.Notes, fmt.Sprintf("%d of the failovers drained machines whose processors a hypervisor took", n))
 	}
 	if n := s.StalledDiskMoves; n > 0 {
-		s.Notes = append(s.Notes, fmt.Sprintf("%d of the failovers left machines whose disks really stalled", n))
+		s.Notes = append(s.Notes, fmt.Sprintf("%d of the needless failovers left machines whose disks really stalled", n))
 	}
 	s.comeback.restart(0, s.Outages)
 	s.Timeline.Length = s.since(s.now)
