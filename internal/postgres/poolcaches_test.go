@@ -44,6 +44,18 @@ func TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother(t *testing.T)
 		{"a column's new type", `create table fees (v numeric(9)); create function fee(n numeric) returns text language plpgsql set search_path = public
 			as $$ declare v public.fees.v%type := n; begin return v; end $$`,
 			"a select fee(1.55) => 2|x alter table fees alter v type numeric(9, 2)|c select fee(1.55) => 1.55", ""},
+		{"a row's new type", `create table dues (v numeric(9)); create function due() returns text language plpgsql as $$
+			declare r dues%rowtype; begin r.v := 1.55; return r.v; end $$`, "a select due() => 2|x alter table dues alter v type numeric(9, 2)|c select due() => 1.55", ""},
+		{"a closer overload", `create function pick(numeric) returns text return 'old';
+			create function picked() returns text language plpgsql as $$ begin return pick(1); end $$`,
+			"a select picked() => old|x create function pick(int) returns text return 'new'|c select picked() => new", ""},
+		{"a replaced enum", "create type mood as enum ('ok'); create function felt() returns text language plpgsql as $$ declare v mood := 'ok'; begin return v; end $$",
+			"a select felt() => ok|x drop type mood; create type mood as enum ('ok')|c select felt() => ok", ""},
+		{"a function's time zone", `create function epoch() returns int language plpgsql as $$ begin return extract(epoch from timestamptz '1970-01-01'); end $$;
+			create function eastern() returns int set timezone = 1 return epoch()`,
+			"a set time zone 0|b set time zone 0|a select eastern() => -3600|b select epoch() => 0", ""},
+		{"a function's search path", "create function coarse() returns text set search_path = y return rounded(1.55)",
+			"a set search_path = x, public|b set search_path = x, public|a select coarse() => 2|b select rounded(1.55) => 1.55", ""},
 		{"the time in a literal", "create function fresh() returns bool language plpgsql as $$ begin return now() = 'now'; end $$",
 			"a select fresh() => t|c select fresh() => t", ""},
 		{"the time in a plan", "create function began() returns timestamptz immutable language sql as 'select now()'",
@@ -65,6 +77,8 @@ func TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother(t *testing.T)
 		{"another kind of literal", "", `a p: select length('\\')|a set standard_conforming_strings = off|b select 1|a p => 0A000`, ""},
 	} {
 		query(t, admin, c.schema+"; select")
+		// Until then, each login has all plans made again.
+		eventually(t, "the roles have settled", func() bool { _, settled := a.engine.rolesUnchangedSince(t.Context(), false); return settled })
 		conns := map[byte]*pgconn.PgConn{'a': a.pooled(""), 'b': a.pooled(""), 'x': admin}
 		for step := range strings.SplitSeq(c.steps, "|") {
 			sql, want, checked := strings.Cut(step[2:], " => ")

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model that had not written the code. It ran 56 short scripts for two clients, once pooled over one backend and once unpooled, and compared the answers.
+A model that had not written the code. It ran some 70 short scripts for two clients, once pooled over one backend and once unpooled, and compared the answers.
 
 ## How it showed, and why
 
@@ -13,6 +13,8 @@ A model that had not written the code. It ran 56 short scripts for two clients, 
 | Another client's tenant, or a value that was older than its own session | An `IMMUTABLE` function read a table, or read a setting through an operator or another name for `current_setting`. A domain's constraint keeps such a value beyond `DISCARD PLANS`. | Plans are discarded, and for a domain the backend is closed. |
 | Rows that row security now hid from its role, even after a new login | The role had lost a membership or `BYPASSRLS`. The server's releases before August 2026, such as 17.10, keep their plans then. | Plans are discarded after any change of a role. |
 | An amount rounded to a column's former type, even after a new login | A backend keeps the type that PL/pgSQL took by `%TYPE`. | It is closed once that table changes. |
+| After a migration, a rounded amount, an older overload, or errors from a trigger | The server keeps some plans of PL/pgSQL, and a variable's enum or domain, for the life of a backend. | Plans are discarded after any change of a catalog. The backend is closed for a type. |
+| A value under another function's time zone or search path | That function's `SET` clause was in force when its callee was first planned. | Plans are discarded, or the backend is closed. |
 | The time of another client's transaction | A plan kept `'now'`, or the value of an `IMMUTABLE` function that reads the clock. | Plans are discarded. |
 | Another client's role | A database was replaced by one of the same name, and the pool kept the first one's code. | A pool belongs to a database's OID. |
 | Another client's role | A literal that continued an `E'...'` was read without its escapes. | The lexer follows it. |
@@ -27,6 +29,7 @@ Discarding all plans at each change of hands would be simpler, but would cost ev
 ## What is left
 
 An index or a partition key with an `IMMUTABLE` function that reads a setting keeps the first client's value. Such an index is wrong on a plain server too.
+A cascade plans a `BEFORE` trigger with the rights of its table's owner. To discard plans for every reader of such a table would cost too much.
 
 ## Test
 

@@ -53,8 +53,8 @@ type backend struct {
 	// copiedBy is the code under which it first took a variable's type from a column, or nil. Those types are right as of the count copiedAt.
 	copiedBy *code
 	copiedAt uint64
-	// rights is the count of Pools.DoubtRights from before all its plans.
-	rights uint64
+	// rights is the count of Pools.DoubtRights from before all its plans, and changes that of the Changes which were shown then.
+	rights, changes uint64
 	// spoiled says that it can serve only the session that had it last, and that only until the session has had another.
 	spoiled bool
 
@@ -102,7 +102,7 @@ func open(ctx context.Context, k *kind, login Login, reader *codeReader, query s
 	if err != nil {
 		return nil, fmt.Errorf("the database server is not running: %w", err)
 	}
-	b := &backend{kind: k, socket: proxy.NewSocket(conn), statements: map[string][sha256.Size]byte{}, rights: k.pool.all.rights.Load()}
+	b := &backend{kind: k, socket: proxy.NewSocket(conn), statements: map[string][sha256.Size]byte{}}
 	defer func() {
 		if err != nil {
 			_ = b.socket.Close() // the first error says more

@@ -21,7 +21,7 @@ const maxCode = 64 << 20
 //   - immutable is a function that the planner may run, and horizon has the oldest transaction whose work may be missing.
 //   - source has SQL or PL/pgSQL, library the file of a function in C, and setting a function's SET clause.
 //   - compiled is source in PL/pgSQL that goes by its caller's search path, and ambiguous is a name that types in several schemas have.
-//   - definer runs as its owner, and checker is a function in a domain's constraint.
+//   - definer runs as its owner, checker is a function in a domain's constraint, and type is a domain or an enum.
 //   - uses has another name, which this one can reach: by a trigger, a view, a default, a policy, a cascade, a partition and so on.
 const codeQuery = `with unsafe as (
 	select oid, proname, prosrc from pg_proc where oid < 16384 and provolatile = 'v' and not 'internal'::regtype = any (proargtypes)
@@ -53,6 +53,7 @@ union all select 'uses', 'truncate', relname from pg_trigger join pg_class c on 
 union all select 'definer', proname, '' from pg_proc where oid >= 16384 and prosecdef
 union all select 'checker', proname, '' from pg_constraint c join pg_depend d on classid = c.tableoid and objid = c.oid
 	join pg_proc p on refclassid = p.tableoid and refobjid = p.oid where contypid >= 16384
+union all select 'type', typname, '' from pg_type where oid >= 16384 and typtype in ('d', 'e')
 union all select 'ambiguous', typname, '' from pg_type where oid >= 16384 and typarray <> 0 and not pg_is_other_temp_schema(typnamespace)
 	group by typname having count(*) > 1
 union all select 'uses', p.proname, b.proname from pg_proc p join pg_proc b using (prolang, prosrc)
@@ -209,7 +210,7 @@ func (r *codeReader) row(kind, name, text string) {
 		r.outdated = r.outdated || r.known.names[name].has(pins|changes)
 	case "horizon":
 		r.horizon = uint32(number(text)) // with 0, every change has the code read in full
-	case "immutable", "definer", "checker", "ambiguous":
+	case "immutable", "definer", "checker", "ambiguous", "type":
 		r.listed[kind] = append(r.listed[kind], name)
 	case "source":
 		r.worst.add(r.raise(name, scan(text, true, uses)))
@@ -223,7 +224,11 @@ func (r *codeReader) row(kind, name, text string) {
 		}
 	case "setting":
 		var s scanner
-		s.setting(text, true)
+		if s.setting(text, true); text == "search_path" {
+			r.listed["pathed"] = append(r.listed["pathed"], name)
+		} else if s.has(varies) {
+			r.listed["definer"] = append(r.listed["definer"], name) // what it calls is planned under that setting
+		}
 		r.worst.add(r.raise(name, effect{traits: s.traits &^ varies, custom: s.custom}))
 	case "library":
 		if !sessionstate.Forgetful(text) {
@@ -301,6 +306,10 @@ func (r *codeReader) judgeCaches() {
 	mark(r.listed["definer"], becomes, func(name string) bool { return calls[name] })
 	for _, name := range r.listed["ambiguous"] {
 		mark(r.declares[name], resolves, nil)
+	}
+	mark(r.listed["pathed"], spoils, func(name string) bool { return r.names[name].has(resolves) })
+	for _, name := range r.listed["type"] {
+		mark(r.users[name], copies, nil)
 	}
 }
 

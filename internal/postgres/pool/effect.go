@@ -34,7 +34,7 @@ const (
 	becomes
 	// resolves says that it may compile a function whose variables' types depend on the search path. Nothing makes a backend forget those.
 	resolves
-	// copies says that it may compile a function that takes a variable's type from a column. A backend keeps that when the column changes.
+	// copies says that it may compile a function that takes a variable's type from a column, a domain or an enum. A backend keeps that when it is replaced.
 	copies
 )
 

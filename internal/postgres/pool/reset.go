@@ -32,8 +32,14 @@ func (s *Session) reset() {
 	}
 	_, hasUnnamed := l.statements[""]
 	unlike := l.varied || thorough && !slices.Equal(parsing(l.settings), parsing(s.state.settings))
-	if rights := s.kind.pool.all.rights.Load(); (unlike || l.became) && l.planned || l.folded || l.rights != rights && l.turn != 0 {
-		commands, l.planned, l.folded, l.rights = append(commands, "discard plans"), false, false, rights
+	// The server keeps some plans that a new backend would make differently, as after a change of a column's type.
+	rights := s.kind.pool.all.rights.Load()
+	old := l.rights != rights || l.changes != s.kind.pool.all.Changes.count.Load()
+	if (unlike || l.became) && l.planned || l.folded || old && l.turn != 0 {
+		commands, l.planned, l.folded = append(commands, "discard plans"), false, false
+	}
+	if l.rights = rights; l.code != nil {
+		l.changes = l.code.shown
 	}
 	if delete(l.statements, ""); unlike && len(l.statements) > 0 {
 		commands = append(commands, "deallocate all")

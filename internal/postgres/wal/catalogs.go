@@ -171,7 +171,7 @@ func (t *catalogWriter) takeMade(catalog uint32, row fields, version func() int)
 		at = newerPersistenceAt
 	}
 	switch rest := row.take(at + 1); {
-	case row == nil || len(t.MadeRelations)+len(t.MadeFunctions) >= maxListed, catalog == typesFile && rest[typeKindAt] == 'd':
+	case row == nil || len(t.MadeRelations)+len(t.MadeFunctions) >= maxListed, catalog == typesFile && (rest[typeKindAt] == 'd' || rest[typeKindAt] == 'e'): // a domain or an enum
 		t.Adds, t.Unlisted = true, true
 	case catalog == functionsFile:
 		t.Adds, t.MadeFunctions[FunctionKey(oid)] = true, string(name)
