@@ -174,3 +174,22 @@ func TestAPooledSessionClosesAStatementInAFailedTransaction(t *testing.T) {
 		t.Errorf("the answers are %s", got)
 	}
 }
+
+// The server ignores a Sync amid a COPY, so the Query is in that one's transaction.
+func TestAFailedQueryUndoesThePooledCopyBeforeIt(t *testing.T) {
+	t.Parallel()
+	a, _, admin, _ := newPooledPair(t)
+	conn := a.pooled("")
+	_, err := conn.Prepare(t.Context(), "p", "select 1 / 0", nil)
+	must(t, err)
+	query(t, a.pooled(""), "select 1")
+	for _, message := range []pgproto3.FrontendMessage{
+		&pgproto3.Parse{Query: "copy t from stdin"}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{},
+		&pgproto3.CopyData{Data: []byte("row\n")}, &pgproto3.CopyDone{},
+	} {
+		conn.Frontend().Send(message)
+	}
+	if got := outcome(t, conn, "execute p") + " " + query(t, admin, "select count(*) from t"); got != "22012 0" {
+		t.Errorf("the Query's answer and the count of rows are %s", got)
+	}
+}

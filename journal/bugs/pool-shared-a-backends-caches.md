@@ -35,3 +35,6 @@ A cascade plans a `BEFORE` trigger with the rights of its table's owner. To disc
 
 `TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother`, `TestAPoolDoesNotTakeADatabaseForAnEarlierOneOfItsName`,
 `TestAPooledSessionClosesAStatementInAFailedTransaction` and `TestAnIdlePooledSessionComesBackToNoOtherDatabaseOrRole` each failed before.
+
+The first fix for the Close took a Sync amid a `COPY` for the end of a request, and so committed that `COPY` early. The generator caught it on
+PostgreSQL 18, and `TestAFailedQueryUndoesThePooledCopyBeforeIt` covers it.

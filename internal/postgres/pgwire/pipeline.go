@@ -37,6 +37,8 @@ type Pipeline struct {
 	taken, runningNumber int
 	// batch says that the server has reached a command of the extended protocol since it was last ready, and skipping that one failed.
 	batch, skipping bool
+	// worked says that one of the batch's commands is not a Close.
+	worked bool
 	// copying says that the server is reading a COPY's data, and ignored counts the Sync messages among that.
 	copying bool
 	ignored int
@@ -103,6 +105,7 @@ func (q *Pipeline) advance() {
 		default:
 			q.noteFate(kind, sessionstate.Ran)
 			q.runningNumber = q.taken - (len(q.queue) - 1 - q.reached)
+			q.worked = q.batch && q.worked || kind != 'C'
 			q.running, q.skipping, q.batch = kind, false, q.batch || !simple && kind != 'S'
 		}
 	}

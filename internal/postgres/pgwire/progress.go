@@ -19,5 +19,8 @@ func (q *Pipeline) CaughtUp() bool { return q.running == 0 && q.reached == len(q
 // Heedless reports whether the server would not run a command that came now, since it has met an error or wants a COPY's data.
 func (q *Pipeline) Heedless() bool { return q.reached == len(q.queue) && (q.skipping || q.copying) }
 
+// HasOnlyClosed reports whether the server has caught up, and has had only Close messages since it was last ready.
+func (q *Pipeline) HasOnlyClosed() bool { return q.CaughtUp() && q.batch && !q.worked }
+
 // InBatch reports whether a command of the extended protocol has no Sync after it yet.
 func (q *Pipeline) InBatch() bool { return q.unsynced }

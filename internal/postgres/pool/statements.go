@@ -101,7 +101,7 @@ func (s *Session) provideNamedIn(st *statement, isQuery bool) (ready bool) {
 	}
 	if isQuery {
 		// A Sync of the port's own would end the client's request, if that has more than a Close. The Query is then lost if the statement fails.
-		if (!l.mixed || l.aborted) && (!l.pipeline.Begun || !l.asked) {
+		if (!l.mixed || l.aborted) && (!l.pipeline.InBatch() || !l.asked || l.pipeline.HasOnlyClosed()) {
 			how |= apart
 		} else {
 			how |= atRisk
