@@ -12,8 +12,8 @@ A model made one run of 250 shards, with agents that logged all that they knew a
 31 primaries were deposed for stalled disks, all on one machine, within two seconds. **Its disk had really stopped.** The kernel counted next to no bytes written for about 4 s, and its replicas' syncs took up to 6.8 s.
 Their followers were syncing in 11 ms or less. So our guess, that all members found their disks slow alike, was wrong for these. Each failover cut an outage of about 7 s to about 1.
 
-The fault was the drill's, which knew only of the stalls that it had injected. It now syncs a file on each machine's disk, and counts apart a failover from a disk that it saw stall for a second to one that it did not.
-On one machine all hosts have the same disk, so nothing is excused there. That count has not been tried on several machines.
+The drill knew only of the stalls that it had injected. It now syncs a file on each machine's disk, and counts apart a failover from a disk that it saw stall for a second to one that it did not.
+Such a failover was excused at first. A review showed that this could hide one that came after the stall, or that the fleet's own writes caused, so it still counts as needless.
 
 One run can't show that all the earlier failovers were of this kind. The 41 replacements for stalled disks did not repeat, and are not traced.
 
