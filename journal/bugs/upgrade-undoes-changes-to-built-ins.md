@@ -5,7 +5,7 @@ got the original back from `cellmend upgrade`, with no word. Queries then gave o
 and a model that had not written the code mended it. No release had it.
 
 The census counted only objects with a user's OID. It now also compares each database's built-in objects with those of `template0`, part by part,
-and refuses any difference that the new cluster does not show. Grants in `pg_catalog` pass, since `pg_upgrade` repeats them.
+and refuses any difference that the new cluster does not show. Grants in `pg_catalog` pass, since `pg_upgrade` repeats them. A schema `public` that was dropped is dropped again.
 A fresh `initdb` would be a worse yardstick, since a cluster keeps the catalog of the minor release that made it.
 In `template0` itself, whatever has a later transaction ID than `initdb`'s last is refused.
 

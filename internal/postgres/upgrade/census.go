@@ -36,6 +36,8 @@ const (
 			and relname not in ('pg_enum', 'pg_auth_members', 'pg_largeobject_metadata')`
 	// sameSpelling is needed since each version has more keywords, which it quotes.
 	sameSpelling = "set local quote_all_identifiers = on; set local timezone = 'UTC'; set local datestyle = iso; set local jit = off; "
+	// noPublic is the line of database.sql for a database whose schema public was dropped or renamed. pg_upgrade makes one again.
+	noPublic = "the absence of the schema public"
 	// mostNamed bounds the list in a refusal.
 	mostNamed = 5
 )

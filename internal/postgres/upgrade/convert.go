@@ -139,6 +139,11 @@ func (a *attempt) openNew(ctx context.Context, kept carried) error {
 	has := census{}
 	for _, d := range databases {
 		err := a.inDatabase(ctx, d.Name, func(conn *pgconn.PgConn) error {
+			if kept.had[noPublic+within(d.Name)] {
+				if _, err := server.Row(ctx, conn, "drop schema if exists public"); err != nil {
+					return err
+				}
+			}
 			if err := has.countDatabase(ctx, conn, d.Name); err != nil || !kept.altered[d.Name] {
 				return err
 			}

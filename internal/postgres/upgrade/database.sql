@@ -23,6 +23,8 @@ union all
 	select format('the privileges on the schema %I %s', nspname,
 		array(select item::text from unnest(coalesce(nspacl, acldefault('n', nspowner))) item order by 1))
 	from pg_namespace
+union all
+	select 'the absence of the schema public' where to_regnamespace('public') is null
 ) lines (line)
 -- What a session has left in its temporary schema belongs to nobody.
 where line !~ '\mpg_(toast_)?temp(_\d+)?\M'
