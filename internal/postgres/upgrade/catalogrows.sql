@@ -1,5 +1,6 @@
 -- This writes a query for the rows that describe a database's objects, each with the part of which object it is. See builtins.go.
-select string_agg(format('select %s, %s, %s, %L, xmin::text::bigint, %s from %s r', class, id, sub, part, content, catalog), ' union all ')
+-- Each column has one type throughout, so that the planner leaves out the content wherever that is not wanted.
+select string_agg(format('select %s, %s, %s::int, %L::text, xmin::text::bigint, %s from %s r', class, id, sub, part, content, catalog), ' union all ')
 from (
 	select c.oid::regclass::text, c.oid || '::oid', 'oid', '0', 'definition',
 		-- A rule's tree has the places of its words in the statement that made it.
