@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sync/errgroup"
@@ -276,9 +277,14 @@ func TestAnIdlePooledSessionComesBackToNoOtherDatabaseOrRole(t *testing.T) {
 	replaced, revoked := d.connect(t, "s0001.shop", login), d.connect(t, "s0001", login)
 	d.psql(t, "s0001", "drop database shop (force)")
 	d.psql(t, "s0001", "create database shop")
-	_, err := replaced.Exec(t.Context(), "select 1")
-	expectCode(t, err, "28000")
+	expectEnd := func(conn *pgx.Conn) {
+		t.Helper()
+		// For its first idle second a session may still be at its port, and then goes on as any open session does.
+		time.Sleep(2 * time.Second)
+		_, err := conn.Exec(t.Context(), "select 1")
+		expectCode(t, err, "28000")
+	}
+	expectEnd(replaced)
 	d.psql(t, "s0001", "revoke other from app")
-	_, err = revoked.Exec(t.Context(), "select 1")
-	expectCode(t, err, "28000")
+	expectEnd(revoked)
 }
