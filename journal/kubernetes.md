@@ -71,5 +71,9 @@ No acknowledged write was lost. Semicolons part runs.
 The runs outside Kubernetes were not in turn with the others, and had no kubelets on their cores, no gateway and no pool. So the difference may be only the crowding.
 The pause of 10.1 s equals the clients' timeout, which suggests that all of a shard's clients were at the lost node's gateway. It was not traced.
 
-The lab found three faults. The courier restarted a store's member while an emptied node could be switched off, so each now waits for the other. `helm --wait` returned before the nodes had rules for the gateways.
+A second check, by a model that had not written the code, lost no acknowledged write either. It tried two drains at once, a killed courier, an uncordon midway, deleting every pod, a rollback, and an uninstall with one disk put back.
+It also took a backup, with `nodes.makeFolders: false`. It found that [deleting two Nodes stopped the global store](bugs/courier-strands-a-store.md), and that [a lost Secret shut clients out](bugs/courier-without-its-secret.md).
+One kubelet panicked as it resized a pod in place, with no cgroups, so the lab turns that feature off.
+
+The first labs found three faults. The courier restarted a store's member while an emptied node could be switched off, so each now waits for the other. `helm --wait` returned before the nodes had rules for the gateways.
 And [a replaced member hung at a revocation](bugs/replaced-member-hangs-at-a-revocation.md), which has nothing to do with Kubernetes.

@@ -49,7 +49,8 @@ apiVersion: kubelet.config.k8s.io/v1beta1
 kind: KubeletConfiguration
 address: 10.177.0.1$n
 containerRuntimeEndpoint: unix:///run/containerd/containerd.sock
-featureGates: {KubeletInUserNamespace: true}
+# With no cgroups, a kubelet now and then takes a pod for resized, and panics.
+featureGates: {KubeletInUserNamespace: true, InPlacePodVerticalScaling: false}
 cgroupsPerQOS: false
 enforceNodeAllocatable: []
 failSwapOn: false
