@@ -69,7 +69,8 @@ No acknowledged write was lost. Semicolons part runs.
 | two upgrades of the chart, of ordinary pods and of static ones | 2.32; 0.89 s and 0.70; 0.47 s, with no error |
 
 The runs outside Kubernetes were not in turn with the others, and had no kubelets on their cores, no gateway and no pool. So the difference may be only the crowding.
-The pause of 10.1 s equals the clients' timeout, which suggests that all of a shard's clients were at the lost node's gateway. It was not traced.
+The pause of 10.1 s equals the clients' timeout, which suggests that all of a shard's clients were at the lost node's gateway. That run was not traced.
+A later one with PostgreSQL lost two of five nodes, and had one client for each shard. Twenty seconds after the loss, one client paused for 10.7 s, as four tries to connect timed out in a row. The Service still named a lost gateway, so the 2 s hold only for a client that reaches a live one.
 
 A second check, by a model that had not written the code, lost no acknowledged write either. It tried two drains at once, a killed courier, an uncordon midway, deleting every pod, a rollback, and an uninstall with one disk put back.
 It also took a backup, with `nodes.makeFolders: false`. It found that [deleting two Nodes stopped the global store](bugs/courier-strands-a-store.md), and that [a lost Secret shut clients out](bugs/courier-without-its-secret.md).
