@@ -110,4 +110,15 @@ Two shards at a time paused for 4.8 to 7.2 s among 8 or 12 on those cores, and f
 
 `cases/slow/postgres-upgrades-under-kills` took 8 shards through 6 kills, and 12 through 17. All 109,150 acknowledged writes were on every replica.
 With no kills, the pooled clients of two shards saw no error. In the regression database all 350 tables had the same rows before and after, and the schema was the same, on each replica.
-Upgrades from 16 and 17, real disks and gated commits have not been tried.
+
+## Tried again
+
+A model that had written none of it tried for an hour to lose data, and lost no acknowledged write. It found that [searches missed rows](bugs/search-misses-rows-after-an-upgrade.md) on 18, which is mended.
+These were single runs, on a tmpfs and three crowded cores:
+
+- 20 shards went from 15 to 18 under load and 14 kills, in five runs of the command. All 226,993 acknowledged writes were on every replica, and clients saw 5 errors.
+- One shard went from 16 to 18 with gated commits, shared processes and pooled prepared statements. It met an archive that failed at the fence, a server's crash there,
+  a failover, a replacement, and three ways back under kills. Each time the replicas' rows were equal, and `amcheck` found nothing.
+- While any replica ran `1cc90d75`, the upgrade was refused.
+
+Upgrades from 17 and real disks have not been tried, and the longer pause at 905 MB is still not traced.
