@@ -119,6 +119,7 @@ These were single runs, on a tmpfs and three crowded cores:
 - 20 shards went from 15 to 18 under load and 14 kills, in five runs of the command. All 226,993 acknowledged writes were on every replica, and clients saw 5 errors.
 - One shard went from 16 to 18 with gated commits, shared processes and pooled prepared statements. It met an archive that failed at the fence, a server's crash there,
   a failover, a replacement, and three ways back under kills. Each time the replicas' rows were equal, and `amcheck` found nothing.
+- One went from 17 to 18 under the same load, and then failed over. The regression database was again the same before and after.
 - While any replica ran `1cc90d75`, the upgrade was refused.
 
-Upgrades from 17 and real disks have not been tried, and the longer pause at 905 MB is still not traced.
+Real disks have not been tried, and the longer pause at 905 MB is still not traced.
