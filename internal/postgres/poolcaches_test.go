@@ -32,6 +32,11 @@ func TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother(t *testing.T)
 		{"a role that is given up", "", "a set role other|a select tell() => secret|a reset role|b select tell() => 42501", ""},
 		{"a function's owner", "create function owned() returns text security definer return tell()", "a select owned() => secret|b select tell() => 42501", ""},
 		{"a function's role", "create function acting() returns text set role other return tell()", "a select acting() => secret|b select tell() => 42501", ""},
+		{"a cascade's trigger", `create table orders (id int primary key); create table items (id int references orders on delete cascade);
+			insert into orders values (1), (2); insert into items table orders;
+			create function told() returns trigger language plpgsql as $$ begin perform secret(); return old; end $$;
+			create trigger told before delete on items for each row execute function told()`,
+			"a delete from orders where id = 1|b delete from items returning id => 42501", "drop table items, orders"},
 		{"a type by the search path", "", "a set search_path = y, public|b set search_path = x, public|a select rounded(1.55) => 2|b select rounded(1.55) => 1.55", ""},
 		{"a type by a local search path", "", "a set local search_path = y, public; select rounded(1)|b begin; set local search_path = x, public|" +
 			"b select rounded(1.55) => 1.55|b commit", ""},
@@ -65,6 +70,8 @@ func TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother(t *testing.T)
 		{"another name for current_setting", "create function given(text) returns text immutable language internal as 'show_config_by_name'",
 			tenants + "a p: select given('app.tenant')|b p: select given('app.tenant')|a p => 1|b p => 2", ""},
 		{"a domain's constraint", "create domain own text check (value = tenant())", tenants + "a select '1'::own => 1|b select '1'::own => 23514", "drop domain own"},
+		{"an index's predicate", "set app.tenant = 0; create table seats (t text); create unique index on seats ((1)) where t = tenant()",
+			tenants + "a insert into seats values (1)|b insert into seats values (2) returning t => 23505", "drop table seats"},
 		{"an operator that draws", "create operator @@@ (rightarg = regclass, function = nextval)", "a select @@@ 's'::regclass|b select lastval() => 55000",
 			"drop operator @@@ (none, regclass)"},
 		{"a continued literal", "", "a select e'a'\n'\\'', '\\', set_config('role', 'other', false), ''|b select current_user => app", ""},

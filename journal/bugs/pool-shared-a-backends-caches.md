@@ -26,15 +26,8 @@ A model that had not written the code. It ran some 70 short scripts for two clie
 
 Discarding all plans at each change of hands would be simpler, but would cost every prepared statement its plan.
 
-## What is left
+## Two that were first left open
 
-An index or a partition key with an `IMMUTABLE` function that reads a setting keeps the first client's value. Such an index is wrong on a plain server too.
-A cascade plans a `BEFORE` trigger with the rights of its table's owner. To discard plans for every reader of such a table would cost too much.
-
-## Test
-
-`TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother`, `TestAPoolDoesNotTakeADatabaseForAnEarlierOneOfItsName`,
-`TestAPooledSessionClosesAStatementInAFailedTransaction` and `TestAnIdlePooledSessionComesBackToNoOtherDatabaseOrRole` each failed before.
-
-The first fix for the Close took a Sync amid a `COPY` for the end of a request, and so committed that `COPY` early. The generator caught it on
-PostgreSQL 18, and `TestAFailedQueryUndoesThePooledCopyBeforeIt` covers it.
+An index or a partition key with an `IMMUTABLE` function that reads a setting kept the first client's value. A backend that may have used one is now closed, as for a domain.
+A cascade plans a `BEFORE` trigger with the rights of its table's owner, and the next client got that plan. Plans are now made again after any request that names a table whose cascades can run a function.
+That includes its readers, so it costs such tables their prepared plans whenever a backend changes hands. We have not measured that cost. The test has a row for the index and one for the cascade, and none for the partition key.

@@ -21,7 +21,8 @@ const maxCode = 64 << 20
 //   - immutable is a function that the planner may run, and horizon has the oldest transaction whose work may be missing.
 //   - source has SQL or PL/pgSQL, library the file of a function in C, and setting a function's SET clause.
 //   - compiled is source in PL/pgSQL that goes by its caller's search path, and ambiguous is a name that types in several schemas have.
-//   - definer runs as its owner, checker is a function in a domain's constraint, and type is a domain or an enum.
+//   - definer runs as its owner, checker is a function in a domain's constraint, an index or a partition key, and type is a domain or an enum.
+//   - cascade has a table whose rows a foreign key changes when this one's do.
 //   - uses has another name, which this one can reach: by a trigger, a view, a default, a policy, a cascade, a partition and so on.
 const codeQuery = `with unsafe as (
 	select oid, proname, prosrc from pg_proc where oid < 16384 and provolatile = 'v' and not 'internal'::regtype = any (proargtypes)
@@ -53,6 +54,8 @@ union all select 'uses', 'truncate', relname from pg_trigger join pg_class c on 
 union all select 'definer', proname, '' from pg_proc where oid >= 16384 and prosecdef
 union all select 'checker', proname, '' from pg_constraint c join pg_depend d on classid = c.tableoid and objid = c.oid
 	join pg_proc p on refclassid = p.tableoid and refobjid = p.oid where contypid >= 16384
+union all select 'checker', proname, '' from pg_depend d join pg_proc p on refclassid = p.tableoid and refobjid = p.oid
+	where classid = 'pg_class'::regclass and p.oid >= 16384 and provolatile = 'i'
 union all select 'type', typname, '' from pg_type where oid >= 16384 and typtype in ('d', 'e')
 union all select 'ambiguous', typname, '' from pg_type where oid >= 16384 and typarray <> 0 and not pg_is_other_temp_schema(typnamespace)
 	group by typname having count(*) > 1
@@ -76,10 +79,10 @@ union all select distinct 'uses', name, proname::text from owner, regexp_matches
 union all select 'uses', '', proname from pg_proc
 	where oid < 16384 and provolatile <> 'i' and oid in (select oprcode from pg_operator where oid >= 16384 union all select castfunc from pg_cast where oid >= 16384
 		union all select unnest(array[aggtransfn, aggfinalfn, aggmtransfn, aggmfinalfn]) from pg_aggregate where aggfnoid::oid >= 16384)
-union all select 'uses', a.relname, b.relname from (
-		select inhparent, inhrelid from pg_inherits
-		union select confrelid, conrelid from pg_constraint where contype = 'f' and (confdeltype not in ('a', 'r') or confupdtype not in ('a', 'r'))
-	) edge (one, other) join pg_class a on a.oid = one join pg_class b on b.oid = other`
+union all select kind, a.relname, b.relname from (
+		select 'uses', inhparent, inhrelid from pg_inherits
+		union select 'cascade', confrelid, conrelid from pg_constraint where contype = 'f' and (confdeltype not in ('a', 'r') or confupdtype not in ('a', 'r'))
+	) edge (kind, one, other) join pg_class a on a.oid = one join pg_class b on b.oid = other`
 
 // code is what a database's names stand for, as far as that may leave something in a backend. It does not change.
 type code struct {
@@ -134,10 +137,12 @@ type codeReader struct {
 	// known is set if the query asks only whether that code still holds. outdated then says that it does not.
 	known    *code
 	outdated bool
+	// cascades has the tables whose rows change with each one.
+	cascades map[string][]string
 }
 
 func newCodeReader(count uint64) *codeReader {
-	return &codeReader{moved: map[uint32]uint32{}, before: map[string]uint64{}, listed: map[string][]string{}, declares: map[string][]string{}, code: code{
+	return &codeReader{moved: map[uint32]uint32{}, before: map[string]uint64{}, listed: map[string][]string{}, declares: map[string][]string{}, cascades: map[string][]string{}, code: code{
 		count: count, shown: count, names: map[string]effect{}, users: map[string][]string{}, relations: map[uint32]string{}, functions: map[uint32]string{},
 		copied: map[string]bool{},
 	}}
@@ -218,6 +223,9 @@ func (r *codeReader) row(kind, name, text string) {
 			r.copied[table] = true
 			r.worst.add(r.raise(name, effect{traits: copies}))
 		}
+	case "cascade":
+		r.cascades[name] = append(r.cascades[name], strings.ToLower(text))
+		uses(strings.ToLower(text))
 	case "uses":
 		if uses(strings.ToLower(text)); text == "pg_settings" { // to update a view of it sets something
 			r.worst.add(r.raise(name, effect{traits: changes | varies | resets}))
@@ -289,7 +297,7 @@ func (r *codeReader) judgeCaches() {
 	}
 	consulting := func(name string) bool { return r.names[name].has(consults) }
 	mark(r.listed["immutable"], folds, consulting)
-	// A domain's constraint is planned once in each backend.
+	// A domain's constraint is planned once in each backend, and so are the expressions of an index or a partition key.
 	mark(r.listed["checker"], spoils, func(name string) bool { return r.names[name].has(folds) })
 	// A function's words need not show an operator or a cast.
 	mark(r.listed["immutable"], folds, func(string) bool { return consulting("") })
@@ -304,6 +312,10 @@ func (r *codeReader) judgeCaches() {
 		}
 	}
 	mark(r.listed["definer"], becomes, func(name string) bool { return calls[name] })
+	// A cascade runs as the owner of the table that it changes, with that table's triggers.
+	mark(slices.Collect(maps.Keys(r.cascades)), becomes, func(name string) bool {
+		return slices.ContainsFunc(r.cascades[name], func(changed string) bool { return r.names[changed].has(runsCode) })
+	})
 	for _, name := range r.listed["ambiguous"] {
 		mark(r.declares[name], resolves, nil)
 	}
