@@ -86,6 +86,7 @@ func (u *upgrade) run(entry *api.Repair) error {
 	if err != nil {
 		return err
 	}
+	u.awaitLatecomers(planned, fenced)
 	next, synced, err := u.sync(fenced)
 	if err != nil {
 		return err
@@ -105,6 +106,15 @@ func (u *upgrade) run(entry *api.Repair) error {
 		err = u.conclude(entry, next, synced)
 	}
 	return errors.Join(fmt.Errorf("the shard keeps its old version: %w", unconverted), err)
+}
+
+// awaitLatecomers waits a little for the members that the fence went on without, since one that is left out takes a whole copy.
+// The fence's round still adds their answers.
+func (u *upgrade) awaitLatecomers(planned *api.Record, fenced Answers) {
+	late := func(id string) bool { return !fenced.has(id) }
+	for began := u.Sched.Now(); shard.Count(u.seen.of(planned.GetCohort()), late) > 0 && u.Sched.Now().Sub(began) < u.Timing.Answer()/2; {
+		u.Sched.Sleep(time.Millisecond)
+	}
 }
 
 // closePrimary has the primary look once more for what can't be carried over, and complete the archive. Its clients stay held meanwhile.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"cellmend/api"
@@ -20,6 +21,9 @@ type upgradingFleet struct {
 	converts map[string]*api.Preparation
 	// restarts names the replicas that begin a new run once they are fenced.
 	restarts []string
+	// slow names a replica that takes longer over its fence.
+	slow  string
+	turns sched.Scheduler
 	// converted is the end of the log that was converted.
 	converted uint64
 	// unclosed is why the primary can't complete its archive, if it can't.
@@ -49,11 +53,16 @@ func (f *upgradingFleet) Call(to transport.Endpoint, request, answer transport.M
 		}
 		return nil
 	case *api.FenceRequest:
+		if to.Name == f.slow {
+			f.turns.Sleep(f.scene.Timing.Answer() / 4)
+		}
 		if replica.GetLeading() {
 			replica.Position = &api.Position{Term: 1, Index: 99} // it took writes up to the fence
 		}
 	case *api.SyncRequest:
-		replica.Position = request.GetUntil()
+		if !slices.Contains(f.installed, to.Name) { // a request that comes late finds a log which is further on
+			replica.Position = request.GetUntil()
+		}
 	case *api.StatusRequest:
 		if slices.Contains(f.restarts, to.Name) && slices.Contains(f.fenced, to.Name) {
 			replica = replica.CloneVT()
@@ -64,7 +73,12 @@ func (f *upgradingFleet) Call(to transport.Endpoint, request, answer transport.M
 	return f.restoringFleet.Call(to, request, answer, timeout)
 }
 
+// Its clock is a fake one, so that no member is passed over just because the machine was busy.
 func TestAnUpgradeConvertsTheWholeLogOrLeavesItAlone(t *testing.T) {
+	synctest.Test(t, testUpgradeOutcomes)
+}
+
+func testUpgradeOutcomes(t *testing.T) {
 	failed, hung := &api.Preparation{Failure: "no such extension"}, &api.Preparation{Work: new(api.BackupWork)}
 	for name, c := range map[string]struct {
 		arrange func(*upgradingFleet)
@@ -73,6 +87,7 @@ func TestAnUpgradeConvertsTheWholeLogOrLeavesItAlone(t *testing.T) {
 	}{
 		"all are ready":         {func(*upgradingFleet) {}, "99 [a1 b1 c1] upgrade", "<nil>"},
 		"a follower fails":      {func(f *upgradingFleet) { f.converts["b1"] = failed }, "99 [a1 c1] upgrade", "<nil>"},
+		"a follower is slow":    {func(f *upgradingFleet) { f.slow = "b1" }, "99 [a1 b1 c1] upgrade", "<nil>"},
 		"a follower differs":    {func(f *upgradingFleet) { f.prepared["c1"]++ }, "99 [a1 b1] upgrade", "<nil>"},
 		"both followers differ": {func(f *upgradingFleet) { f.prepared["a1"]++ }, "99 [] upgrade-given-up", "keeps its old version"},
 		"the primary fails":     {func(f *upgradingFleet) { f.converts["a1"] = failed }, "99 [] upgrade-given-up", "on a1, no such extension"},
@@ -99,6 +114,7 @@ func TestAnUpgradeConvertsTheWholeLogOrLeavesItAlone(t *testing.T) {
 			request.LimitMs = 500
 		}
 		turns := sched.NewReal()
+		f.turns = turns
 		tools := &repair.Tools{Sched: turns, Net: f, Directory: noSpecs{}, Global: f, Timing: f.scene.Timing}
 		var err error
 		if stopped := turns.Enter(func() { err = tools.Upgrade(new(api.Repair), *f.scene.Planner, repair.Attempt{}, request) }); stopped != nil {
