@@ -10,13 +10,17 @@ One machine can't answer these, since it has no network between its replicas, an
 
 ## The answers
 
-@ANSWERS@
+1. Not always. **No drill passed.** Under the rising load, the defaults had no needless failover in two runs, and kept P1 in the second. With kills and lost cells they broke P1 on one very bad machine, and had 144 needless failovers.
+   P2 to P5 held in every drill, and no acknowledged write was found lost.
+2. The defaults acknowledged 69% and 78% of a rising load, and plain servers 87% and 91%. Nodes alone saved a tenth of the replicas' cores, and acknowledged no more.
+   With gated commits and four times the connections it was 90% and 82%, and both of those runs broke P1. A wrong setting's p99 was 996 in the defaults' better run, under plain's at every step.
+3. The typical repair or outage takes 4 to 19 times its limit. The pooled fleet still collapses, at 45%. The simdb fleet carried 94% of its load, but broke P1 and had 204 needless failovers.
 
 ## The machines
 
 A model made these runs, each once, one after another, on the same 32 virtual machines of 8 cores, with PostgreSQL 15. Shards had at most 1 MiB of rows. Times are in ms.
 **A few machines were very bad in every run, and the rest varied from run to run.** So compare only neighbouring runs, and take a small difference for nothing.
-In run 1 two machines lost 64 to 71% of their time whenever they were looked at. That run was stopped before its load, and **both were replaced**. No other was, though three more lost over half in some later run.
+In run 1 two machines lost 64 to 71% of their time whenever they were looked at. That run was stopped before its load, and **both were replaced**. No other was, though four more lost over half in some later run.
 
 `rising` is `experiments/plainfleet/rising.yaml`, which kills the global store and raises the load from 15,000 to 120,000 writes a second.
 `fleet`, `pooled` and `simdb` are `postgres-fleet.yaml`, `postgres-pooled.yaml` and `full-fleet.yaml` in `drills/`, with `--timetable`. The drills made their own partitions and power cuts.
@@ -48,9 +52,9 @@ The last column counts the faults that the lab could not make, because it could 
 | 9 | `e7026582`, `rising` | 0 to 58; 2; 3 | 78% | 0 | 0 | 94 | 1 |
 | 10 | plain servers | 0 to 61; 4; 3 | 91% | | | | |
 | 11 | `e7026582`, `fleet` | 1 to 59; 7; 4 | 63% | 74 | 144 | 277 | 3 |
-@ROWS@
+| 12 | `e7026582`, `rising`, gated | 1 to 56; 7; 7 | 82% | 5 | 3 | 385 | 79 |
 
-@VERDICTS@
+Runs 3 and 9 kept every promise, with no needless failover, and each failed only for its one fault that was not made.
 In runs 2, 7, 8 and 11, `status` also called a shard healthy while it took no write from a new client, 7, 14, 8 and 2 times. No needless failover was from a disk that the drill saw stall.
 
 ## The rising load
@@ -66,7 +70,7 @@ The drills count a write in the step in which it ended, and plain servers in the
 | 5, plain, mended by hand | 15; 76; 318 | 30; 96; 955 | 42; 122; 1,341 | 55; 180; 2,460 | 94; 361; 5,039 |
 | 9, defaults | 14; 44; 880 | 28; 63; 747 | 41; 89; 525 | 50; 112; 1,198 | 71; 251; 1,735 |
 | 10, plain, mended by hand | 15; 61; 1,038 | 29; 78; 1,032 | 43; 92; 2,065 | 57; 126; 3,875 | 103; 243; 3,820 |
-@RISING@
+| 12, gated | 15; 76; 1,474 | 29; 87; 1,888 | 42; 146; 5,633 | 52; 161; 4,227 | 80; 343; 12,425 |
 
 Plain servers' clients connect directly, write only values of 100 bytes, and keep the same hot shards. The drills' clients send a mix of requests through gateways, and their hot shards move every 10 s.
 
@@ -76,7 +80,7 @@ Plain servers' clients connect directly, write only values of 100 bytes, and kee
 | 3, nodes | 12% | 38% | 83% | 60 | 88; 125 |
 | 4, gated | 34% | 81% | 97% | 35 | 87; 120 |
 | 9, defaults | 12% | 47% | 92% | 30 | 94; 142 |
-@HOT@
+| 12, gated | 19% | 62% | 93% | 60 | 92; 123 |
 
 Those cores include stolen time, and 200 repairs a second. Plain's whole machines, with their clients and tunnels, computed on 59 to 63 cores at 15,000, and on 121 to 126 at 60,000.
 
@@ -121,7 +125,7 @@ The last three after the loss of power had lost 30, 3 and 2%. Their shards' prim
 
 ## What broke P1
 
-Every late repair of a wrong setting was looked up in its server's own log. **All 223, in runs 2, 4 and 8, were mended and streaming again within 11 s.** The drill could not confirm it in time.
+Every late repair of a wrong setting was looked up in its server's own log. **All 228, in runs 2, 4, 8 and 12, were mended and streaming again within 11 s.** The drill could not confirm it in time.
 A log doesn't show that the probe's write was applied, so the table still counts them as broken.
 
 ### The drill starved itself
@@ -138,7 +142,7 @@ Earlier runs' breaks of P1 may have been of this kind. Their logs are gone.
 | Longer timeouts for probes | Not tried. It would loosen the test. |
 | **A gateway's weight for the drill, and for plain's clients** | Chosen, on several machines only. No limit or timeout changed. |
 
-No run shows that change by itself. After it, no write of a `rising` run went unsent, where 1% had.
+No run shows that change by itself. Before it, 1% of the writes of `rising` went unsent. After it none did in two runs, and 0.3% in the third.
 
 ### What was left
 
@@ -150,6 +154,8 @@ No run shows that change by itself. After it, no write of a `rising` run went un
 - **Run 8** is [below](#200000-pooled-connections). Of its 242, 156 were wrong settings, and most of the rest were replicas of the cell that was cut off, on a machine that lost half of its time. Its needless failovers were not traced.
 - **Run 11.** All 74 were replicas that came back from the power cut on one machine, which was then losing 58% of its time and had 1% idle. Many began to stream only after 35 to 49 s, so this is a real miss.
   Sixteen needless term changes were on that machine too. By their times, about 130 others were drains after the load had ended, from machines on which agents measured a steal of 40 to 54%. On five of six machines that we looked at, the drill had by then stopped recording steal, so it could not excuse them.
+- **Run 12.** The five were on two machines with little steal, and were not traced. Its needless failovers came before the load, two for silent primaries and one for a primary that was still applying.
+  Thirteen machines were drained while the fleet started, and one began the load with 80 primaries. The mended drain allows more such moves, and no run shows its gain by itself.
 
 ## The simdb fleet
 
@@ -184,11 +190,11 @@ We infer that those clients were caught [logging in again for each request](sick
 
 ## What stands in the way
 
-- **Hot shards wait for their commits.** With the defaults, the ten busiest shards got an eighth of their writes acknowledged, while the others got 83 to 92%. Nodes did not change that. Gated commits with more connections did.
+- **Hot shards wait for their commits.** With the defaults, the ten busiest shards got an eighth of their writes acknowledged, while the others got 83 to 92%. Nodes did not change that. Gated commits with more connections raised it to a third and a fifth.
 - **After a failover, the time goes to the first write.** A killed primary's successor had its term after 337 ms, and took its first write over a second later. After a cut, that wait was 3.6 s. The server's promotion and its clients' logins are in it, and were not told apart.
 - **The guards' cost.** They took 74 cores to the backends' 27, and woke 900,000 times a second. Nodes cut that to 58 cores and 500,000 wake-ups, and the queue to a seventh. In a profile of one machine with nodes, no one path stood out.
 - **Each host shares its shards with only a few others.** `apply` breaks ties by the order of hosts, so a host's followers are mostly on two or three machines. A drain or a lost cell doubles one machine's primaries, and leaves most machines as they were.
   In run 2, hosts began the load with 0 to 73 primaries. Breaking ties by a hash would spread that, but then any two lost machines would share some shard. It was not tried.
-- **Idle machines are drained.** In each drill, 94 to 372 primaries moved before the load began. A starting or idle machine can lose two fifths of its time for a while, and one that was drained lost only 15% over its run. Nothing moves them back.
+- **Idle machines are drained.** In each drill, 94 to 377 primaries moved before the load began. A starting or idle machine can lose two fifths of its time for a while, and one that was drained lost only 15% over its run. Nothing moves them back.
 - **The worst machine makes the tail.** In runs 4 and 11, every late repair was on one machine that lost about 60% of its time.
 - **The drill's clients**, with pools.
