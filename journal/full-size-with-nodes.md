@@ -13,7 +13,7 @@ One machine can't answer these, since it has no network between its replicas, an
 1. Not always. **No drill passed.** Under the rising load, the defaults had no needless failover in two runs, and kept P1 in the second. With kills and lost cells they broke P1 on one very bad machine, and had 144 needless failovers.
    P2 to P5 held in every drill, and no acknowledged write was found lost.
 2. The defaults acknowledged 69% and 78% of a rising load, and plain servers 87% and 91%. Nodes alone saved a tenth of the replicas' cores, and acknowledged no more.
-   With gated commits and four times the connections it was 90% and 82%, and both of those runs broke P1. A wrong setting's p99 was 996 in the defaults' better run, under plain's at every step.
+   With gated commits and four times the connections it was 90% and 82%, and both of those runs broke P1. A wrong setting's p99 was 996 in the defaults' better run, and at every step it was under that of the plain run that followed.
 3. The typical repair or outage takes 4 to 19 times its limit. The pooled fleet still collapses, at 45%. The simdb fleet carried 94% of its load, but broke P1 and had 204 needless failovers.
 
 ## The machines
