@@ -174,6 +174,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [What the fixes since 92c9a090 cost](cost-of-fixes-0.4.md)
 - [The release against the lean path](release-against-lean-path.md)
 - [Figures with gated commits and pools](figures-with-gates-and-pools.md)
+- [Figures against the release 1cc90d75](figures-against-1cc90d75.md)
 - [Does a long run stay flat?](footprint.md)
 - [The baseline controller](baseline.md)
 - [A thousand small machines](many-machines.md)

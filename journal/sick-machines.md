@@ -43,8 +43,21 @@ A model made these on four cores of a shared virtual machine, whose own hypervis
 | the same, with 90% taken, beside other work | 61; 313 | 201; 1,414 | 1,294; 6,091 | failed |
 | the same, with three hosts on a core each, and half taken from one | 73; 4,116 | 361; 6,745 | 1,187; 7,633 | failed |
 
-Each failure is that the lab could not log in to a standby in time, to break its setting. The size `one-machine`, which gives ten hosts two cores each, has not been run.
+Each failure is that the lab could not log in to a standby in time, to break its setting.
 With 90% taken, a primary stayed on a sick machine and lost writes to its clients' timeout, since no well machine had a tenth of its time idle.
+
+## On 32 cores
+
+`drills/postgres-sick-machines.yaml --size one-machine` gives ten hosts two cores each, and offers 6,000 writes a second. **It failed all four runs** on a machine that ran nothing else.
+
+| Build | Needless failovers | Writes a second | Calm p99, ms | The well machines' p99 | Seconds that the processors waited for the hypervisor |
+| --- | --- | --- | --- | --- | --- |
+| `5e9a8553` | 37 | 5,308 | 8,580 | 3,868 | 59 |
+| `5e9a8553` | 33 | 5,489 | 669 | 4,155 | 3 |
+| `5e9a8553` | 28 | 3,131 | never | never | 227 |
+| `89fb5eb1` | 48 | | | | 254 |
+
+The first three broke P1, and its findings say that the replica did not answer the drill. Their replicas took 16 to 19 of the hosts' 20 cores before any theft. The failovers' causes are not traced.
 
 ## What the slow repairs wait for
 
