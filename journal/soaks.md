@@ -2,6 +2,20 @@
 
 Each run of `.ci/soak` has its result here, the latest first.
 
+## 10 January 2027, with sick machines, measured load, major upgrades and Kubernetes
+
+The parts `upgrades`, `postgres`, `labs`, `cases` and `mysql` ran whole at `59e2e529`, on 22 of 32 cores. Other tests had the other ten, so the machine was not quiet.
+We stopped it after 40 minutes to run the gate, when `postgres-race` had run 224 of its 520 tests. Of 1,623 jobs, 3 failed:
+
+| Job | Steal | What became of it |
+| --- | --- | --- |
+| `TestAnIdlePooledSessionComesBackToNoOtherDatabaseOrRole` | 0% | The test was new, and wrong: its session had not yet left its port, and so went on as a plain server's would. It now waits for that, and passed 20 of 20. |
+| `majority-returns-from-a-power-cut trusted` | 14% | One shard of three stayed down. It is not traced, and is listed. It did not recur in 16 cuts of six shards. |
+| `TestAPrimaryWhoseBinlogLiesUnreadIsUnusable`, on MySQL 8.4 | 0% | The guard stopped the stuck server as hung before it had reported that its commits wait. Why its probes were held is not traced, and it is listed. It then passed ten times. |
+
+The part `kubernetes` passed its 13 tests at `89fb5eb1`, before [the courier's later mends](kubernetes.md).
+These came after `59e2e529`, and have not been soaked: three changes to the pool, one of which mends a `COPY` that this build could commit early; the last mends of the major upgrade; and the checker's withdrawn excuse for stalled disks.
+
 ## 10 January 2027, with pools, gated commits, nodes, joining and heavy shards
 
 Every part but `plain`, which the gate had just run, ran at `3b89355d`. It had 28 of 32 cores, with repeats of single tests on the other four. It took 33 minutes, and three of 1,849 jobs failed:
