@@ -67,6 +67,9 @@ Three fixes were then taken out together, one for each engine:
 | MySQL confirms [a write's count of rows](bugs/mysql-deposed-primary-counts-rows.md) | the same job, in `TestWhatAnswersNeed` |
 | a PostgreSQL rewind [keeps a prepared transaction](bugs/rewind-drops-prepared-transaction.md) | the gate's `TestRewindKeepsAPreparedTransaction` on 18, which was run by itself, since the gate was ended before it came to that |
 
+At `aa52673e` two jobs failed, and we stopped the run. The Kubernetes module's `go.sum` was untidy. And the upgrade drill on MySQL ended with one machine left to upgrade, though every promise held.
+The hypervisor took 26% of the processors during that drill, and 57% just after. It had passed twice earlier that day, and we changed nothing for it.
+
 ## Before the split: one script for everything
 
 ### The problem

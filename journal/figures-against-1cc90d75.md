@@ -56,3 +56,8 @@ The two runs that ended lost no acknowledged write, and the others were not chec
 Those three failures were on one machine, with 59 GB free, and their logs were not kept. The release's load passed there once.
 We then tried twice with logs, on other machines. At `ca215006`, the load had reached 6 GB with no fault when our limit of 100 s ended it, with the hypervisor taking up to 31%. The other try is the table's last row.
 A failover from a stalled disk would explain it, but that is a guess, and a regression is not ruled out.
+
+## A standby of 10 GB that has had time to settle
+
+`cases/slow/postgres-promotion --mb 10240 --timed --kills 3 --rest 35` ran once at `aa52673e`, on a quiet machine of 32 cores and its disk. Its load of 10 GB passed, and none of 74,057 writes was lost.
+The outages were 1,161, 2,845 and 333 ms, of which reading files took up to 2,693. So even with 35 s of rest and no forced checkpoint, two of three promotions read the table again. Why is not traced.
