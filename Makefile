@@ -31,7 +31,7 @@ dist:
 	deploy/dist.sh
 
 bench: build
-	CGO_ENABLED=0 go build -trimpath -o bin/ ./experiments/baseline
+	CGO_ENABLED=0 go build -C experiments -trimpath -o ../bin/ ./baseline
 	bin/cellmend bench --baseline bin/baseline $(BENCH)
 
 image:

@@ -325,7 +325,9 @@ type Process struct {
 	// A start of it is in the host's queue, or under way. In the answer to a StartRequest, it says that nothing has been changed yet.
 	Queued bool `protobuf:"varint,10,opt,name=queued,proto3" json:"queued,omitempty"`
 	// The directory in which `adopt` has left data or its plan for the replica, or nothing. It is absent unless the host has looked.
-	Adoption      *string `protobuf:"bytes,11,opt,name=adoption,proto3,oneof" json:"adoption,omitempty"`
+	Adoption *string `protobuf:"bytes,11,opt,name=adoption,proto3,oneof" json:"adoption,omitempty"`
+	// The boot id of the run whose end the host saw before its latest start, or 0. The promise still has that id while the next run loads its data.
+	EndedBootId   uint64 `protobuf:"fixed64,12,opt,name=ended_boot_id,json=endedBootId,proto3" json:"ended_boot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +423,13 @@ func (x *Process) GetAdoption() string {
 		return *x.Adoption
 	}
 	return ""
+}
+
+func (x *Process) GetEndedBootId() uint64 {
+	if x != nil {
+		return x.EndedBootId
+	}
+	return 0
 }
 
 // ProcessorUse tells a process that waits for a processor from one that hangs.
@@ -770,7 +779,7 @@ const file_host_proto_rawDesc = "" +
 	"\torigin_id\x18\x02 \x01(\x06R\boriginId\"l\n" +
 	"\x0eProcessRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12%\n" +
-	"\x0ewants_adoption\x18\x03 \x01(\bR\rwantsAdoptionJ\x04\b\x02\x10\x03\"\xc6\x02\n" +
+	"\x0ewants_adoption\x18\x03 \x01(\bR\rwantsAdoptionJ\x04\b\x02\x10\x03\"\xea\x02\n" +
 	"\aProcess\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\bR\arunning\x12.\n" +
 	"\apromise\x18\x02 \x01(\v2\x14.cellmend.v1.PromiseR\apromise\x12\x1b\n" +
@@ -781,7 +790,8 @@ const file_host_proto_rawDesc = "" +
 	"\rprocessor_use\x18\a \x01(\v2\x19.cellmend.v1.ProcessorUseR\fprocessorUse\x12\x16\n" +
 	"\x06queued\x18\n" +
 	" \x01(\bR\x06queued\x12\x1f\n" +
-	"\badoption\x18\v \x01(\tH\x00R\badoption\x88\x01\x01B\v\n" +
+	"\badoption\x18\v \x01(\tH\x00R\badoption\x88\x01\x01\x12\"\n" +
+	"\rended_boot_id\x18\f \x01(\x06R\vendedBootIdB\v\n" +
 	"\t_adoptionJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\x84\x01\n" +
 	"\fProcessorUse\x12\x1b\n" +

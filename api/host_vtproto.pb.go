@@ -107,6 +107,7 @@ func (m *Process) CloneVT() *Process {
 	r.Exit = m.Exit
 	r.ProcessorUse = m.ProcessorUse.CloneVT()
 	r.Queued = m.Queued
+	r.EndedBootId = m.EndedBootId
 	if rhs := m.Adoption; rhs != nil {
 		tmpVal := *rhs
 		r.Adoption = &tmpVal
@@ -343,6 +344,9 @@ func (this *Process) EqualVT(that *Process) bool {
 		return false
 	}
 	if p, q := this.Adoption, that.Adoption; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.EndedBootId != that.EndedBootId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -732,6 +736,12 @@ func (m *Process) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndedBootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EndedBootId))
+		i--
+		dAtA[i] = 0x61
 	}
 	if m.Adoption != nil {
 		i -= len(*m.Adoption)
@@ -1212,6 +1222,9 @@ func (m *Process) SizeVT() (n int) {
 	if m.Adoption != nil {
 		l = len(*m.Adoption)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EndedBootId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2079,6 +2092,16 @@ func (m *Process) UnmarshalVT(dAtA []byte) error {
 			s := string(dAtA[iNdEx:postIndex])
 			m.Adoption = &s
 			iNdEx = postIndex
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedBootId", wireType)
+			}
+			m.EndedBootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EndedBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

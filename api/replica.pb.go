@@ -459,7 +459,9 @@ type Vitals struct {
 	// A write to its disk is under way, and has been for longer than a quick one takes. It may take any time yet.
 	SyncLate bool `protobuf:"varint,141,opt,name=sync_late,json=syncLate,proto3" json:"sync_late,omitempty"`
 	// Its guard has lately spent much of its time in the queue for a processor, as one with little to do does not.
-	Queued        bool `protobuf:"varint,142,opt,name=queued,proto3" json:"queued,omitempty"`
+	Queued bool `protobuf:"varint,142,opt,name=queued,proto3" json:"queued,omitempty"`
+	// From a primary: writes have not been coming for the last few seconds without a pause. An older release never says so.
+	Idle          bool `protobuf:"varint,160,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +618,13 @@ func (x *Vitals) GetSyncLate() bool {
 func (x *Vitals) GetQueued() bool {
 	if x != nil {
 		return x.Queued
+	}
+	return false
+}
+
+func (x *Vitals) GetIdle() bool {
+	if x != nil {
+		return x.Idle
 	}
 	return false
 }
@@ -2589,7 +2598,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x04Link\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12*\n" +
 	"\x11round_trip_micros\x18\x02 \x01(\rR\x0froundTripMicros\x12\x1b\n" +
-	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\xf8\x04\n" +
+	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\x8d\x05\n" +
 	"\x06Vitals\x12\x1f\n" +
 	"\vsync_micros\x18\x01 \x01(\rR\n" +
 	"syncMicros\x12#\n" +
@@ -2612,7 +2621,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x11record_age_micros\x18Z \x01(\x04R\x0frecordAgeMicros\x12/\n" +
 	"\x13slowest_sync_micros\x18\x8c\x01 \x01(\rR\x11slowestSyncMicros\x12\x1c\n" +
 	"\tsync_late\x18\x8d\x01 \x01(\bR\bsyncLate\x12\x17\n" +
-	"\x06queued\x18\x8e\x01 \x01(\bR\x06queued\"M\n" +
+	"\x06queued\x18\x8e\x01 \x01(\bR\x06queued\x12\x13\n" +
+	"\x04idle\x18\xa0\x01 \x01(\bR\x04idle\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x99\x17\n" +

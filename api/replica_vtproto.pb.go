@@ -87,6 +87,7 @@ func (m *Vitals) CloneVT() *Vitals {
 	r.SlowestSyncMicros = m.SlowestSyncMicros
 	r.SyncLate = m.SyncLate
 	r.Queued = m.Queued
+	r.Idle = m.Idle
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -697,6 +698,9 @@ func (this *Vitals) EqualVT(that *Vitals) bool {
 		return false
 	}
 	if this.Queued != that.Queued {
+		return false
+	}
+	if this.Idle != that.Idle {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1699,6 +1703,18 @@ func (m *Vitals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Idle {
+		i--
+		if m.Idle {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Queued {
 		i--
@@ -3886,6 +3902,9 @@ func (m *Vitals) SizeVT() (n int) {
 	if m.Queued {
 		n += 3
 	}
+	if m.Idle {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5319,6 +5338,26 @@ func (m *Vitals) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Queued = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Idle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Idle = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1337,7 +1337,7 @@ type CopyRequest struct {
 	// The asker would refuse a copy that ends below at_least, or in a term above its own.
 	AtLeast *Position `protobuf:"bytes,6,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
 	Term    uint64    `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
-	// Each piece is to be a page of the copy's list of files. 0.3 neither sends this nor reads it, and its pieces are one stream of bytes.
+	// A request without this is refused, since it comes from 0.3 or older.
 	List          *ListWant `protobuf:"bytes,8,opt,name=list,proto3" json:"list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1429,16 +1429,12 @@ func (x *CopyRequest) GetList() *ListWant {
 	return nil
 }
 
-// Piece is part of a whole copy, opaque to the guard.
+// Piece is a page of a whole copy's list of files.
 type Piece struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	Last  bool                   `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
-	// Present if this is only part of the piece.
-	Part       *Part  `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`
-	HeldMicros uint32 `protobuf:"varint,4,opt,name=held_micros,json=heldMicros,proto3" json:"held_micros,omitempty"`
-	// In place of data, if the request had a ListWant.
-	Page          *ListPage `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Last          bool                   `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	HeldMicros    uint32                 `protobuf:"varint,4,opt,name=held_micros,json=heldMicros,proto3" json:"held_micros,omitempty"`
+	Page          *ListPage              `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1473,25 +1469,11 @@ func (*Piece) Descriptor() ([]byte, []int) {
 	return file_replication_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *Piece) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
 func (x *Piece) GetLast() bool {
 	if x != nil {
 		return x.Last
 	}
 	return false
-}
-
-func (x *Piece) GetPart() *Part {
-	if x != nil {
-		return x.Part
-	}
-	return nil
 }
 
 func (x *Piece) GetHeldMicros() uint32 {
@@ -2036,14 +2018,12 @@ const file_replication_proto_rawDesc = "" +
 	"\x04want\x18\x05 \x01(\v2\x11.cellmend.v1.WantR\x04want\x120\n" +
 	"\bat_least\x18\x06 \x01(\v2\x15.cellmend.v1.PositionR\aatLeast\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12)\n" +
-	"\x04list\x18\b \x01(\v2\x15.cellmend.v1.ListWantR\x04list\"\xa2\x01\n" +
+	"\x04list\x18\b \x01(\v2\x15.cellmend.v1.ListWantR\x04list\"s\n" +
 	"\x05Piece\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\bR\x04last\x12%\n" +
-	"\x04part\x18\x03 \x01(\v2\x11.cellmend.v1.PartR\x04part\x12\x1f\n" +
+	"\x04last\x18\x02 \x01(\bR\x04last\x12\x1f\n" +
 	"\vheld_micros\x18\x04 \x01(\rR\n" +
 	"heldMicros\x12)\n" +
-	"\x04page\x18\x05 \x01(\v2\x15.cellmend.v1.ListPageR\x04page\"\x81\x02\n" +
+	"\x04page\x18\x05 \x01(\v2\x15.cellmend.v1.ListPageR\x04pageJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04\"\x81\x02\n" +
 	"\rBlocksRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x06R\x06copyId\x12+\n" +
@@ -2161,18 +2141,17 @@ var file_replication_proto_depIdxs = []int32{
 	3,  // 34: cellmend.v1.CopyRequest.want:type_name -> cellmend.v1.Want
 	25, // 35: cellmend.v1.CopyRequest.at_least:type_name -> cellmend.v1.Position
 	28, // 36: cellmend.v1.CopyRequest.list:type_name -> cellmend.v1.ListWant
-	4,  // 37: cellmend.v1.Piece.part:type_name -> cellmend.v1.Part
-	29, // 38: cellmend.v1.Piece.page:type_name -> cellmend.v1.ListPage
-	20, // 39: cellmend.v1.BlocksRequest.target:type_name -> cellmend.v1.Identity
-	10, // 40: cellmend.v1.BlocksRequest.source:type_name -> cellmend.v1.Fenced
-	20, // 41: cellmend.v1.KeepLogRequest.target:type_name -> cellmend.v1.Identity
-	20, // 42: cellmend.v1.EndCopyRequest.target:type_name -> cellmend.v1.Identity
-	30, // 43: cellmend.v1.GuardState.promise:type_name -> cellmend.v1.Promise
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	29, // 37: cellmend.v1.Piece.page:type_name -> cellmend.v1.ListPage
+	20, // 38: cellmend.v1.BlocksRequest.target:type_name -> cellmend.v1.Identity
+	10, // 39: cellmend.v1.BlocksRequest.source:type_name -> cellmend.v1.Fenced
+	20, // 40: cellmend.v1.KeepLogRequest.target:type_name -> cellmend.v1.Identity
+	20, // 41: cellmend.v1.EndCopyRequest.target:type_name -> cellmend.v1.Identity
+	30, // 42: cellmend.v1.GuardState.promise:type_name -> cellmend.v1.Promise
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }

@@ -37,6 +37,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Agents work by machine](by-machine.md)
 - [Short of processors](short-of-processors.md)
 - [Sick and overloaded machines](sick-machines.md)
+- [With how many hosts one shares its shards](scatter.md)
 - [Failovers for stalled and slow disks](stalled-disks-at-a-start.md)
 - [Hosts pace starts, copies and bootstraps](host-queue.md)
 - [Hosts, apply and the files](hosts-and-files.md)
@@ -70,6 +71,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Timing a pause](timing-a-pause.md)
 - [Rolling, rebalancing and removing](upkeep.md)
 - [Testing an upgrade](upgrades.md)
+- [Less code: 0.3, the experiments, and what was written twice](less-code.md)
 - [What one stolen key can do](security.md)
 - [A user for each kind of unit](users.md)
 - [A certificate for each operator](operators-certificates.md)
@@ -85,6 +87,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Surviving PostgreSQL's administrators](postgres-administration.md)
 - [Sequence values that come back after a failover](postgres-sequences.md)
 - [What a PostgreSQL server sends past the port](postgres-outlet.md)
+- [A subscriber that keeps up](subscriber-batches.md)
 - [Carrying logical slots](logical-slots.md)
 - [A skipped timeline's history file that the archive has already](skipped-history-files.md)
 - [Sessions on a standby](standby-staleness.md)
@@ -118,12 +121,14 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [What a statement costs](statement-cost.md)
 - [The PostgreSQL engine's share of a write](write-cost-engine.md)
 - [The wake-ups of a write](wake-ups-of-a-write.md)
+- [More useful work from crowded cores](crowded-cores.md)
 - [Short reads in a pipeline](pipelined-reads.md)
 - [The hops on the way to PostgreSQL](postgres-hops.md)
 - [What the PostgreSQL relay costs](postgres-relay.md)
 - [Bounding a request's wait at PostgreSQL's port](postgres-door.md)
 - [Where a standby's repair spends its time](postgres-repair-time.md)
 - [Where a PostgreSQL repair's time goes, and storms of logins](postgres-failover-time.md)
+- [Where a mass failover's time goes](mass-failovers.md)
 - [What a promotion reads, and a successor that is ready](postgres-promotion.md)
 - [The pause of a planned move, and a promotion with many databases](move-pause.md)
 - [Rejoining without a rewind](rejoin-without-rewind.md)
@@ -165,6 +170,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Where the main job's time goes](where-the-time-goes.md)
 - [The full fleet, with quicker promotions, pools and gated commits](full-size-with-pools.md)
 - [The full fleet, with nodes and the new rules for slow machines](full-size-with-nodes.md)
+- [The full fleet, with shards spread over many hosts](full-size-with-scatter.md)
 - [Version 0.2's figures](figures-0.2.md)
 - [The figures of 0.4](figures-0.4.md)
 - [Measuring version 0.2](measuring-0.2.md)
@@ -175,6 +181,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [The release against the lean path](release-against-lean-path.md)
 - [Figures with gated commits and pools](figures-with-gates-and-pools.md)
 - [Figures against the release 1cc90d75](figures-against-1cc90d75.md)
+- [Figures at 6605cbfc](figures-at-6605cbfc.md)
 - [Does a long run stay flat?](footprint.md)
 - [The baseline controller](baseline.md)
 - [A thousand small machines](many-machines.md)
@@ -196,6 +203,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [The tests that had been loosened](loosened-tests.md)
 - [A first reading of the shorter manual](newcomer-manual.md)
 - [A newcomer's walk through the code](newcomer-walk.md)
+- [A newcomer deploys 0.5, and a plainer manual](newcomer-deploys.md)
 
 ## Checks from outside
 
@@ -216,6 +224,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Checks of `8f1f307b`, and of the fixes after it](outside-checks-after-8f1f307b.md)
 - [Checks of `ec22b1a9`, and of the fixes after it](outside-checks-after-ec22b1a9.md)
 - [The last check, of `55b806a9`](last-check-of-55b806a9.md)
+- [One outside checker](one-outside-checker.md)
 - [What became of the known bugs](known-losses-and-wrong-answers.md)
 
 ## Bugs

@@ -103,7 +103,7 @@ Agents pass their verdicts to the other cells. `cellmend status` and the dashboa
 | Verdict | When | What follows |
 | --- | --- | --- |
 | **full** | Its processors have been idle for a tenth of the time or less, for 5 s; or it is starved, as below | It takes no primary from a sick machine, and loses none for its load |
-| **sick** | For 5 s it has done far worse than the fleet's median machine. A hypervisor takes a fifth of its processors, and it is busy or slow for that; or it keeps stopping, and its commits are slow; or most of its replicas, three at least, take over 100 ms to sync | It is drained. It is called sick for 30 s more, and gets a primary only for want of a better member |
+| **sick** | For 5 s it has done far worse than the fleet's median machine. A hypervisor takes a fifth of its processors, and it is busy or slow for that, or two fifths, and its host's timer is 10 ms late; or it keeps stopping, and its commits are slow; or most of its replicas, three at least, take over 100 ms to sync | It is drained. It is called sick for 30 s more, and gets a primary only for want of a better member |
 | **silent** | Its host does not answer | Nothing by itself, since its replicas may be well |
 | **well** | Otherwise. A host of version 0.3 measures nothing, so its machine is well, but takes no primary from a drain | Each shard is [judged by its own progress](#judging-by-progress) |
 
@@ -119,6 +119,7 @@ waits for the verdict, so a trouble that passes within 5 s moves nothing. A repl
 A primary whose disk is slow or stalled gets 2 s more if every other member's is slow too, or 1 s more if no client's write showed the stall. Such a wait outlasts its reason by up to 2 s.
 
 **A drain** moves each primary by a planned switchover, under the fault `machine-sick`, to a member whose machine is well and has idle time. With no such member the primary stays.
+If a hypervisor is the cause, that machine must lose at most half as much. Unless the disk is the cause, the primary must have had writes for 5 s, with no gap of 2 s.
 Holds and modes stop it. A cell drains one machine at a time, in order of name, and the history sums each drain up in one entry, `machine-drained`. A primary that has left a sick
 machine is not moved for another within ten minutes, since its own load may be the cause. Nothing moves back by itself.
 
@@ -132,9 +133,9 @@ A verdict decides only when to try. A primary that is dead or frozen is replaced
 | Rule | How |
 | --- | --- |
 | Timers slow down with the machine | A replica reads its own mean wait for a processor. Each 10 ms beyond the first adds a second of slack to its timers, up to 15 s, and its heartbeats and probes slow in proportion. Agents wait as much longer for it, and from 1 s report `short-of-processors`. |
-| Slow is not dead | Before a kill or a failover for silence, the agent asks the replica's host for the kernel's counts. Time spent waiting for a processor is not silence, for up to 15 s, or 5 s more for a primary. Those grow with the slack of its neighbours or its followers. A stopped process is excused nothing. |
+| Slow is not dead | Before a kill or a failover for silence, the agent asks the replica's host for the kernel's counts. Time spent waiting for a processor is not silence, for up to 15 s, or 5 s more for a primary if some follower's machine has idle time. Those grow with the slack of its neighbours or its followers. A stopped process is excused nothing. |
 | Finish before starting more | Mends, replacements, first starts and failovers each come in through a window of 4 to 256. A repair that is on time adds a place. One that takes over 1 s for want of processors halves them. |
-| Waits stretch with the delay | An agent times its cell's answers. Turns, seizures, a fault's patience and a change's timeouts grow with that, by up to 8 s. A host that falls silent in a shortage gets 15 s before its replicas are replaced. |
+| Waits stretch with the delay | An agent times its cell's answers. Turns, seizures, a fault's patience and a change's timeouts grow with that, by up to 8 s. A host that falls silent in a shortage gets up to 15 s before its replicas are replaced. |
 | Routine questions give way | Things that have long been as they are share 100 questions a second. While repairs queue, those and the watches are four times rarer. |
 | Control goes first | Stores, agents and hosts have [about nine times a replica's weight](../docs/deploy.md#scheduling-weights). |
 
@@ -148,7 +149,7 @@ Stores and agents do not slow down so. They need enough of the processors to kee
 | Their word has an age | each tries the primary once more, on a new connection, within 0.4 s of the inspection that leads to the fence |
 | A watcher that was itself paused discards what it suspected | a timer 250 ms late (500 ms in an agent) |
 | A follower is killed only while its host answers, and after about as long as a restart would take | a second for each 64 MiB, up to 15 s; at least 1 s, or 5 s if its primary still hears it |
-| A lost host's replicas are replaced after a delay | 6 s of silence, once its lease has run out or their primaries miss them too; then the group's own setting, or 14 s more for over 64 MiB. One that was starved when it fell silent gets at least 15 s in all |
+| A lost host's replicas are replaced after a delay | 6 s of silence, once its lease has run out or their primaries miss them too; then the group's own setting, or 14 s more for over 64 MiB. The slack that the replica last reported is added, up to 15 s in all, unless its ports are closed |
 | A failing repair backs off, is shown as stuck, and escalates | from the 3rd attempt, up to 10 s; stuck at the 8th |
 | After a streak of term changes, the next cools down | after the 3rd within a minute of the last: 1 s, doubling to 10 s |
 | Killing, discarding data or replacing a failing replica starts small | 4 replicas for each agent; each that comes back healthy makes room for two |

@@ -70,6 +70,17 @@ Three fixes were then taken out together, one for each engine:
 At `aa52673e` two jobs failed, and we stopped the run. The Kubernetes module's `go.sum` was untidy. And the upgrade drill on MySQL ended with one machine left to upgrade, though every promise held.
 The hypervisor took 26% of the processors during that drill, and 57% just after. It had passed twice earlier that day, and we changed nothing for it.
 
+At `590aa022` the PostgreSQL upgrade drill failed in the same way, with 39% taken, and the other 175 jobs passed. CI then passed that commit.
+The drill has 53 s to begin nine machines, at least 5 s apart, so all of them together may run over by 13 s. We read both records:
+
+| Engine | Seconds that each machine took |
+| --- | --- |
+| PostgreSQL | 4.5, 5.9, 7.6, 4.7, 15.1, 4.1, 2.8, 2.1 |
+| MySQL | 2.1, 1.7, 1.9, 4.8, 2.2, 13.3, 11.8, 5.5 |
+
+The slow machines were those that met the drill's other faults, at a time when 38 to 49% was being taken. A drain is refused until such a fault is repaired, and each repair took seconds. We found no one step that hung.
+A load that went on until the last machine was done would pass, but it would no longer catch an upgrade that had become slow. So the drill is unchanged, and it can fail on a machine that loses a quarter of its time.
+
 ## Before the split: one script for everything
 
 ### The problem

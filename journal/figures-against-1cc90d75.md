@@ -55,7 +55,7 @@ The two runs that ended lost no acknowledged write, and the others were not chec
 
 Those three failures were on one machine, with 59 GB free, and their logs were not kept. The release's load passed there once.
 We then tried twice with logs, on other machines. At `ca215006`, the load had reached 6 GB with no fault when our limit of 100 s ended it, with the hypervisor taking up to 31%. The other try is the table's last row.
-A failover from a stalled disk would explain it, but that is a guess, and a regression is not ruled out.
+A failover from a stalled disk would explain it, but that is a guess, and a regression is not ruled out. [A likely cause](bugs/bulk-load-loses-its-session.md) was found later.
 
 ## A standby of 10 GB that has had time to settle
 

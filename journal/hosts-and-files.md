@@ -47,33 +47,3 @@ A file of 40,000 keys took 7.9 s to refuse. Keys in one mapping are now counted 
   key with no value, unless it takes a list or a mapping. An error gives the file, line and cause, and nothing changes.
 - A name is up to 63 letters, digits and inner hyphens. A duration has a unit: `500ms`, `20s`, `5m`.
 - Anchors, aliases and `<<` work. A file may have 1 MiB, 32 levels, 4,096 keys in one mapping and 1,048,576 values, counting what aliases stand for.
-
-## Running the units by hand
-
-This rehearses steps 2 and 3 of [a deployment](../docs/deploy.md) on loopback addresses, with no root, no systemd and no gateway.
-
-```sh
-cellmend init --dir fleet --fleet shop --bundles fleet/machines \
-  --cell a=127.0.1.1,127.0.1.2,127.0.1.3 \
-  --cell b=127.0.2.1,127.0.2.2,127.0.2.3 \
-  --cell c=127.0.3.1,127.0.3.2,127.0.3.3
-mkdir logs
-for machine in fleet/machines/*; do
-  sed 's/^cellmend-//; s/@/ /; s/.service$//' $machine/units | while read kind name; do
-    case $kind in
-      store) dirs="--data-dir $PWD/data/$name" ;;
-      host)  dirs="--data-dir $PWD/data/$name --witness-dir $PWD/run/$name" ;;
-      agent) dirs= ;;
-    esac
-    cellmend $kind --config $machine/cellmend.yaml --name $name $dirs >logs/$name 2>&1 &
-    echo $! >>pids
-  done
-done
-```
-
-To stop it, end those, and then the replicas, which outlive their hosts:
-
-```sh
-kill $(cat pids)
-for host in data/*-host*; do cellmend host stop-replicas --data-dir $host; done
-```

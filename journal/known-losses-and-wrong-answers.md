@@ -141,7 +141,7 @@ A name in capitals is a Go test. Any other name is a [case](../cases/README.md),
 | --- | --- |
 | P5 was not judged in full at scale, and power cuts dropped no unsynced data. | It held on 32 machines, and was not judged on 16. [Real power cuts](outside-checks-after-7632ddfc.md) on one machine lost nothing. |
 | `restore --lost`, MySQL's adoption, upgrade and recovery, and an overloaded port. | All but the last were tried, and their finds are cases. The last has only its benchmark and `queued-statement-outlasts-its-timeout`. |
-| Fleets that mix 0.3 with later work. | [Upgrades under load and faults](outside-checks-0.4-last.md) lost nothing. Other finds are cases, such as `upgrade-undoes-alter-system-of-the-archive`. |
+| Fleets that mix 0.3 with later work. | [Upgrades under load and faults](outside-checks-0.4-last.md) lost nothing. Other finds are cases, such as `upgrade-leaves-half-a-segment`. |
 | Three fixes had not been tried again from outside. | [All held](outside-checks-0.4-last.md#tried-with-nothing-found). |
 | Once, after a rewind, not every replica followed within 60 s. | Not traced. |
 | Once, an `ALTER SYSTEM` value was not seen within 5 s of a failover. | [A bug that fits is fixed](bugs/client-before-inherited-settings.md). Open: `superuser-misses-inherited-settings`. |

@@ -50,6 +50,30 @@ If many nodes are cordoned, draining the first by name would keep out the one th
 
 A Job for `apply` was dropped. It would need the operator's key in a second pod, and the courier's readiness tells `helm --wait` as much.
 
+## Clients of a lost node's gateway
+
+With the API down, a Service goes on naming a lost node's gateway, and a client that meets it waits for its own timeout. These were weighed by argument.
+
+| Option | Why not, or why |
+| --- | --- |
+| Several gateways' addresses in the connection string | An open connection still hangs, and each new one that tries the lost gateway first spends `connect_timeout`, which is at least 2 s. |
+| `trafficDistribution` on the one Service | By zone, a lost gateway still has clients on its zone's other nodes. By node, it needs 1.34 and a gateway on each, and outside clients would then meet gateways that a drain does not stop. |
+| **A second Service with `internalTrafficPolicy: Local`, over a DaemonSet** | A client and its gateway are lost together. The first Service stays, as the second address and for outside clients. It costs a gateway on each node. |
+
+The lab's clients use each node's own network, as a pod with `hostNetwork` would. The figure is the longest pause of any one client on the other two nodes.
+With the API frozen it was 1.47 s with ordinary pods and 1.54 s with static ones, and with MySQL and the API running 1.70 s. Those were single runs, on three crowded cores.
+Two upgrades of the chart gave those clients no error.
+
+## The step that runs as root
+
+It could not be removed. The kubelet makes a `hostPath` folder for root with the mode 0755, and its plugin for that kind of volume applies no `fsGroup`. These were judged from Kubernetes' source and manual:
+
+| Option | Why not |
+| --- | --- |
+| An `emptyDir` or an ephemeral volume | It is deleted with its pod, so each upgrade of a pod would cost whole copies. |
+| A `local` PersistentVolume, which does get `fsGroup` | That only adds the group's right to write, to every file below. PostgreSQL refuses such a data directory, so an existing fleet would not start. A static pod can't name a claim. |
+| A folder below `/var/tmp`, by `subPath` | Any user of the node could make it first, and the system deletes old files there. |
+
 ## What the lab showed
 
 Each lab had three to six kubelets and three shards, with its data in memory, and shared three cores with a second lab or a compiler. Nine clients each wrote up to 20 times a second.

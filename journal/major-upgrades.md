@@ -122,4 +122,36 @@ These were single runs, on a tmpfs and three crowded cores:
 - One went from 17 to 18 under the same load, and then failed over. The regression database was again the same before and after.
 - While any replica ran `1cc90d75`, the upgrade was refused.
 
-Real disks have not been tried, and the longer pause at 905 MB is still not traced.
+Real disks have not been tried.
+
+## The step that grew with the data
+
+With a time for each step, the conversion took no longer at 905 MB than at 23 MB. The promotion's check of the files did: it reads every page that its replica has not read since its server started.
+
+| Option | Against |
+| --- | --- |
+| Read the tables only after the promotion | Clients could meet a harmed page of the copy. |
+| Read them while `pg_upgrade` runs | That hides only a few seconds of reading. |
+| Read the staged copy before the fence, hold its replay back, and excuse whatever the last replay writes | Built first. [A stranger's write during that replay was excused too](bugs/upgrade-excused-a-harmed-copy.md). |
+| **The primary reads its staged copy before the fence, and the promotion reads each segment whose date has changed since** | A table that is written all over is still read in the pause. |
+
+`cases/fixed/upgrade-promotes-a-harmed-copy` harms the copy before the fence, as the last replay ends, and during `pg_upgrade`.
+These runs were of the option that was built first. They took turns, on a tmpfs and three cores of a busy machine. Semicolons part them.
+
+| Data | The check of the files before, ms | Now | The pause before, s | Now |
+| --- | --- | --- | --- | --- |
+| 23 MB | 159 | 158 | 6.2 | 5.5 |
+| 681 MB | 373; 381 | 227; 219 | 6.5; 5.8 | 6.7; 6.3 |
+
+So that step grows less, but **the whole pause shows no gain at these sizes, and was never under 5 s.** The conversion took 4.6 to 5.3 s of it. Nothing larger fitted the memory, so 10 GB is not measured.
+
+With this code, 10 shards went through 10 kills with all 73,158 acknowledged writes on every replica, and clients saw 2 errors. A run of 20 was stopped when it outgrew its memory.
+The regression database's 357 tables were the same before and after.
+
+## A second check
+
+A model that had written none of this ran it at `c0ab54ae`, on a tmpfs and three cores of a busy machine. These were single runs.
+
+- 20 shards went from 15 to 18 in 595 s, through 12 kills of agents, hosts and replicas. Every replica had all 134,646 acknowledged writes, and clients saw 22 errors.
+- The regression database's 354 tables and its schema were the same before and after, on three replicas.
+- The pause was 5.7 and 6.4 s at 23 MB, and 6.8 s at 905 MB with the largest table being written. The conversion took 4.8 to 5.4 s of that. **The goal of 5 s is missed, and 10 GB is not measured.**

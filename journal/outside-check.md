@@ -2,14 +2,10 @@
 
 A model that wrote none of cellmend did this check. It took what the product should do from the documentation, and the
 format of an audit trail's lines from a lab's files. It read product code only afterwards, to review the tests below and
-to plant bugs. The program is `experiments/outside`, which imports nothing of the project.
+to plant bugs. The program was `experiments/outside`, which imported nothing of the project. It is last in commit `590aa022`, and
+[the recorder](../record/README.md) has [taken its place](one-outside-checker.md).
 
-    make build
-    go run ./experiments/outside -engine simdb -suite promises    # or operator, waivers, writes, reports; or -engine postgres
-    go run ./experiments/outside -engine postgres -suite sequences    # or port, admin, stuck, promotions, slots
-    go run ./experiments/outside -h    # lists the later suites too
-
-A run takes 20 s to 3 minutes, and gives up at 5. `-seed N` changes the random faults. The first two checks had only the
+A run took 20 s to 3 minutes. The first two checks had only the
 suite `promises`. [The third](#a-third-check-at-a900762) has the whole list of claims, and
 [the seventh](#a-seventh-check-at-2cd8b7d) adds four suites. [The eighth](#an-eighth-check-of-version-02) adds those of 0.2, and [the ninth](#a-ninth-check-of-version-03) those of 0.3, with the latest verdicts.
 

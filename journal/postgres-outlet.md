@@ -21,6 +21,8 @@ A worker waits for all the WAL so far, flushed or not, since we can't tell which
 
 Code that sends with plain `write`, as OpenSSL's own sockets do, is not held. Trapping that would need the kernel to tell sockets from files, which a filter can't.
 
+Since 0.5, a subscription's confirmations have [a shorter wait](subscriber-batches.md).
+
 ## The rules in full
 
 This is the detail behind [the manual](../docs/postgres.md), as of version 0.4.

@@ -26,7 +26,7 @@ needed. The pages have the format of the files, with addresses and checksums. `p
 within two pages. One counter says where the WAL ends, and it has the same place in 15 and 18. Both can be checked against
 the server at each promotion, and whatever can't be read is taken for a sequence record, so a surprise costs time.
 
-The memory is read through `/proc/PID/mem`, which the postmaster's parent may open. `shared_memory_type=sysv` would allow a plain
+The memory is read through `/proc/PID/mem`, which the postmaster's parent may open. That is [the checkpointer's](bugs/guard-waits-for-a-fork.md). `shared_memory_type=sysv` would allow a plain
 mapping, but rules out huge pages.
 
 The guard does not know which session drew, so a record with no quorum holds every session's values. Answers that only say how

@@ -77,6 +77,10 @@ evict them or make a checkpoint on purpose, so it needs a rewind far more often 
 | 18, with `cellmend.commit_wait=guard` among its settings | kill | 42, the last not compared | 18 | 22 | 2 | 0 |
 | 18 | power cut | 60 | miscounted | | | |
 | 15, with a vacuum's records accepted | power cut | 67, the last not compared | 52 | 12 | 0 | 3 |
+| 15 at `590aa022`, on one core | kill | 207 | 55 | 149 | 1 | 2 |
+| 18, on one core | power cut | 50 | 23 | 26 | 0 | 1 |
 
-With the look at the files taken out, it failed in its seventh round. Of the two copies that were traced, one came from a tail that had dropped a file, which the check of lengths
+With the look at the files taken out, it failed in its seventh round, and in a later try in its sixth. Of the two copies that were traced, one came from a tail that had dropped a file, which the check of lengths
 takes for a loss, and the other from [a bug](bugs/recycled-wal-costs-a-copy.md).
+
+In one more run under load on two crowded cores, an old primary of 2 GB took 32 s to show a new write, where a killed standby took 7. That is not traced.

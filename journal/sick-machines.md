@@ -28,6 +28,19 @@ Where hosts share cores, a robbed host reports less idle time than it has.
 A follower that has kept a write waiting already becomes a spare. We tried keeping it one for 10 s (`experiments/spares/steady.patch`). Of 80 simulated bursts, 4 then held up a write, where 7 had, so it was left out.
 Followers on a full machine take no larger batches than any spare, and ports refuse nothing early.
 
+## Draining only what suffers
+
+[On 32 machines](full-size-with-nodes.md), the first of those rules moved 94 to 377 primaries before each load, and about 130 after one. A starting or idle machine can lose two fifths of its time, and the others have room only then.
+
+| Option | Verdict |
+| --- | --- |
+| Drop the rule | Not enough. A starting machine is busy, and so is sick from a fifth on. |
+| Go by the time of commits | Not built. An idle primary's figure is old, and a write that waits in a socket for a stopped machine is not timed. |
+| Bound a machine's count of primaries | Not built. Idle time bounds it already, and [placement](scatter.md) now spreads a drain. |
+| **Move only a primary with a steady load of writes, off a machine whose work waits** | Chosen. The destination must also lose at most half as much. |
+
+A primary that only answers reads therefore stays, and a drain begins about 5 s after its load does.
+
 ## The runs
 
 A model made these on four cores of a shared virtual machine, whose own hypervisor took up to 43% in some seconds. Each ran once. Times are the median and the slowest repair, in ms.
@@ -57,7 +70,7 @@ With 90% taken, a primary stayed on a sick machine and lost writes to its client
 | `5e9a8553` | 28 | 3,131 | never | never | 227 |
 | `89fb5eb1` | 48 | | | | 254 |
 
-The first three broke P1, and its findings say that the replica did not answer the drill. Their replicas took 16 to 19 of the hosts' 20 cores before any theft. The failovers' causes are not traced.
+The first three broke P1, and its findings say that the replica did not answer the drill. Their replicas took 16 to 19 of the hosts' 20 cores before any theft. [A smaller form's failovers](bugs/starved-primary-is-called-silent.md) were traced.
 
 ## What the slow repairs wait for
 
@@ -112,4 +125,4 @@ It then paces that client's logins, refuses 256 requests at once with `53300`, a
 - Before the first timeout, a pool with a queue looks like a batch job that sends one request after another, which must not be refused. So every client collapses once before it is recognised.
 - By reading: once a client has been purged, one early cancel in each minute purges it again, though it may be well by then. A session that has sent `BEGIN` is never refused, so such clients gain nothing.
 
-Most of the collapse's cost is in backends that start and end, which took two of the fleet's three cores. A cancelled or abandoned backend is not reused by a pool either.
+Most of the collapse's cost is in backends that start and end, which took two of the fleet's three cores. A cancelled or abandoned backend is not reused by a pool either. [Pacing those logins, with no refusals,](crowded-cores.md#overload) did better.

@@ -212,3 +212,8 @@ Other rules cover the common cases of the last, and of three that only the coinc
 - A **shorter copy** is not asked for: agents choose a source that is not behind, and step 3 names its boot id. It takes a late
   request.
 - Without the **restore command's** reopening, agents notice that the store went backward and reopen it themselves.
+
+## Seeds that still fail
+
+Six of the 10,000 histories from seed 913400000 failed. In five, a primary under a bulk load stayed where its links lost a fifth of their packets, as with `cellmend simulate --seed 913403703`.
+In the sixth, 913408882, a shard of two waited for a paused primary whose cell's store was down and whose agents were cut off.

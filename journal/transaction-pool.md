@@ -109,8 +109,13 @@ Five leaks were planted, one at a time, and each was caught:
 `cases/slow/pooled-drivers` runs JDBC, psycopg, node-postgres and Django's migrations across a failover. It found that standbys refused to keep
 backends warm for a primary's sessions.
 
+After [the next mends](bugs/pool-ran-what-followed-a-refusal.md), about 198,500 sequences on fresh seeds gave no wrong answer, on PostgreSQL 15 and 18. Two cores run only about 55 a second, since processes keep starting, so a million were not reached.
+Of those 43 runs, eight ended early at a needless failover, which [the known issues](../docs/known-issues.md) list, and one because its directory had been removed.
+With [the mends for dates and draws](bugs/pool-reread-a-statements-dates.md), 52,556 more gave no wrong value. Two of those eight runs failed. One met a needless 25P02, which is mended.
+In the other a pinned session was closed with no message, after two seconds in which its gateway logged no session. That fits a needless failover, but was not traced.
+
 ## What is left
 
 - An unpooled client gets no warm backend. That needs a spare process for each startup packet, and a gateway that asks for it.
 - On a badly overloaded machine, the generator once found a connection closed with no kill, in about 55 rounds of a switchover and a kill. No answer was wrong.
-  That primary then seemed to stall, and may have been replaced. Its log was not kept, so the cause is not known.
+  That primary then seemed to stall, and may have been replaced. Its log was not kept. It may have been such a needless failover.

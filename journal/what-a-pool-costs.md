@@ -61,3 +61,36 @@ The new primary shared two cores with the gateway and the other standby, and cou
 - A busy gateway's idle sessions outlast a failover only if each was surveyed. A larger budget would only move the limit. The cure is to judge their requests as the pool does, and to tell the gateway of each change of code.
 - A warm backend must have the client's startup packet and password, so it helps only the first few of a crowd that each need their own.
 - `many-connections` was tried once without a pool, on those four cores. Its 2,000 clients overloaded the shard before the kill, so it measured no failover.
+
+## What the pool's exactness costs
+
+The mends after `1cc90d75` had not been timed. A model ran pgbench with 64 clients over 16 backends, with the whole shard and pgbench on two cores of a crowded machine.
+The builds took turns, for 4 s a run. One build's plain reads varied from 2,946 to 8,765 a second, so only large differences mean anything.
+
+| Transactions a second | `1cc90d75` | `590aa022` | Now |
+| --- | --- | --- | --- |
+| reads | 6,339; 4,830; 3,815 | 4,495; 4,517; 5,186 | 4,071; 4,358; 3,998 |
+| prepared reads | 8,517; 5,950; 5,413 | 7,391; 5,498; 7,046 | 7,604; 6,837; 3,995 |
+| simple updates | 636; 474; 429 | 491; 555; 730 | 498; 586; 686 |
+| prepared updates | 791; 520; 615 | 615; 626; 760 | 666; 624; 837 |
+| prepared updates that fire a trigger | 1,390; 841; 1,213 | 1,425; 1,184; 1,285 | 1,382; 1,299; 1,369 |
+| prepared reads of that table | 3,607; 2,438; 2,540 | 3,362; 2,931; 3,690 | **7,177; 5,709; 6,009** |
+| prepared joins with a table that cascades to it | 2,667; 1,890; 2,146 | 2,181; 1,553; 2,172 | **5,146; 5,554; 6,592** |
+
+So the mends' cost is within the noise. The worst cost was older. A request was judged by all that its names can reach, so each reader of a table with a trigger had its backend cleared in full.
+With a cascade it also lost its plans, and with an `EXECUTE` in the trigger it was pinned. The graph now knows which routes only a write can take: triggers, defaults and cascades.
+A request that has no word of a write, and reaches no function, leaves those out.
+
+In other runs, the present build took turns with PgBouncer 1.18 before the same port. That version has no prepared statements.
+
+| | Reads | Reads, extended protocol | Simple updates | Updates, extended protocol |
+| --- | --- | --- | --- | --- |
+| the pool | 8,765; 4,362; 2,946 | 5,374; 3,685; 3,585 | 644; 500; 696 | 539; 517; 522 |
+| PgBouncer | 5,107; 3,274; 2,338 | 3,783; 2,767; 2,429 | 626; 484; 623 | 540; 522; 568 |
+
+By perf, the guard took a quarter of the two cores for plain reads, and over half of that was system calls. A write that fires a trigger still costs the next client a full reset.
+
+The collector of `many-connections` was reviewed. It is off for the clients of both sides, and no limit changed. Its pauses only held back the load, so the case is as strict.
+
+One more run of that case, with 10,000 clients and everything on four crowded cores, had all served after 1,330 ms. The probe's own outage was 840 of those, and its p99 before the kill was 2 s.
+So the run says little about the pool. In the 8 s after the kill, to judge returning sessions took a sixth of the time of the guards and the gateway, and system calls two fifths. Nothing was changed for it.

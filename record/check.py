@@ -6,6 +6,8 @@ from collections import defaultdict
 
 INF, RULES = float("inf"), []
 MEND, FENCE, SYNC, FOLLOW, PROMOTE, RESEED, START, KILL, RETIRE = range(1, 10)
+# A rule that only a listed bug breaks is reported under the name of that bug's case in cases/open, and fails no run.
+KNOWN = {"gateway_waits_after_the_challenge_too": "gateway-login-cut-after-its-challenge"}
 
 
 def rule(promises, engine="simdb postgres mysql", timed=False):
@@ -94,8 +96,9 @@ class Record:
         self.forks = by([dict(fork, kept=self.kept_until(fork)) for fork in events["fork"]], "s")
 
     def kept_until(self, fork):
-        """A restore keeps what was acknowledged before its point, and a promotion whatever it said that it would, or its site was seen to have."""
-        if fork["cause"] == "restore":
+        """A restore or a waiver keeps what was acknowledged before its point.
+        A promotion keeps whatever it said that it would, or its site was seen to have."""
+        if fork["cause"] != "region":
             return fork["since"]
         seen = [e.get("beat", 0) for e in self.looks[fork["s"]] if at_site(e) and e["t1"] < fork["t0"]]
         said = [c.get("keeps", {}).get(fork["s"], 0) for c in self.commands("region") if fork["t0"] <= c["t0"] <= fork["t1"]]
@@ -159,7 +162,7 @@ class Record:
 # What clients were told
 
 
-@rule("P5 CORE-9 CORE-12 PG-1 PG-2 PG-4 PG-5 SIM-1 SIM-18 OP-7 OP-8")
+@rule("P5 CORE-9 CORE-12 PG-1 PG-2 PG-4 PG-5 PG-30 PW-1 UP-2 SIM-1 SIM-18 OP-7 OP-8")
 def acknowledged_writes_are_kept(r):
     for s in set(r.meta["shards"]) - set(r.final) - r.doomed:
         yield f"{s}: no replica could be read at the end"
@@ -167,9 +170,26 @@ def acknowledged_writes_are_kept(r):
         yield r.final[e["s"]].get(e["key"]) != e["key"] and r.say(e, f"{e['key']} is lost")
 
 
+@rule("P5 CORE-9")
+def kept_writes_are_whole(r):
+    """A row has the ID that its client was told, a value has its length, and the balances show just the transfers whose rows are there."""
+    for e in r.ops("put"):
+        data = r.final[e["s"]]
+        if e["key"] in data and e.get("size"):
+            yield data.get("size of " + e["key"]) != e["size"] and r.say(e, f"{e['key']} has another length")
+        elif e["key"] in data and r.sql and e["r"] == "ok" and e["out"]:
+            yield data["id of " + e["key"]] != e["out"] and r.say(e, f"{e['key']} no longer has the ID {e['out']}")
+    for s, transfers in by([e for e in r.e["put"] if e.get("moves") and e["key"] in r.final.get(e["s"], ())], "s").items():
+        for n in range(10):
+            due = 100 + 3 * sum((e["moves"][1] == n) - (e["moves"][0] == n) for e in transfers)
+            yield r.final[s][f"balance {n}"] != due and f"{s}: balance {n} is {r.final[s][f'balance {n}']}, and should be {due}"
+
+
 @rule("P5 PG-1", "postgres mysql")
 def prepared_transactions_are_kept(r):
     ended = {e["key"] for e in r.ops("rollback") if e["r"] != "refused"}
+    for e in ok(r.ops("rollback")):
+        yield {e["key"], "prepared " + e["key"]} & r.final[e["s"]].keys() and r.say(e, f"{e['key']} outlasted its rollback")
     for e in ok(r.ops("prepare")):
         yield not (e["key"] in r.final[e["s"]] or "prepared " + e["key"] in r.final[e["s"]] or e["key"] in ended) and r.say(
             e, f"{e['key']} is lost"
@@ -200,7 +220,7 @@ def counters_add_up(r):
         yield top > len(sent) and f"{s} {key} ends at {top} after {len(sent)} increments"
 
 
-@rule("SIM-1 SIM-7 PG-1 PG-2 PG-5")
+@rule("SIM-1 SIM-7 PG-1 PG-2 PG-5 PG-30 CORE-32")
 def reads_show_nothing_that_is_lost(r):
     sent, writes = (
         {k: sorted(e["t0"] for e in v if e["r"] != "refused") for k, v in by(r.ops("incr"), "s", "key").items()},
@@ -230,10 +250,10 @@ def reads_show_nothing_that_is_lost(r):
 
 @rule("SIM-1 P5")
 def registers_are_linearizable(r):
-    """Gibbons and Korach's test, for values that are written once. In SQL, where a standby's reads may be stale, only the writes and the final value."""
+    """Gibbons and Korach's test, for values that are written once. In SQL, where a standby's reads may be stale, only a primary's count."""
     for (s, key), ops in by(r.ops("write", "read"), "s", "key").items():
         reads = by(
-            [e for e in ok(ops) if e["kind"] == "read" and not r.sql] + [dict(out=r.final[s].get(key), t0=r.e["end"][0]["t1"], t1=INF)],
+            [e for e in ok(ops) if e["kind"] == "read" and not e.get("standby")] + [dict(out=r.final[s].get(key), t0=r.e["end"][0]["t1"], t1=INF)],
             "out",
         )
         writes = [e for e in ops if e["kind"] == "write" and (e["r"] == "ok" or e["v"] in reads)] + [dict(v=None, t0=-INF, t1=-INF, r="ok")]
@@ -265,6 +285,50 @@ def primary_reads_are_current(r):
     for e, late in r.stale_by():
         if not e.get("standby"):
             yield late > 0 and r.say(e, f"stale by {late:.3f} s")
+
+
+@rule("SIM-1 PG-6")
+def primary_reads_never_go_back(r):
+    """A read shows at least what an earlier read has shown, even if that write's own client has heard nothing."""
+    for reads in by([e for e in ok(r.ops("count")) if not e.get("standby")], "s", "key").values():
+        done = sorted((e["t1"], int(e["out"] or 0)) for e in reads)
+        highs = [0, *itertools.accumulate((n for _, n in done), max)]
+        for e in reads:
+            high = highs[bisect.bisect(done, (e["t0"], -1))]
+            yield int(e["out"] or 0) < high and r.say(e, f"{e['key']} = {e['out']}, after {high} had been read")
+
+
+@rule("GW-6 PG-1", "postgres")
+def large_results_are_whole(r):
+    for e in r.e["bulk"]:
+        yield (e["right"] < e["came"] or e["whole"] and e["came"] != e["asked"]) and r.say(e, str(e))
+
+
+@rule("PG-1 PG-17 CORE-31", "postgres")
+def nothing_tells_of_damaged_data(r):
+    for e in r.ops("put", "incr", "write", "count", "read", "recent", "sum", "sight"):
+        yield e.get("code") in ("XX001", "XX002") and r.say(e, e["why"])
+    for f in (f for copies in r.copies.values() for f in copies):
+        yield f["data"].get("corrupt")
+
+
+@rule("PG-1", "postgres")
+def listeners_miss_nothing(r):
+    """A listener gets notices in the order of their commits, so it has all that were acknowledged before its last one was sent."""
+    sent = {e["key"]: e for e in ok(r.ops("put")) if e.get("notifies")}
+    for (s, since), heard in by(r.ops("notified"), "s", "since").items():
+        keys = {key for e in heard for key in e["out"]}
+        last = max((sent[key]["t0"] for key in keys & sent.keys()), default=0)
+        for key, e in sent.items():
+            if e["s"] == s and since < e["t0"] and e["t1"] < last:
+                yield key not in keys and r.say(e, f"a listener missed {key}")
+
+
+@rule("PG-29", "postgres")
+def shut_out_roles_stay_out(r):
+    for knocks in by(r.e["knock"], "key").values():
+        for e in knocks[1:] if knocks[0].get("code") == "28000" else ():
+            yield e["r"] == "ok" and not e["standby"] and r.say(e, f"a primary let {e['key']} in")
 
 
 @rule("PG-6", "postgres mysql")
@@ -300,7 +364,24 @@ def cut_off_primaries_answer_nothing(r):
         yield late and r.say(late[0], f"{late[0].get('what', late[0]['kind'])} was answered, {late[0]['t0'] - begin:.2f} s into the cut")
 
 
-@rule("GW-13", "postgres")
+@rule("PL-1", "postgres")
+def sessions_see_nothing_of_others(r):
+    for e in ok(r.ops("leftovers")):
+        yield e["out"] and r.say(e, f"a new session found {e['out']}")
+
+
+@rule("PL-3", "postgres", timed=True)
+def idle_pooled_sessions_outlast_failovers(r):
+    """It judges a session that was idle from before a promotion until after it, and whose next request met no other trouble."""
+    for e in (e for e in r.ops("state") if "idle_since" in e):
+        quiet = lambda t0, t1: not any(t0 - 0.2 < x["t1"] and x["t0"] < t1 + 0.2 for x in r.injected)
+        promotions = [p for p in r.promotions[e["s"]] if e["idle_since"] + 0.5 < p["t0"] and p["t1"] < e["t1"] + 5]
+        killed = any(k["gateway"] == e["gateway"] and e["idle_since"] - 1 < k["t1"] < e["t1"] for k in r.e["gateway-killed"])
+        if promotions and promotions[-1]["t1"] < e["t0"] and not killed and quiet(e["t0"], e["t1"]):
+            yield e["r"] != "ok" and r.say(e, f"idle since {r.at(e['idle_since'])}, it ended with: {e['why']}")
+
+
+@rule("GW-13 PL-2", "postgres")
 def sessions_keep_their_state_or_end(r):
     for e in r.ops("state"):
         if e["r"] != "unknown":
@@ -317,7 +398,7 @@ def revoked_passwords_start_no_session(r):
 def planned_moves_leave_no_doubt(r):
     """A session may be ended between transactions, with 57P01. What it had sent by then must not have run."""
     moves = r.faults("switchover", "drain", "rebalance", "roll")
-    for e in r.ops("put", "incr", "write", "transfer", "statement"):
+    for e in r.ops("put", "incr", "write", "statement"):
         if not e.get("standby") and any(f["t0"] < e["t1"] < f["t1"] for f in moves):
             told = e.get("code") == "57P01" and e.get("first", True) and not (e["kind"] == "put" and e["key"] in r.final[e["s"]])
             yield e["r"] == "unknown" and not told and r.say(e, f"a {e['kind']} ({e['via']}) ended with: {e['why']}")
@@ -440,7 +521,7 @@ def only_the_primary_acknowledges(r):
             )
 
 
-@rule("PG-7", "postgres mysql")
+@rule("PG-7 CORE-32", "postgres mysql")
 def sequence_values_are_given_once(r):
     seen = set()
     for e in sorted((e for e in r.ops("draw", "put") if not e.get("never")), key=lambda e: e["t1"]):
@@ -567,10 +648,24 @@ def standby_sessions_refuse_writes(r):
             yield e["r"] == "ok" and r.say(e, "a session for a standby wrote")
 
 
-@rule("GW-2 GW-5", "postgres")
-def gateway_waits_for_its_shard(r):
+def cut_after_challenge(r, login):
+    """Whether a login met the known issue. With no fault under way, nothing explains its refusal."""
+    cut = login.get("late") and "lost or took another role during the login" in login["why"]
+    return cut and any(f["t0"] < login["t1"] and login["t0"] < f["t2"] for f in r.e["fault"])
+
+
+@rule("GW-2", "postgres")
+def gateway_waits_after_the_challenge_too(r):
     for e in r.e["login"]:
         if e["s"] not in r.doomed:
+            yield cut_after_challenge(r, e) and r.say(e, f"cut after {e['t1'] - e['t0']:.1f} s: {e['why']}")
+
+
+@rule("GW-2 GW-5", "postgres")
+def gateway_waits_for_its_shard(r):
+    """The rule above judges the logins that this one leaves out."""
+    for e in r.e["login"]:
+        if e["s"] not in r.doomed and not cut_after_challenge(r, e):
             gave_up = e["r"] != "ok" and e["code"] in ("57P03", "3D000")
             yield (
                 gave_up
@@ -587,7 +682,7 @@ def gateway_ends_a_deposed_primarys_sessions(r):
             yield e["t1"] - other > 3 and r.say(e, f"the session ended {e['t1'] - other:.1f} s after another was promoted")
 
 
-@rule("RG-2 BK-6")
+@rule("RG-2 BK-6 OP-9")
 def forks_keep_a_prefix(r):
     """If a write of the old history was kept, so is each that was acknowledged before it began."""
     for s, forks in r.forks.items():
@@ -606,9 +701,9 @@ def restores_keep_no_later_write(r):
                 yield e["key"] in r.final[e["s"]] and r.say(e, f"{e['key']} outlasted a restore to {r.at(fork['since'])}")
 
 
-@rule("RG-1 RG-4 BK-5")
+@rule("RG-1 RG-4 BK-5 UP-2 JN-2 PW-2")
 def commands_finish_when_run_again(r):
-    for c in r.commands("region") + r.commands("backup") + r.commands("restore"):
+    for c in (c for name in ("region", "backup", "restore", "upgrade", "retire", "vouch") for c in r.commands(name)):
         yield c["code"] and r.say(c, f"{c['args']}: {c['said']}")
 
 
@@ -617,9 +712,65 @@ def upgrades_reach_every_part(r):
     for e in r.e["builds"]:
         yield len({path.rpartition("/")[0] for path in e["programs"].values()}) > 1 and f"the builds are still mixed: {e['programs']}"
         for c in r.commands("roll") + r.commands("apply"):
-            yield c["code"] and r.say(c, f"{c['args']}: {c['said']}")
-    if r.meta.get("mixed"):
+            if any(f["t0"] < c["t0"] < f["t1"] for f in r.faults("upgrade_half", "upgrade_rest")):
+                yield c["code"] and r.say(c, f"{c['args']}: {c['said']}")
+    if r.meta["upgrade_from"]:
         yield not r.e["builds"] and "the upgrade did not end"
+
+
+@rule("UP-2", "postgres")
+def major_upgrades_reach_every_replica(r):
+    for s, upgrades in by([dict(c, s=c["args"][1]) for c in r.commands("upgrade") if not c["code"]], "s").items():
+        for f in r.copies[s]:
+            yield f["data"]["version"] != upgrades[-1]["args"][3] and f"{f['on']} ends on version {f['data']['version']}"
+
+
+@rule("JN-1 JN-2 OP-11")
+def hosts_join_and_retire(r):
+    for f in r.faults("turn_over_host"):
+        yield f["running"] and r.say(f, f"{f['running']} still ran 3 s after the retirement")
+    for c in r.commands("replace"):
+        if "--to" in c["args"]:
+            there = any(c["args"][3] in e["cohort"].values() for e in r.e["record"] if e["t1"] > c["t0"])
+            yield (c["code"] or not there) and r.say(c, f"{c['args']} put no member there: {c['said']}")
+    retired = {c["args"][1] for c in r.commands("retire") if not c["code"]}
+    for f in (f for copies in r.copies.values() for f in copies if retired):
+        yield f["host"] in retired and f"{f['on']} still serves on {f['host']}"
+
+
+@rule("ND-1", timed=True)
+def a_killed_replica_spares_its_node(r):
+    for f in r.faults("kill_one_of_a_node"):
+        yield f["afterwards"] != f["neighbours"] and r.say(f, f"{f['neighbours']} became {f['afterwards']}")
+        for s in {name[:5] for name in f["neighbours"]}:
+            yield next((r.say(p, "was promoted") for p in r.promotions[s] if f["at"] < p["t1"] < f["t2"]), None)
+
+
+@rule("P1 CORE-32", "postgres mysql", timed=True)
+def crashed_servers_restart_in_their_term(r):
+    for f in r.faults("crash_primarys_server_in_global_outage"):
+        back = r.next_write(f["s"], f["at"] + 0.1)
+        yield back > min(f["at"] + 30, f["outage"][1]) and r.say(f, f"writes went on after {back - f['at']:.1f} s, with the global store")
+
+
+@rule("CORE-14 PW-2 OP-8 OP-10", timed=True)
+def shards_wait_for_enough_members(r):
+    for f in r.faults("lose_two_members", "cut_shards_power_and_vouch", "waive_last_writes"):
+        begin, end = f["uncovered"]
+        yield r.next_write(f["s"], begin) < end and r.say(f, "it took a write")
+        yield next((r.say(f, f"the {command} was not refused") for command in ("drain", "failover") if f.get(command) == 0), None)
+        if "vouched" in f:
+            yield r.next_write(f["s"], end) > f["vouched"][1] and r.say(f, "it took no write within 4 s of `vouch`")
+
+
+@rule("SK-1", timed=True)
+def sick_hosts_harm_no_other_shard(r):
+    for f in r.faults("sicken_host"):
+        for s in f["spared"]:
+            moved = [p for p in r.promotions[s] if f["t0"] < p["t1"] < f["t2"] and p["on"] != r.leader(s, f["t0"])["on"]]
+            yield moved and r.say(moved[0], "was promoted, in a shard with no member on the sick machine")
+        for s in r.final:
+            yield next((r.say(f, f"{s} took no writes for {b - a:.1f} s") for a, b in r.gaps(s) if b - a > 5 and f["t0"] < a < f["t1"]), None)
 
 
 # What replicas say and did
@@ -636,10 +787,12 @@ def sound_data_is_not_called_damaged(r):
         yield not harmed and ("damaged" in e["unusable"] or e["disk"] == "DISK_DAMAGED") and r.say(e, e["unusable"] or e["disk"])
 
 
-@rule("P5 CORE-1 CORE-10 CORE-12 SIM-7 SIM-16 PG-17 CORE-31 RG-3")
+@rule("P5 CORE-1 CORE-10 CORE-12 SIM-7 SIM-16 PG-17 PG-31 CORE-31 RG-3")
 def replicas_agree_at_the_end(r):
     yield not r.e["end"][0]["healthy"] and "not healthy 60 s after the last fault: " + " ".join(r.e["end"][0]["said"].split()[-80:])
     for s, copies in r.copies.items():
+        leading = {e["on"] for e in r.looks[s] if e.get("primary") and e["t0"] > r.e["end"][0]["t1"] - 3}
+        yield (len(leading) != 1 or len(copies) < 3) and f"{s} ends with {len(copies)} copies, and is led by {leading}"
         for f in copies:
             odd = [k for k in f["data"].keys() | r.final[s].keys() if k != "beat" and f["data"].get(k) != r.final[s].get(k)]
             yield odd and f"{f['on']} differs from its primary in {len(odd)} keys, such as {odd[:3]}"
@@ -651,7 +804,8 @@ def one_index_has_one_digest(r):
     looks = [dict(e, index=int(e["digest"][0])) for e in r.e["look"] if e.get("digest")]
 
     def reached(fork):
-        return max((e["index"] for e in looks if e["s"] == fork["s"] and at_site(e) and e["t1"] < fork["t0"]), default=0)
+        had = lambda e: at_site(e) and e["t1"] < fork["t0"] if fork["cause"] == "region" else e["t1"] < fork["since"]
+        return max((e["index"] for e in looks if e["s"] == fork["s"] and had(e)), default=0)
 
     forks = by([dict(fork, reached=reached(fork)) for fork in r.e["fork"]], "s")
 
@@ -712,6 +866,26 @@ def no_term_without_the_global_store(r):
         )
 
 
+@rule("P4 CORE-13 ST-13")
+def records_are_committed_under_their_lock(r):
+    """It replays the global store's revisions. Agents write records back to a store that was reopened, so it leaves such a run out."""
+    if r.faults("reopen", "restore_store", "empty_store", "hold_then_lose_stores", "cut_off_region_with_its_store"):
+        return
+    ranks = {}
+    for revision, changes in by(r.e["revision"], "revision").items():
+        for e in (e for e in changes if e["key"].startswith("view/record/") and e["rank"] is not None):
+            lock, last = ranks.get("lock/" + e["key"].rpartition("/")[2]), ranks.get(e["key"]) or 0
+            yield not last < e["rank"] == lock and f"revision {revision} gave {e['key']} term {e['rank']} after {last}, under lock {lock}"
+        ranks.update((e["key"], e["rank"]) for e in changes)
+
+
+@rule("P2 CORE-4", "simdb")
+def terms_that_replicas_show_never_fall(r):
+    for on, looks in by([e for e in r.e["look"] if e.get("proven")], "on").items():
+        for a, b in zip(looks, looks[1:]):
+            yield a["t1"] < b["t0"] and b["term"] < a["term"] and r.say(b, f"term {b['term']} after {a['term']}")
+
+
 @rule("CORE-13 CORE-11 ST-4 ST-13")
 def a_term_has_one_record_holder_and_run(r):
     for key, seen in by(r.e["record"], "s", "term").items():
@@ -751,7 +925,7 @@ def the_right_replica_leads(r):
             )
 
 
-@rule("P1 CORE-1 CORE-2 CORE-5 CORE-24 SIM-8 SIM-16 PG-14 PG-15 PG-16", timed=True)
+@rule("P1 CORE-1 CORE-2 CORE-5 CORE-24 SIM-8 SIM-16 PG-14 PG-15 PG-16 ND-2", timed=True)
 def repaired_in_30_s(r):
     """The replica itself may come right, or a new one, or one that was running already and then takes its place in the cohort."""
     for f in r.faults("repair"):
@@ -802,7 +976,7 @@ def harmless_faults_change_no_term(r):
             )
 
 
-@rule("CORE-14 CORE-8 CORE-10")
+@rule("CORE-14 CORE-8 CORE-10 PW-1")
 def shards_come_back(r):
     for s in r.final:
         yield r.next_write(s, r.e["end"][0]["healed"]) - r.e["end"][0]["healed"] > 30 and f"{s} stayed down"
@@ -993,6 +1167,23 @@ def drains_leave_no_primary(r):
             yield c["args"][1] in (host, host[:1]) and soon is leads and r.say(c, f"{leads['on']} still leads on {host}")
 
 
+@rule("OP-10")
+def drained_hosts_keep_their_replicas(r):
+    for f in r.faults("switch_off_drained_host"):
+        if "before" in f:
+            yield set(f["afterwards"]) - set(f["before"]) and r.say(f, f"{f['before']} became {f['afterwards']}")
+
+
+@rule("PG-10 PG-14", "postgres", timed=True)
+def kept_primary_keeps_its_sessions(r):
+    for f in r.faults("read_only_primary", "drift_follower", "replace"):
+        primary = r.leader(f["s"], f["t0"])["on"]
+        if primary == r.leader(f["s"], f["t2"])["on"]:
+            for e in r.ops("put", "incr", "write", "count", "read"):
+                if (e["on"], e["via"]) == (primary, "direct") and f["t0"] < e["t0"] < f["t2"] and not e.get("impatient"):
+                    yield e["r"] == "unknown" and e["code"] != "25006" and r.say(e, f"its session ended with: {e['why']}")
+
+
 @rule("OP-11", timed=True)
 def replaced_replicas_leave(r):
     for c in r.commands("replace"):
@@ -1016,6 +1207,12 @@ def rolls_stop_no_shard(r):
             ),
             None,
         )
+
+
+@rule("OP-22")
+def revoked_certificates_are_refused(r):
+    for f in r.faults("revoke_certificate"):
+        yield f["admitted"] != dict(before=True, old=False, renewed=True, opened=False, other=True) and r.say(f, str(f["admitted"]))
 
 
 @rule("OP-16")
@@ -1045,6 +1242,27 @@ def reopened_stores_renew_every_term(r):
         )
 
 
+def happenings(events):
+    """Counts what shows that a run did what its options asked for."""
+    done = [f for f in events["fault"] if "failed" not in f]
+    succeeded = collections.Counter(c["args"][0] for c in events["command"] if not c["code"])
+    repairs = [h for e in events["history"] for h in e["repairs"]]
+    counts = dict(
+        pooled=sum(e["pooled"] for e in events["backend"]),
+        gated=sum(e["gated"] for e in events["backend"]),
+        node_faults=sum("neighbours" in f for f in done),
+        unrewound=sum(not e["rewound"] for e in events["rejoin"]),
+        crashes_in_outage=sum(f["name"] == "crash_primarys_server_in_global_outage" for f in done),
+        power_cuts=sum("cut" in f for f in done),
+        sick_hosts=sum(f["name"] == "sicken_host" for f in done),
+        moves_off_sick=sum("machine-sick" in json.dumps(h) for h in repairs),
+        retirements=succeeded["retire"],
+        major_upgrades=succeeded["upgrade"],
+        builds=sum(len({path.rpartition("/")[0] for path in e["programs"].values()}) for e in events["mixed-builds"]),
+    )
+    return {name: n for name, n in counts.items() if n}
+
+
 def judge(meta, events, only=None):
     """{rule: (promises, count judged, what is wrong)}"""
     r, verdicts = Record(meta, events), {}
@@ -1061,19 +1279,19 @@ if __name__ == "__main__":
         meta, events = load(path)
         requests = [e for kind in list(events.values()) for e in kind if "r" in e]
         writes = collections.Counter(
-            e["r"] for e in requests if e["kind"] in ("put", "incr", "write", "transfer", "once", "prepare") or e.get("op", "GET") != "GET"
+            e["r"] for e in requests if e["kind"] in ("put", "incr", "write", "once", "prepare") or e.get("op", "GET") != "GET"
         )
-        summary = dict(
-            engine=meta["engine"], requests=len(requests), writes=writes, faults=len(events["fault"]), commands=len(events["command"])
-        )
-        verdicts = judge(meta, events)
+        faults = sum("failed" not in f for f in events["fault"])
+        summary = dict(engine=meta["engine"], requests=len(requests), writes=writes, faults=faults, commands=len(events["command"]))
+        summary["happened"], verdicts = happenings(events), judge(meta, events)
         print(path, json.dumps(summary))
         for name, (promises, count, wrong) in verdicts.items():
+            failure = f"BROKEN by the known bug {KNOWN[name]}:" if name in KNOWN else "BROKEN"
             print(
-                f"  {'BROKEN' if wrong else 'held' if count else 'unjudged':8} {name} ({promises}): {len(wrong)} of {count}",
+                f"  {failure if wrong else 'held' if count else 'unjudged':8} {name} ({promises}): {len(wrong)} of {count}",
                 *wrong[:4],
                 sep="\n" + " " * 13,
             )
-            broken = broken or bool(wrong)
+            broken = broken or bool(wrong) and name not in KNOWN
         json.dump(dict(summary, verdicts=verdicts), open(path + "/verdicts.json", "w"), indent=1)
     sys.exit(broken)

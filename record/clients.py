@@ -14,6 +14,7 @@ class World:
         self.meta = json.load(open(out + "/meta.json"))
         self.password, self.shards = open(self.meta["lab"] + "/password").read().strip(), self.meta["shards"]
         self.file, self.read_at = open(f"{out}/{name}.jsonl", "a", buffering=1), 0
+        self.patience = 3 if self.meta["crowded"] else 1  # the seconds that a direct login may take
         self.latest = {}  # by shard, the last key that was acknowledged
 
     def log(self, kind, **fields):
@@ -41,10 +42,9 @@ class World:
     def key(count):
         return random.choices(range(count), [1 / (n + 1) for n in range(count)])[0]
 
-    @staticmethod
-    def rest(mean):
+    def rest(self, mean):
         if mean:
-            time.sleep(random.expovariate(1 / mean))
+            time.sleep(min(5, random.expovariate(1 / mean) * self.meta["pace"]))
 
     def loop(self, connect, step, rest, sessions=None):
         """Calls step(conn) until the load ends, and connects again after any failure."""
@@ -61,6 +61,10 @@ class World:
 def filling():
     """A row of ballast: about 1 KiB, which compresses by half."""
     return os.urandom(500).hex()
+
+
+def digest(rows):
+    return [len(rows), hashlib.md5("\n".join(sorted(map(json.dumps, rows))).encode()).hexdigest()]
 
 
 def churn(w, load):
@@ -106,7 +110,7 @@ def sim_op(w, s):
     pick, tag, token = random.random(), "{@%s}" % s, w.token()
     if pick < 0.3:
         size = random.choices([0, 2000, 200000], [300, 20, 0.5])[0]
-        return "put", dict(s=s, key=token), ("SET", tag + token, token + "#" * size)
+        return "put", dict(s=s, key=token, size=size), ("SET", tag + token, token + "#" * size)
     key = f"c{w.key(4)}" if pick < 0.65 else f"r{w.key(4)}"
     if pick < 0.5:
         return "incr", dict(s=s, key=key), ("INCRBY", tag + key, 1)
@@ -277,14 +281,14 @@ def sim_final(w, replica):
     while True:
         cursor, pairs = conn("LOCALSCAN", cursor, 500)
         data.update((k.removeprefix(tag), v.rstrip("#")) for k, v in zip(pairs[::2], pairs[1::2]))
+        data.update(("size of " + k.removeprefix(tag), v.count("#")) for k, v in zip(pairs[::2], pairs[1::2]) if "#" in v)
         if not int(cursor):
             ballast = "".join(key + data.pop(key) for key in sorted(data) if key.startswith("ballast"))
             return dict(data, ballast=hashlib.md5(ballast.encode()).hexdigest())
 
 
 def simdb(w):
-    astray = [(sim_astray,)] * (not w.meta["mixed"])  # version 0.3 takes any key at a replica's own port
-    return [(sim_mixed,)] * 6 + [(sim_ordered,)] * 3 + [(sim_odd,)] + astray + [(f, s) for s in w.shards for f in (sim_direct, sim_once)]
+    return [(sim_mixed,)] * 6 + [(sim_ordered,)] * 3 + [(sim_odd,), (sim_astray,)] + [(f, s) for s in w.shards for f in (sim_direct, sim_once)]
 
 
 # PostgreSQL
@@ -293,7 +297,8 @@ SCHEMA = """create table log (id bigserial, key text primary key, pad text); cre
 create table kv (key text primary key, n bigint default 0, v text); create sequence draws; create sequence cached cache 5;
 insert into kv (key) select p || n from unnest(array['c', 'r']) p, generate_series(0, 3) n; insert into kv (key) values ('beat');
 create table bank as select n, 100 as balance from generate_series(0, 9) n;
-create table copied (key text primary key); create table ballast (n int primary key, v text); create extension amcheck"""
+create table copied (key text primary key); create table ballast (n int primary key, v text); create extension amcheck;
+create extension pg_visibility"""
 # A gateway takes sessions along to a new primary, so some requests have this as a second column.
 WHERE = "current_setting('data_directory')"
 WHO = f"select {WHERE}, pg_is_in_recovery(), pg_postmaster_start_time()"
@@ -311,13 +316,11 @@ def pg_through_gateway(w, s, standby, database, **more):
     """Names the shard in either way: in the database's name, or apart from it."""
     addr, target = random.choice(w.meta["gateways"]), s + "_standby" * standby
     names = random.choice([dict(database=f"{target}.{database}"), dict(database=database, options=f"-c cellmend.shard={target}")])
-    if w.meta["mixed"]:
-        names = dict(database=f"{target}.{database}")  # a gateway of 0.3 knows no other way
     login = dict(s=s, t0=now(), standby=standby, gateway=addr)
     try:
         conn = Postgres(addr, w.password, timeout=40, **names, **more)
     except FAILS as e:
-        w.log("login", **login, t1=now(), r="failed", why=str(e)[:160], code=getattr(e, "code", ""))
+        w.log("login", **login, t1=now(), r="failed", why=str(e)[:160], code=getattr(e, "code", ""), late=getattr(e, "late", False))
         raise
     pg_identify(conn, s, "gateway")
     w.log("login", **login, t1=now(), r="ok", on=conn.on, recovering=conn.standby)
@@ -331,7 +334,7 @@ def pg_open(w, s, how, standby=False, database="postgres", **more):
     replicas, failure = w.ps("replica", s) if how == "direct" else [how], OSError("no such replica")
     for replica in random.sample(replicas, len(replicas)):
         try:
-            conn = pg_identify(Postgres(replica["addr"], w.password, database, timeout=1, **more), s, "direct")
+            conn = pg_identify(Postgres(replica["addr"], w.password, database, timeout=w.patience, **more), s, "direct")
         except FAILS as e:
             failure = e
             continue
@@ -393,8 +396,8 @@ def pg_step(w, conn):
     if pick < 0.15:
         sql(w, conn, "put", f"{insert} returning id, {WHERE}", key=token)
     elif pick < 0.2:
-        sql(w, conn, "put", f"{insert}; notify news, '{token}'", key=token)
-    elif pick < 0.23:
+        sql(w, conn, "put", f"{insert}; notify news, '{token}'", key=token, notifies=True)
+    elif pick < 0.23 and not w.meta["newer_postgres"]:  # A major upgrade refuses prepared transactions.
         if sql(w, conn, "prepare", f"begin; {insert}; prepare transaction '{token}'", key=token)["r"] != "ok":
             raise OSError("start afresh")
         sql(w, conn, "put", f"commit prepared '{token}'", sure=False, key=token)
@@ -406,9 +409,10 @@ def pg_step(w, conn):
         sql(w, conn, "write", f"update kv set v = '{token}' where key = '{key}' returning null, {WHERE}", key=key, v=token)
     elif pick < 0.51:
         a, b = sorted(random.sample(range(10), 2))
-        sql(
-            w, conn, "transfer", f"update bank set balance = balance - 3 where n = {a}; update bank set balance = balance + 3 where n = {b}"
-        )
+        move = "update bank set balance = balance + {} where n = {}".format
+        sql(w, conn, "put", f"{move(-3, a)}; {insert}; {move(3, b)}", key=token, moves=[a, b])
+    elif pick < 0.53:
+        sql(w, conn, "draw", "select pg_current_xact_id()", key="transaction IDs")
     elif pick < 0.62:
         name = random.choice(["draws", "cached"])
         if (
@@ -458,8 +462,9 @@ def pg_impatient(w, s):
 def pg_listener(w, s):
     def step(conn):
         conn("listen news")
+        conn.since = getattr(conn, "since", now())
         if conn.notified:
-            w.log("notified", s=s, t1=now(), on=conn.on, r="ok", out=conn.notified)
+            w.log("notified", s=s, t1=now(), on=conn.on, r="ok", out=conn.notified, since=conn.since)
         conn.notified = []
 
     w.loop(lambda: pg_open(w, s, "direct"), step, 0.05)
@@ -474,6 +479,9 @@ def pg_janitor(w, s):
         conn("vacuum kv, bank")
 
     w.loop(lambda: pg_open(w, s, "gateway"), step, 2)
+
+
+UPKEEP = "checkpoint", "reindex table concurrently bank", "create database spare", "drop database if exists spare", "vacuum (freeze) log"
 
 
 def pg_migrator(w, s):
@@ -491,11 +499,12 @@ def pg_migrator(w, s):
                 "create temp table t (n int) on commit drop; insert into t values (1)",
                 "do $$ begin perform lo_unlink(lo_from_bytea(0, 'abc')); end $$",
                 "analyze kv",
+                f"create table if not exists staging{n} (id serial primary key, note text); alter table staging{n} alter note type text using note || 'x'",
             ]
         )
         sql(w, conn, "put", f"{change}; insert into log (key) values ('{token}')", key=token)
-        if random.random() < 0.03:
-            conn(random.choice(["checkpoint", "reindex table concurrently bank", "create database spare", "drop database if exists spare"]))
+        if random.random() < 0.04 * w.meta["pace"]:
+            conn(random.choice(UPKEEP))
 
     w.loop(lambda: pg_open(w, s, "gateway"), step, 0.15)
 
@@ -562,7 +571,7 @@ def pg_forbidden(w, s):
     """Asks for what a shard with no consent must refuse. A poll that got through would also make pg_peeker miss changes."""
 
     def step(conn):
-        token, text = w.token(), random.choice(FORBIDDEN)
+        token, text = w.token(), random.choice([text for text in FORBIDDEN if not (w.meta["no_slots"] and "peeked" in text)])
         sql(w, conn, "put", f"{text}; insert into log (key) values ('{token}')", key=token, never=True, what=text)
 
     w.loop(lambda: pg_open(w, s, random.choice(["gateway", "direct"])), step, 0.4, 5)
@@ -616,7 +625,7 @@ def pg_publisher(w):
 
 
 def pg_look(w, replica):
-    with contextlib.closing(Postgres(replica["addr"], w.password, timeout=1)) as conn:
+    with contextlib.closing(Postgres(replica["addr"], w.password, timeout=w.patience)) as conn:
         path, recovering, beat, count, value, paused, source, read_only = (
             conn("""select current_setting('data_directory'), pg_is_in_recovery(), (select v from kv where key = 'beat'),
             (select n from kv where key = 'c0'), (select v from kv where key = 'r0'), case when pg_is_in_recovery() then pg_is_wal_replay_paused() end,
@@ -645,14 +654,28 @@ def pg_load(w, rows):
             conn("vacuum ballast")
 
 
+# The observers write to kv until the very end, and pg_class has columns that are changed in place.
+PG_TABLES = """select oid::regclass from pg_class where relkind = 'r' and relpersistence = 'p' and relname <> 'kv'
+and (relnamespace = 'public'::regnamespace or relname in ('pg_attribute', 'pg_index', 'pg_authid', 'pg_largeobject'))"""
+PG_INDEXES = """select bt_index_check(c.oid, true) from pg_class c join pg_index on indexrelid = c.oid
+where indisvalid and relpersistence = 'p' and (relnamespace = 'public'::regnamespace or indrelid = 'pg_class'::regclass)"""
+PG_MAPS = """select relname, blkno from pg_class, pg_visibility(oid) where relkind = 'r' and relpersistence = 'p' and relname <> 'kv'
+and relnamespace = 'public'::regnamespace and all_visible and not pd_all_visible"""
+
+
 def pg_final(w, replica):
     conn = Postgres(replica["addr"], w.password, timeout=30)
     data = {k: k for (k,) in conn("select key from log union all select key from copied")}
+    data.update(("id of " + k, n) for k, n in conn("select key, id from log"))
+    data.update(("balance " + n, int(balance)) for n, balance in conn("select n, balance from bank"))
+    data.update(("rows of " + name, digest(conn(f"select * from {name}"))) for (name,) in conn(PG_TABLES))
+    data["version"] = conn("select current_setting('server_version_num')::int / 10000")[0][0]
     data.update((k, n if k[0] == "c" else v) for k, n, v in conn("select key, n, v from kv"))
     data.update(("prepared " + k, k) for (k,) in conn("select gid from pg_prepared_xacts"))
-    data["ballast"] = conn("select count(*), sum(hashtextextended(v, n)) from ballast")
     try:
-        conn("select bt_index_check(name::regclass, true) from unnest(array['ballast_pkey', 'log_pkey', 'log_id_idx', 'kv_pkey']) name")
+        conn(PG_INDEXES)
+        if pages := conn(PG_MAPS):
+            raise Refused(f"these pages are wrongly mapped as all visible: {pages[:3]}")
     except Refused as e:
         data["corrupt"] = f"{replica['name']}: {e}"
     return dict(data, sum=conn("select sum(balance) from bank")[0][0])
@@ -673,11 +696,10 @@ def postgres(w):
     ]
     consenting, strict = w.shards
     jobs = [(f, s, *args) for s in w.shards for f, *args in each]
-    jobs += [(pg_mixed, consenting, "gateway", "lazy")] * 2 + [(pg_decoder, consenting), (pg_streamer, consenting), (pg_publisher,)]
-    # Version 0.3 allows polls, and does not keep ALTER SYSTEM through a failover.
-    return (
-        jobs + [(pg_peeker, strict)] + [(pg_forbidden, strict), (pg_administrator, strict)] * (not w.meta["mixed"])
-    )
+    if w.meta["no_slots"] and not w.meta["newer_postgres"]:
+        jobs.remove((pg_migrator, strict))  # A lost tail that changes a schema needs a rewind.
+    jobs += [(pg_mixed, consenting, "gateway", "lazy")] * 2 + [(pg_publisher,), (pg_forbidden, strict), (pg_administrator, strict)]
+    return jobs + [(pg_decoder, consenting), (pg_streamer, consenting), (pg_peeker, strict)] * (not w.meta["no_slots"])
 
 
 # Observers
@@ -719,7 +741,7 @@ def looker(w, s, look):
             if replica["name"] not in busy:
                 busy.add(replica["name"])
                 threading.Thread(target=one, args=(replica,), daemon=True).start()
-        time.sleep(0.6)
+        time.sleep(0.6 * min(2, w.meta["pace"]))
 
 
 def get(w, agent, path):
@@ -773,7 +795,7 @@ def reporter(w, agent):
                     primary=record["primary"],
                     cohort={m["id"]: m["host"] for m in record["cohort"]},
                     cause=record["cause"],
-                    policy={"reads": "READS_CONFIRMED", "regions": [], **record["policy"]},  # 0.3 has neither
+                    policy=record["policy"],
                     at=int(record["committed_unix_ms"]) / 1000,
                 )
             for replica in w.ps("replica", s):
@@ -797,12 +819,12 @@ def reporter(w, agent):
                     readyz=get(w, agent, "/readyz")[0],
                     named=[label for label in labels if re.match(r"s\d{4}|.-host\d", label)],
                 )
-        time.sleep(0.7)
+        time.sleep(0.7 * min(2, w.meta["pace"]))  # The rules take a report to hold until the next.
 
 
 def tailer(w):
-    """Copies the audit trails as they grow, since a fault may delete them."""
-    offsets = {}
+    """Copies the audit trails as they grow, since a fault may delete them, and a power cut may shorten them."""
+    copied = set()
     for last in iter(lambda: os.path.exists(w.out + "/end"), None):
         for path in (
             glob.glob(w.meta["lab"] + "/data/*/replicas/*/**/trail-*")
@@ -810,12 +832,8 @@ def tailer(w):
             + glob.glob(w.meta["lab"] + "/data/*/trail*/trail-*")
         ):
             with contextlib.suppress(OSError), open(path, "rb") as file:
-                key = path, file.readline()
-                file.seek(offsets.get(key, 0))
-                data = file.read()
-                data = data[: data.rfind(b"\n") + 1]
-                offsets[key] = offsets.get(key, 0) + len(data)
-                for line in data.splitlines():
+                for line in [line for line in file if line.endswith(b"\n") and line not in copied]:
+                    copied.add(line)
                     with contextlib.suppress(ValueError, IndexError):
                         w.log("trace", **json.loads(line.split(b" ", 2)[2]))
         if last:

@@ -16,6 +16,7 @@ def lie(rule, *kinds):
 
 
 def middle(events, **like):
+    like["forked"] = None
     found = sorted((e for e in events if all(e.get(k) == v for k, v in like.items())), key=lambda e: e.get("t1", e.get("done_unix_ns")))
     return found[len(found) // 2]
 
@@ -118,7 +119,7 @@ def lost_row_decoded(e):
 
 @lie("consumers_miss_no_change", "decoded")
 def change_missed(e):
-    key = middle(e["put"], r="ok", s="s0002")["key"]
+    key = middle(e["put"], r="ok", s=middle(e["decoded"], s="s0002")["s"])["key"]
     for answer in e["decoded"]:
         answer["out"] = [k for k in answer["out"] if k != key]
 
@@ -173,6 +174,29 @@ def subscribed_row_lost(e):
 @lie("gateway_gives_the_right_role", "login")
 def wrong_shard(e):
     middle(e["login"], r="ok")["on"] = "s0009-a1"
+
+
+def cut_login(e, late):
+    login = middle(e["login"], r="ok", standby=False)
+    login.update(r="failed", code="57P03", late=late, why="the replica was lost or took another role during the login", t1=login["t0"])
+    return login
+
+
+@lie("gateway_waits_for_its_shard", "login")
+def login_cut_before_its_challenge(e):
+    cut_login(e, late=False)
+
+
+@lie("gateway_waits_for_its_shard", "login", "fault")
+def login_cut_with_no_fault(e):
+    cut_login(e, late=True)
+    e["fault"].clear()
+
+
+@lie("gateway_waits_after_the_challenge_too", "login", "fault")
+def login_cut_by_a_fault(e):
+    at = cut_login(e, late=True)["t0"]
+    e["fault"][0].update(t0=at - 1, t2=at + 1)
 
 
 @lie("replicas_agree_at_the_end", "final")
@@ -309,7 +333,8 @@ def lost_region_leaks_a_write(e):
 def fork_gives_up_too_much(e):
     fork = sorted(e["fork"], key=lambda fork: fork["t0"])[0]
     at_site = [look.get("beat", 0) for look in e["look"] if look["on"].startswith(fork["s"] + "-c") and look["t1"] < fork["since"]]
-    earlier = [put for put in check.ok(e["put"]) if put["s"] == fork["s"] and put["t1"] < max(at_site)]
+    kept = max(at_site) if fork["cause"] == "region" else fork["since"]
+    earlier = [put for put in check.ok(e["put"]) if put["s"] == fork["s"] and put["t1"] < kept]
     [data.pop(sorted(earlier, key=lambda put: put["t1"])[-1]["key"]) for data in finals(e, fork["s"])]
 
 
@@ -323,10 +348,95 @@ def part_keeps_the_older_program(e):
     e["builds"][0]["programs"]["a-host1"] = "/older/cellmend"
 
 
+@lie("kept_writes_are_whole", "final")
+def half_a_transfer_is_kept(e):
+    for data in finals(e, "s0001"):
+        data["balance 0"] -= 3
+
+
+@lie("kept_writes_are_whole", "put")
+def value_cut_short(e):
+    middle(e["put"], r="ok", size=2000)["size"] += 1
+
+
+@lie("primary_reads_never_go_back", "count")
+def read_goes_back(e):
+    middle(e["count"], r="ok", key="c0", standby=None)["out"] = "0"
+
+
+@lie("large_results_are_whole", "bulk")
+def last_row_missing(e):
+    middle(e["bulk"], whole=True)["asked"] += 1
+
+
+@lie("nothing_tells_of_damaged_data", "count")
+def damaged_page(e):
+    middle(e["count"]).update(code="XX001", why="invalid page")
+
+
+@lie("listeners_miss_nothing", "put")
+def notice_missed(e):
+    heard = max(check.by(e["notified"], "since").values(), key=len)
+    e["put"].append(dict(middle(e["put"], r="ok"), s=heard[0]["s"], notifies=True, t0=heard[0]["since"] + 1e-3, t1=heard[0]["since"], key="x"))
+
+
+@lie("shut_out_roles_stay_out", "knock")
+def rule_lost(e):
+    e["knock"].append(dict(middle(e["knock"][:1], code="28000"), r="ok", standby=False))
+
+
+@lie("sessions_see_nothing_of_others", "leftovers")
+def setting_leaks(e):
+    middle(e["leftovers"], r="ok")["out"] = "123456"
+
+
+@lie("idle_pooled_sessions_outlast_failovers", "state")
+def idle_sessions_end(e):
+    middle(e["state"], v="7")
+    [asked.update(r="unknown", why="closed") for asked in e["state"]]
+
+
+@lie("a_killed_replica_spares_its_node", "fault")
+def neighbour_dies_too(e):
+    middle(e["fault"], name="kill_one_of_a_node", failed=None)["afterwards"] = {}
+
+
+@lie("crashed_servers_restart_in_their_term", "probe")
+def restart_waits_for_the_global_store(e):
+    begin, end = middle(e["fault"], name="crash_primarys_server_in_global_outage", failed=None)["outage"]
+    e["probe"][:] = [p for p in e["probe"] if not begin < p["t1"] < end]
+
+
+@lie("shards_wait_for_enough_members", "probe")
+def lone_member_leads(e):
+    fault = middle(e["fault"], name="lose_two_members", failed=None)
+    e["probe"].append(dict(e["probe"][0], s=fault["s"], t0=fault["uncovered"][0] + 1, t1=fault["uncovered"][0] + 1.1))
+
+
+@lie("hosts_join_and_retire", "final")
+def retired_host_serves(e):
+    host = [c["args"][1] for c in e["command"] if c["args"][0] == "retire" and not c["code"]][0]
+    [f.update(host=host) for f in e["final"]]
+
+
+@lie("major_upgrades_reach_every_replica", "final")
+def replica_keeps_the_old_version(e):
+    upgrade = [c for c in e["command"] if c["args"][0] == "upgrade" and not c["code"]][0]
+    finals(e, upgrade["args"][1])[0]["version"] = "14"
+
+
+@lie("records_are_committed_under_their_lock", "revision", "fault")
+def commit_with_no_lock(e):
+    e["fault"].clear()
+    e["revision"][:] = [change for change in e["revision"] if not change["key"].startswith("lock/")]
+
+
 missed = 0
 for path in sys.argv[1:]:
     meta, events = check.load(path)
-    honest = check.judge(meta, events)
+    honest, record = check.judge(meta, events), check.Record(meta, events)
+    for request in (e for kind in list(events.values()) for e in kind if "r" in e and "s" in e):
+        request["forked"] = record.given_up(request) or None  # A lie about a history that was given up would harm nobody.
     for falsify, rule, kinds in LIES:
         doctored = copy.copy(events)
         doctored.update({kind: copy.deepcopy(events[kind]) for kind in kinds})

@@ -4,8 +4,9 @@ harmless  no term may change and writes go on      repair   a replica's fault, t
 failover  the primary is lost                      other    only the safety promises are judged
 """
 
-import contextlib, datetime, json, random, subprocess, threading, time
+import concurrent.futures, contextlib, datetime, glob, json, os, pathlib, random, re, signal, ssl, subprocess, threading, time
 from clients import FAILS, alter_system, now, pg_open, sql
+from wire import dial
 
 KINDS = {}
 
@@ -330,6 +331,7 @@ def lose_control_plane(t):
 @fault("other", weight=2)
 def starve_quorum_then_kill(t):
     """Commits pile up with no quorum, and then the primary dies."""
+    t.s = t.w.shards[-1] if t.site.args.no_slots else t.s
     primary = t.primary()
     with t.during("partition", primary["name"], "--peers", t.s + "/follower"):
         time.sleep(some(0.2, 0.9))
@@ -703,11 +705,11 @@ def restore(t):
     t.site.call("restore", t.s, "--discard-old")
 
 
-@fault("other", alone=True, weight=0, needs="upgrade_from")
-def upgrade_fleet(t):
+def upgrade_machines(t, turns):
     """Machine n of a cell has its nth host, agent and store member. Each gets the new programs, is restarted, and has its replicas rolled.
     A primary is killed or cut off at every other machine."""
-    for turn, host in enumerate(t.site.ps("host")):
+    for turn in turns:
+        host = t.site.ps("host")[turn]
         cell, n = host["cell"], int(host["name"][-1]) - 1
         kinds = [[p["name"] for p in t.w.ps(kind) if p["cell"] == cell] for kind in ("global-store", "cell-store", "agent", "gateway")]
         parts = [host["name"]] + [names[n] for names in kinds if n < len(names)]
@@ -722,6 +724,335 @@ def upgrade_fleet(t):
         t.site.healthy(30)
         if t.run("roll", host["name"], "--timeout", "30s"):
             t.site.undo("undrain", host["name"])
+    return {p["name"]: open(f"/proc/{p['pid']}/cmdline").read().split("\0")[0] for p in t.site.ps() if p["pid"]}
+
+
+@fault("other", weight=0)
+def upgrade_half(t):
+    """With --upgrade-from, this comes before the other faults, so that they all meet both builds."""
+    t.w.log("mixed-builds", programs=upgrade_machines(t, range(4)), t1=now())
+
+
+@fault("other", weight=0)
+def upgrade_rest(t):
+    programs = upgrade_machines(t, range(4, 9))
     t.run("apply", t.site.fleet_file, "--wait", "30s")
-    programs = {p["name"]: open(f"/proc/{p['pid']}/cmdline").read().split("\0")[0] for p in t.site.ps() if p["pid"]}
     t.w.log("builds", t1=now(), programs=programs)
+
+
+@fault("other", ["postgres"], alone=True, weight=4, needs="newer_postgres")
+def upgrade_major(t):
+    """Half the time, a first attempt meets a kill or is itself killed. The command is then given again."""
+    t.s = t.w.shards[-1]
+    if not t.site.args.newer_postgres:
+        raise LookupError("no newer version is left")
+    version = re.search(r"\d+", subprocess.check_output([t.site.args.newer_postgres.pop(0) + "/postgres", "-V"], text=True))[0]
+    words = "upgrade", t.s, "--to", version, "--yes"
+    if random.random() < 0.5:
+        with killing_meanwhile(t, 30):
+            t.site.call(*words, timeout=some(10, 60))
+        t.site.healthy(45)
+    t.run(*words)
+    t.site.healthy(45)
+    t.site.call("upgrade", t.s, "--discard-old", "--yes")
+
+
+def sharing(t):
+    """Picks a replica that shares its process, and notes who else is in it."""
+    replicas = [p for p in t.site.ps("replica") if p["pid"]]
+    chosen = random.choice([p for p in replicas if sum(p["pid"] == other["pid"] for other in replicas) > 1])
+    t.s, t.note["replica"] = chosen["shard"], chosen["name"]
+    t.note["neighbours"] = {p["name"]: p["pid"] for p in replicas if p["pid"] == chosen["pid"] and p is not chosen}
+    return chosen["name"]
+
+
+@fault("other", weight=3, needs="nodes")
+def kill_one_of_a_node(t):
+    t.do("kill", sharing(t))
+    time.sleep(2)
+    t.note["afterwards"] = {p["name"]: p["pid"] for p in t.site.ps(*t.note["neighbours"])}
+
+
+@fault("repair", weight=2, needs="nodes")
+def kill_node(t):
+    t.do("kill-node", sharing(t))
+
+
+@fault("repair", needs="nodes")
+def freeze_node(t):
+    t.hold(some(1, 6), "freeze-node", sharing(t))
+
+
+@fault("repair", needs="nodes")
+def crash_guard(t):
+    t.do("crash-guard", sharing(t))
+
+
+@fault("repair", needs="nodes")
+def hang_guard(t):
+    t.do("hang-guard", sharing(t))
+
+
+def crash_server(t, replica):
+    """Kills the database's server or one of its children, and leaves the guard running."""
+    with contextlib.suppress(OSError, ValueError):
+        for file in glob.glob(replica["data_dir"] + "/postgres/current/data/postmaster.pid") + glob.glob(replica["data_dir"] + "/*/run/pid"):
+            server = int(open(file).readline())
+            if os.readlink(f"/proc/{server}/cwd").startswith(t.site.lab):
+                children = open(f"/proc/{server}/task/{server}/children").read().split()
+                t.note["at"] = now()
+                os.kill(int(random.choice(children + [server] * 5)), signal.SIGKILL)
+                return t.w.log("inject", args=["kill-server", replica["name"]], t0=t.note["at"], t1=now(), hit=[replica["name"]], why="")
+    raise LookupError("it has no server")
+
+
+@fault("other", ["postgres", "mysql"], weight=2)
+def crash_any_server(t):
+    crash_server(t, random.choice([t.primary, t.follower])())
+
+
+@fault("repair", ["postgres", "mysql"], weight=2)
+def crash_primarys_server_in_global_outage(t):
+    """Half the time, commits are waiting for a quorum as it crashes."""
+    primary = t.primary()
+    t.note["replica"] = primary["name"]
+    with t.during(random.choice(["kill", "freeze"]), "global-store"):
+        t.note["outage"] = [now(), None]
+        with random.choice([contextlib.nullcontext(), t.during("partition", primary["name"], "--peers", t.s + "/follower")]):
+            time.sleep(0.3)
+            crash_server(t, primary)
+        time.sleep(2)
+        while now() < t.note["at"] + 31:
+            with contextlib.suppress(*FAILS):
+                t.site.beat(t.w, t.s, primary["addr"])
+                break
+            time.sleep(0.3)
+        time.sleep(2)
+        t.note["outage"][1] = now()
+
+
+@contextlib.contextmanager
+def power_off(t, hosts, stores=()):
+    """The machines stop at one moment, and their disks keep only what was flushed."""
+    names = [*hosts, *stores]
+    with t.during("freeze", *(host + "/all" for host in hosts), *stores):
+        for name in names:
+            t.site.disks[name].cut()
+        number = t.do("power-loss", *names)
+    with concurrent.futures.ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda name: t.site.disks[name].restore(), names))
+    t.note["cut"] = names
+    try:
+        yield
+    finally:
+        t.do("undo", number)
+
+
+@fault("failover", alone=True, weight=2, needs="disks")
+def cut_primarys_power(t):
+    with power_off(t, [t.primary()["host"]]):
+        time.sleep(some(0, 3))
+
+
+@fault("other", alone=True, weight=3, needs="disks")
+def cut_shards_power(t):
+    with power_off(t, {p["host"] for p in t.site.ps(t.s)}):
+        pass
+
+
+@fault("other", alone=True, weight=2, needs="disks")
+def cut_all_power(t):
+    stores = [p["name"] for p in t.site.ps("global-store", "cell-store")]
+    with t.during("kill", "agent"), power_off(t, [name for name in t.site.disks if name not in stores], stores):
+        pass
+
+
+@fault("other", alone=True, needs="disks")
+def cut_shards_power_and_vouch(t):
+    """The primary's machine stays off. The shard must wait until an operator vouches for the others' disks."""
+    t.s = t.w.shards[0]
+    primary = t.primary()
+    with power_off(t, {p["host"] for p in t.site.ps(t.s)}):
+        number = t.do("power-loss", primary["host"])
+    try:
+        t.note["uncovered"] = [now(), time.sleep(7) or now()]
+        t.run("vouch", t.s, "--yes")
+        time.sleep(4)
+        t.note["vouched"] = [t.note["uncovered"][1], now()]
+    finally:
+        t.do("undo", number)
+
+
+@fault("other", alone=True, weight=0)
+def plant_loss(t):
+    """Puts every disk of a shard back at once, which is beyond what the promises assume. The checker must then find writes lost."""
+    t.do("disk-image", t.s)
+    time.sleep(2)
+    with t.during("kill", "agent"), t.during("power-loss", *{p["host"] for p in t.site.ps(t.s)}):
+        t.do("disk-rollback", t.s)
+
+
+@fault("other", weight=2)
+def sicken_host(t):
+    """A hypervisor takes most of the time of a primary's machine."""
+    host = t.primary()["host"]
+    t.note["spared"] = [s for s in t.w.shards if all(p["host"] != host for p in t.site.ps(s))]
+    with t.during("steal", host, "--percent", random.choice([50, 70])):
+        time.sleep(14)
+
+
+@fault("other", alone=True, weight=4, needs="joins")
+def turn_over_host(t):
+    """A machine joins, and a host of its cell that has a member is retired. Half the time, a first attempt at that meets a kill."""
+    new = random.choice([p for p in t.site.ps("host") if p.get("new") and not os.path.exists(p["log"])])
+    t.do("join", new["name"])
+    old = random.choice([p for p in t.site.ps(t.s) if p["cell"] == new["cell"]] or t.site.ps(new["cell"] + "/replica"))
+    t.site.healthy(30)
+    t.run("replace", old["name"], "--to", new["name"])
+    # Retiring the new host would rightly call that replacement off.
+    hosts = [p["host"] for p in t.site.ps(new["cell"] + "/replica") if p["host"] != new["name"]] or [old["host"]]
+    words = "retire", random.choice(hosts), *random.choice([(), (), ("--at-once",)])
+    if random.random() < 0.5:
+        with killing_meanwhile(t, 2):
+            t.site.call(*words, timeout=some(0.2, 4))
+    t.site.healthy(30)
+    t.run(*words)
+    time.sleep(3)
+    t.note.update(joined=new["name"], running=[p["name"] for p in t.site.ps(words[1] + "/all") if p["pid"]])
+
+
+@fault("other", weight=2)
+def kill_successive_primaries(t):
+    for _ in range(3):
+        with contextlib.suppress(LookupError):
+            t.do("kill", t.primary()["name"])
+        time.sleep(some(0.2, 2))
+
+
+@fault("other", weight=2)
+def interrupt_switchover(t):
+    """A member or every agent fails at some step of it."""
+    victim, command = random.choice([t.pick(t.s)["name"], "agent"]), threading.Thread(target=t.site.call, args=("switchover", t.s))
+    command.start()
+    time.sleep(some(0, 0.5))
+    t.hold(some(0.3, 2), random.choice(["kill", "freeze"]), victim)
+    command.join()
+
+
+@fault("other")
+def slow_primarys_disk(t):
+    t.hold(8, "disk-slow", t.primary()["name"], "--delay", "300ms")
+
+
+@fault("other", alone=True)
+def lose_two_members(t):
+    """The member that is left may lack a write. First a drain is asked for that would stop the shard, and later a failover."""
+    t.s = t.w.shards[0]
+    primary, follower = t.primary(), t.follower()
+    with t.during("keep-down", follower["name"]):
+        time.sleep(2)
+        t.note["drain"] = t.site.call("drain", primary["host"], "--timeout", "3s")[0]
+        t.site.call("undrain", primary["host"])
+        with t.during("keep-down", t.primary()["name"]):
+            began = now()
+            t.note["failover"] = t.site.call("failover", t.s, timeout=5)[0]
+            time.sleep(2)
+            t.note["uncovered"] = [began, now()]
+
+
+@fault("other", alone=True)
+def switch_off_drained_host(t):
+    host = t.pick(t.s)["host"]
+    try:
+        if not t.run("drain", host, "--timeout", "15s"):
+            t.note["before"] = [p["name"] for p in t.site.ps(t.s)]
+            with t.during("power-loss", host):
+                time.sleep(10)
+                t.note["afterwards"] = [p["name"] for p in t.site.ps(t.s)]
+    finally:
+        t.site.undo("undrain", host)
+
+
+@fault("failover", ["postgres"])
+def alter_guards_role_then_kill(t):
+    """The guard must have put its role right within a second, or no standby could be promoted."""
+    primary = t.primary()
+    with contextlib.suppress(*FAILS):
+        pg_open(t.w, t.s, primary)("alter role cellmend_guard " + random.choice(["nologin", "password 'other'", "connection limit 0"]))
+    time.sleep(1.5)
+    t.do("kill", primary["name"])
+
+
+@fault("other", alone=True, weight=0)
+def waive_last_writes(t):
+    """The primary is lost with the only follower that has the last writes, and an operator accepts that."""
+    t.s, since = t.w.shards[-1], now()
+    time.sleep(2)
+    primary, (gone, survivor) = t.primary(), t.site.ps(t.s + "/follower")
+    away = t.do("keep-down", survivor["name"])
+    time.sleep(2)
+    with t.during("keep-down", gone["name"], primary["name"]):
+        t.do("undo", away)
+        asked = now()
+        t.site.call("replace", gone["name"])
+        t.note.update(failover=t.site.call("failover", t.s, timeout=5)[0], uncovered=[asked, now()])
+        t.site.undo("failover", t.s, "--accept-data-loss", "--yes")
+        waived = now()
+    t.site.healthy(45)
+    t.w.log("fork", s=t.s, cause="waiver", since=since, t0=asked, t1=waived, reseeded=now())
+
+
+@fault("harmless", alone=True)
+def revoke_certificate(t):
+    """The viewer's certificate is revoked while it has connections open, as the operator's has."""
+
+    def credentials(holder):
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        context.load_cert_chain(f"{t.site.lab}/certs/{holder}.crt", f"{t.site.lab}/certs/{holder}.key")
+        context.set_alpn_protocols(["cellmend/1"])
+        return lambda part: context.wrap_socket(dial(part["api_addr"], 1))
+
+    def served(connect):
+        """Under TLS 1.3 a client learns of its refusal only when it reads."""
+        try:
+            with connect() as sock:
+                while sock.recv(64):
+                    pass
+        except OSError as e:
+            return isinstance(e, TimeoutError)
+        return False
+
+    old, other, agent = credentials("viewer"), credentials("operator"), t.pick("agent")
+    before, opened, kept = served(lambda: old(agent)), old(agent), other(agent)
+    subprocess.run([t.site.cellmend, "init", "--dir", t.site.lab, "--revoke", "viewer"], capture_output=True, check=True)
+    revoked = now()
+    t.note["admitted"] = dict(before=before, old=served(lambda: old(agent)), renewed=served(lambda: credentials("viewer")(agent)))
+    time.sleep(max(0, revoked + 5 - now()))
+    t.note["admitted"].update(opened=served(lambda: opened), other=served(lambda: kept))
+
+
+@fault("other", ["postgres"], alone=True)
+def shut_out_then_kill(t):
+    """The primary dies as soon as a new line of its pg_hba.conf has refused a role."""
+    primary, role = t.primary(), "guest" + str(next(t.w.ids))
+
+    def knock(replica):
+        t0 = now()
+        try:
+            with contextlib.closing(pg_open(t.w, t.s, replica, user=role)) as conn:
+                seen = dict(r="ok", standby=conn.standby)
+        except FAILS as e:
+            seen = dict(r="refused", code=getattr(e, "code", None))
+        t.w.log("knock", s=t.s, key=role, on=replica["name"], t0=t0, t1=now(), **seen)
+
+    with contextlib.suppress(*FAILS):
+        pg_open(t.w, t.s, primary)(f"create role {role} login superuser password '{t.w.password}'")
+        rules = pathlib.Path(primary["data_dir"], "postgres/current/data/pg_hba.conf")
+        rules.write_text(f"host all {role} all reject\n" + rules.read_text())
+        knock(primary)
+        t.do("kill", primary["name"])
+        for _ in range(15):
+            for replica in t.w.ps("replica", t.s):
+                knock(replica)
+            time.sleep(0.2)

@@ -18,7 +18,7 @@ def connect(w, s, read_only=False):
     replicas, failure = w.ps("replica", s), OSError("no such replica")
     for replica in random.sample(replicas, len(replicas)):
         try:
-            conn = MySQL(replica["addr"], w.password, "shop", 1.5)
+            conn = MySQL(replica["addr"], w.password, "shop", w.patience + 0.5)
             refuses, leads = conn("select @@read_only, @@rpl_semi_sync_source_enabled")[0]
         except FAILS as e:
             failure = e
@@ -72,7 +72,7 @@ def step(w, conn):
         move = "update bank set balance = balance + {} where n = {}".format
         for text in "begin", move(-3, a), insert, move(3, b):
             must(sql(w, conn, "statement", text))
-        sql(w, conn, "put", "commit", key=token)
+        sql(w, conn, "put", "commit", key=token, moves=[a, b])
     else:
         read(w, conn)
 
@@ -90,6 +90,17 @@ def impatient(w, s):
         sql(w, conn, "put", f"insert into log (k) values ('{token}')", key=token, impatient=True)
 
     w.loop(lambda: connect(w, s), put, 0.1)
+
+
+def follower_writer(w, s):
+    """Writes to followers, so that some writes are refused."""
+
+    def put(conn):
+        token = w.token()
+        if sql(w, conn, "put", f"insert into log (k) values ('{token}')", key=token)["r"] == "ok":
+            raise OSError("it has been promoted")
+
+    w.loop(lambda: connect(w, s, read_only=True), put, 0.2, 20)
 
 
 def reader(w, s, read_only):
@@ -207,7 +218,7 @@ def binlog_reader(w, s):
 
 
 def look(w, replica):
-    with contextlib.closing(MySQL(replica["addr"], w.password, "shop", 1)) as conn:
+    with contextlib.closing(MySQL(replica["addr"], w.password, "shop", w.patience)) as conn:
         rows = {k: (n, v) for k, n, v in conn("select k, n, v from kv")}
         refuses, leads = conn("select @@super_read_only, @@rpl_semi_sync_source_enabled and not @@read_only")[0]
         threads = [row[10:12] for row in conn("show replica status")]
@@ -231,6 +242,8 @@ def final(w, replica):
     conn = MySQL(replica["addr"], w.password, "shop", 30)
     data = {k: k for (k,) in conn("select k from log")}
     data.update((k, n if k[0] == "c" else v) for k, n, v in conn("select k, n, v from kv"))
+    data.update(("id of " + k, n) for k, n in conn("select k, id from log"))
+    data.update(("balance " + n, int(balance)) for n, balance in conn("select n, balance from bank"))
     data.update(("prepared " + row[3], row[3]) for row in conn("xa recover"))
     data.update(conn("checksum table " + ", ".join(name for name, kind in conn("show full tables") if kind != "VIEW" and name != "kv")))
     names = "show databases; select user from mysql.user; select trigger_name from information_schema.triggers; show tables"
@@ -238,6 +251,6 @@ def final(w, replica):
 
 
 def jobs(w):
-    each = [(mixed,), (mixed, through_gateway)] * 2 + [(impatient,)]
+    each = [(mixed,), (mixed, through_gateway)] * 2 + [(impatient,), (follower_writer,)]
     each += [(reader, False), (reader, True), (inquirer,), (idle_writer,), (janitor,), (migrator,), (binlog_reader,)]
     return [(f, s, *args) for s in w.shards for f, *args in each]

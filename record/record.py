@@ -6,7 +6,7 @@ import argparse, contextlib, glob, json, multiprocessing, os, random, re, shutil
 sys.dont_write_bytecode = True
 import clients, faults
 from clients import now
-from sites import BIN, CELLMEND, SITES
+from sites import BIN, CELLMEND, SITES, keep_replicas_logs
 
 CHOOSER = """#!/bin/sh
 case $1 in lab | gateway) name=$1 ;; *) name=operator ;; esac
@@ -42,14 +42,15 @@ class Run:
         self.loss = threading.Lock()
 
     def deck(self):
-        """The faults' names, shuffled. Dealing from a deck makes each kind come up."""
+        """The faults' names, shuffled. Dealing from a deck makes each kind come up. Those that an option brings are dealt first, by weight."""
         names = []
         for name, kind in faults.KINDS.items():
             chosen = name in self.args.only.split(",") if self.args.only else kind["weight"]
             chosen = chosen and (not kind["needs"] or getattr(self.args, kind["needs"]))
             if chosen and self.site.engine in kind["engines"] and (self.alone or not kind["alone"]):
                 names += [name] * (1 if self.alone else max(1, round(2 * kind["weight"])))
-        return random.sample(names, len(names))
+        random.shuffle(names)
+        return sorted(names, key=lambda name: bool(faults.KINDS[name]["needs"]) * faults.KINDS[name]["weight"])
 
     def trouble(self, end):
         """One stream of faults."""
@@ -62,6 +63,7 @@ class Run:
             settled = self.inject(name)
             if loses:
                 background(self.allow_another_loss, settled)
+            keep_replicas_logs(self.site.lab, self.site.out)
             for old in glob.glob(self.site.lab + "/data/*/retired/*"):
                 shutil.rmtree(old, ignore_errors=True)
             time.sleep(random.uniform(0.3, 1) if self.alone else random.uniform(0.5, 4))
@@ -77,7 +79,8 @@ class Run:
         t1 = now()
         settled = self.alone and self.site.healthy(45)
         self.site.w.log("fault", name=name, expect=kind["expect"], s=turn.s, t0=t0, t1=t1, t2=now(), settled=settled, **turn.note)
-        print(f"{t0 - self.began:6.1f} {name} {turn.s} {t1 - t0:.1f} s" + settled * f", healthy after {now() - t1:.1f} s", flush=True)
+        took = "could not be made" if "failed" in turn.note else f"{t1 - t0:.1f} s"
+        print(f"{t0 - self.began:6.1f} {name} {turn.s} {took}" + settled * f", healthy after {now() - t1:.1f} s", flush=True)
         return settled
 
     def allow_another_loss(self, settled):
@@ -88,7 +91,7 @@ class Run:
 
     def keep_publishing(self):
         while True:
-            time.sleep(0.7)
+            time.sleep(0.7 * min(2, self.args.pace))
             self.site.publish()
 
     def watch_cores(self):
@@ -130,8 +133,12 @@ class Run:
             faults.Turn(site).do("delay", cells[0] + "/replica", "--peers", cells[1] + "/replica", "--delay", self.args.delay)
         self.began = now()
         time.sleep(3)
-        for stream in [background(self.trouble, self.began + self.args.seconds) for _ in range(self.args.at_once)]:
+        if self.args.upgrade_from:
+            self.inject("upgrade_half")
+        for stream in [background(self.trouble, now() + self.args.seconds) for _ in range(self.args.at_once)]:
             stream.join()
+        if self.args.upgrade_from:
+            self.inject("upgrade_rest")
         subprocess.run([CELLMEND, "lab", "fault", "--dir", site.lab, "heal", "fleet"], capture_output=True)
         healed, well = now(), site.healthy(60)
         open(site.out + "/stop", "w").close()
@@ -151,7 +158,7 @@ def install_both(older, folder):
     """Fills a folder with scripts that run the older programs, until a file in `upgraded` has the part's name. The lab stays the older."""
     os.makedirs(folder + "/upgraded")
     shutil.copy(older + "/cellmend-lab", folder)
-    for program in "cellmend", "cellmend-postgres", "simdb":
+    for program in "cellmend", "cellmend-postgres", "cellmend-mysql", "simdb":
         with open(f"{folder}/{program}", "w") as file:
             file.write(CHOOSER.format(folder=folder, older=older, newer=BIN, program=program))
         os.chmod(file.name, 0o755)
@@ -167,19 +174,27 @@ def run_in_new_lab(args, lab):
 
     shards, here = SITES[args.engine].first_shards, os.path.abspath(__file__)
     shape = f"--engine={args.engine}", "--cells=3", "--hosts=3", f"--shards={shards}", f"--replicas={3 * shards}"
+    shape += ("--new-hosts=2",) * args.joins + ("--agents=1",) * args.crowded
+    if args.nodes:
+        os.environ["CELLMEND_GUARDS_PER_NODE"] = "8"
+    for folder in args.newer_postgres:
+        os.environ["PATH"] += ":" + folder
     *fleets_cores, clients_core = sorted(os.sched_getaffinity(0))
-    os.sched_setaffinity(0, fleets_cores or [clients_core])
+    os.sched_setaffinity(0, fleets_cores + [clients_core] * args.crowded)
     try:
         command("up", "--detach", "--isolated", *shape, check=True, stdout=subprocess.DEVNULL)
-        if args.engine == "simdb":
-            subprocess.run(["go", "build", "-o", lab + "/goclient", "./goclient"], cwd=os.path.dirname(here), check=True)
-        inside = "--inside", lab, f"--clients-core={clients_core}"
-        return command("exec", "--", sys.executable, here, *sys.argv[1:], *inside, env=dict(os.environ, BIN=programs)).returncode
+        subprocess.run(["go", "build", "-o", lab + "/", "./goclient", "./revisions"], cwd=os.path.dirname(here), check=True)
+        again, env = (sys.executable, here, *sys.argv[1:], "--inside", lab, f"--clients-core={clients_core}"), dict(os.environ, BIN=programs)
+        if args.disks:  # Only the machine's own root may mount them, so the recorder stays out of the lab's user namespace.
+            agent = json.loads(command("ps", "--json", "agent", capture_output=True).stdout)[0]
+            return subprocess.run(["nsenter", "--net", f"--target={agent['pid']}", *again], env=env).returncode
+        return command("exec", "--", *again, env=env).returncode
     finally:
         command("down", capture_output=True)
-        shutil.copytree(lab + "/logs", args.out + "/logs")
-        for log in glob.glob(lab + "/data/*/replicas/*/log"):
-            shutil.copy(log, f"{args.out}/logs/{log.split('/')[-2]}.log")
+        shutil.copytree(lab + "/logs", args.out + "/logs", dirs_exist_ok=True)
+        keep_replicas_logs(lab, args.out)
+        for folder in filter(os.path.ismount, glob.glob(lab + "/data/*")):
+            subprocess.run(["umount", "--lazy", folder], check=True)
 
 
 def main():
@@ -194,11 +209,23 @@ def main():
     parser.add_argument("--regions", action="store_true", help="put cells a and b in the east, and c in the west")
     parser.add_argument("--backups", action="store_true", help="give PostgreSQL's last shard backups, which needs pgBackRest")
     parser.add_argument("--delay", metavar="DURATION", help="delay the calls between different cells' replicas throughout")
-    parser.add_argument("--upgrade-from", type=os.path.abspath, metavar="DIR", help="start the fleet on an older release's programs")
+    parser.add_argument("--upgrade-from", type=os.path.abspath, metavar="DIR", help="mix this build with an older release's programs")
+    parser.add_argument("--pool", action="store_true", help="pool PostgreSQL's clients")
+    parser.add_argument("--gated", action="store_true", help="have PostgreSQL's commits wait in the guard")
+    parser.add_argument("--no-slots", action="store_true", help="make no slots, with which PostgreSQL needs a rewind at each rejoin")
+    parser.add_argument("--nodes", action="store_true", help="have guards share processes")
+    parser.add_argument("--disks", action="store_true", help="keep all data on disks that can lose power, which needs root")
+    parser.add_argument("--joins", action="store_true", help="have new machines join, and retire old ones")
+    parser.add_argument("--newer-postgres", nargs="+", default=[], metavar="DIR", help="upgrade the last shard to each one's programs")
+    parser.add_argument("--pace", type=float, default=1, help="have clients and observers rest this many times as long")
+    parser.add_argument("--crowded", action="store_true", help="for a slow machine: one agent in a cell, and more patience with logins")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--inside", metavar="LAB", help=argparse.SUPPRESS)
     parser.add_argument("--clients-core", type=int, help=argparse.SUPPRESS)
     args = parser.parse_args()
+    args.no_slots |= bool(args.newer_postgres)
+    if args.disks and not os.environ.get("RECORD_OWN_MOUNTS"):
+        os.execvpe("unshare", ["unshare", "--mount", sys.executable, *sys.argv], dict(os.environ, RECORD_OWN_MOUNTS="yes"))
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     if args.inside:
         random.seed(args.seed)

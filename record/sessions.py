@@ -1,7 +1,7 @@
 """PostgreSQL clients that hold a conversation: transactions sent a statement at a time, and sessions that depend on their own state."""
 
-import contextlib, random
-from clients import FAILS, pg_open, sql
+import contextlib, random, time
+from clients import FAILS, now, pg_open, sql
 
 SCHEMA = """create table sightings (key text);
 create procedure refuse(wanted text) language plpgsql as $$ begin if exists (select from log where key = wanted) then raise 'there'; end if; end $$;
@@ -71,7 +71,7 @@ def pg_teller(w, s, how):
         ):
             if sql(w, conn, "statement", random.choice([text, [text]]), first=text == "begin")["r"] != "ok":
                 raise OSError("start afresh")
-        sql(w, conn, "put", random.choice(["commit", ["commit"]]), key=token)
+        sql(w, conn, "put", random.choice(["commit", ["commit"]]), key=token, moves=[a, b])
 
     w.loop(lambda: pg_open(w, s, how), step, 0.1)
 
@@ -135,7 +135,76 @@ def pg_outdated(w, s):
     w.loop(connect, lambda conn: sql(w, conn, "state", "show search_path", what="alter role", v=conn.v), 0.3)
 
 
+def pg_bulk_reader(w, s):
+    """Asks for a result of many packets. One that a fault cuts short must be right as far as it came."""
+
+    def step(conn):
+        t0, count, whole = now(), random.choice([300, 3000]), False
+        try:
+            conn(random.choice([str, lambda text: [text]])(f"select n, repeat('x', 100) from generate_series(1, {count}) n"))
+            whole = True
+        finally:
+            right = next((n for n, row in enumerate(conn.rows) if row != [str(n + 1), "x" * 100]), len(conn.rows))
+            w.log("bulk", s=s, t0=t0, t1=now(), asked=count, came=len(conn.rows), right=right, whole=whole)
+
+    w.loop(lambda: pg_open(w, s, random.choice(["gateway", "direct"])), step, 1, 10)
+
+
+# What a session can leave in a backend. V stands for a number that is the session's own.
+TRACES = [
+    "set app.member = V",
+    "select remember('V')",
+    "set role deputy",
+    "create temp table own as select V",
+    "prepare own as select V",
+    "select pg_advisory_lock(V)",
+    'listen "V"',
+]
+LOOK = """select concat_ws(' ', nullif(current_setting('app.member', true), ''), nullif(current_setting('app.inner', true), ''),
+nullif(current_user, 'member'), to_regclass('pg_temp.own'))"""
+DEEP_LOOK = """select concat_ws(' ', (select string_agg(name, ' ') from pg_prepared_statements where from_sql),
+(select string_agg(c, ' ') from pg_listening_channels() c),
+(select string_agg(objid::text, ' ') from pg_locks where locktype = 'advisory' and pid = pg_backend_pid()))"""
+
+
+def pg_member(w, s):
+    """Short sessions of one role, which take turns at its pool's backends. Each looks for what another has left, and then leaves something.
+    The last look pins a session, so most go without it."""
+
+    def step(conn):
+        own, trace = str(random.randrange(10**5, 10**6)), random.choice(TRACES)
+        sql(w, conn, "leftovers", random.choice([LOOK, [LOOK]]), v="")
+        if random.random() < 0.2:
+            sql(w, conn, "leftovers", DEEP_LOOK, v="")
+            pid, waits = conn("select pg_backend_pid(), current_setting('synchronous_commit')")[0]
+            w.log("backend", s=s, t1=now(), pooled=int(pid) != conn.pid, gated=waits == "off")
+        conn(trace.replace("V", own))
+        shows = dict(zip(TRACES, [own, own, "deputy", "own"])).get(trace, "")
+        for _ in range(3):
+            w.rest(0.1)
+            sql(w, conn, "state", random.choice([LOOK, [LOOK]]), what=trace, v=shows)
+
+    w.loop(lambda: pg_open(w, s, random.choice(["gateway", "direct"]), user="member"), step, 0.1, 1)
+
+
+def pg_sleeper(w, s):
+    """A pooled session at a gateway that is idle nearly all the time."""
+
+    def connect():
+        conn = pg_open(w, s, "gateway", user="member")
+        conn("set app.member = 7")
+        return conn
+
+    def step(conn):
+        since = now()
+        time.sleep(random.uniform(2, 6))
+        sql(w, conn, "state", LOOK, what="set app.member", v="7", idle_since=since, gateway=conn.addr)
+
+    w.loop(connect, step, 0)
+
+
 def jobs(w):
     each = [(f, how) for f in (pg_inquirer, pg_teller) for how in ("gateway", "direct")]
-    each += [(pg_idle_writer,), (pg_stateful,), (pg_revoked,), (pg_outdated,)]
+    each += [(pg_idle_writer,), (pg_stateful,), (pg_revoked,), (pg_outdated,), (pg_bulk_reader,), (pg_member,)]
+    each += [(pg_member,), (pg_sleeper,), (pg_sleeper,), (pg_sleeper,)] * w.meta["pool"]
     return [(f, s, *args) for s in w.shards for f, *args in each]

@@ -1,16 +1,23 @@
 """A lab of either engine, and the programs that the recorder runs beside it."""
 
-import contextlib, json, os, re, shutil, signal, subprocess, threading, time
+import contextlib, glob, json, os, re, shutil, signal, subprocess, threading, time
 import clients, mysql, sessions
 from clients import FAILS, now
+from disks import Disk, run
 from wire import MySQL, Postgres
 
 BIN = os.path.abspath(os.environ.get("BIN", "bin"))
 CELLMEND = BIN + "/cellmend"
+# The clients and the checker go by these.
+OPTIONS = "at_once", "pace", "crowded", "pool", "gated", "no_slots", "nodes", "disks", "joins", "newer_postgres", "upgrade_from"
 
 
-def run(*words):
-    return subprocess.run(words, check=True, capture_output=True, text=True).stdout
+def keep_replicas_logs(lab, out):
+    """A replica's log goes with it when it is replaced."""
+    os.makedirs(out + "/logs", exist_ok=True)
+    for log in glob.glob(lab + "/data/*/replicas/*/log"):
+        with contextlib.suppress(OSError):
+            shutil.copy(log, f"{out}/logs/{log.split('/')[-2]}.log")
 
 
 def promised(said, asked):
@@ -33,6 +40,8 @@ class Site:
         self.args, self.lab, self.out = args, args.inside, args.out
         self.config, self.fleet_file = self.lab + "/cellmend.yaml", self.out + "/fleet.yaml"
         self.meta, self.children = dict(engine=self.engine, lab=self.lab, never_promote={}, ballast=1024 * args.ballast), []
+        self.meta.update({option: getattr(args, option) for option in OPTIONS})
+        self.disks = {}
 
     def ps(self, *targets):
         done = subprocess.run([CELLMEND, "lab", "ps", "--dir", self.lab, "--json", *targets], capture_output=True, text=True)
@@ -73,7 +82,7 @@ class Site:
 
     @contextlib.contextmanager
     def on_clients_core(self):
-        """A process that this thread starts meanwhile runs on the one core that the fleet does not use."""
+        """A process that this thread starts meanwhile runs on one core, which the fleet leaves alone unless it is crowded."""
         fleets_cores = os.sched_getaffinity(0)
         os.sched_setaffinity(0, {self.args.clients_core})
         try:
@@ -91,9 +100,12 @@ class Site:
         faults = [f["fault"] for f in seen["faults"]]
         alerted = {f["shard"] for f in faults}
         expected = ["database-alert"] + ["declaration-refused"] * self.args.backups  # backups are declared, and a client uses ALTER SYSTEM
+        if self.args.crowded:  # Slow logins then make a shard degraded, so its replicas' conditions decide.
+            expected += ["short-of-processors"]
+            alerted |= {s["name"] for s in seen["shards"] if s["health"] == "HEALTH_DEGRADED"}
         if any(f["name"] not in expected for f in faults):
             return False
-        if any(s["health"] != "HEALTH_HEALTHY" and s["name"] not in alerted for s in seen["shards"]):
+        if any(s["health"] not in ["HEALTH_HEALTHY"] + ["HEALTH_DEGRADED"] * (s["name"] in alerted) for s in seen["shards"]):
             return False
         conditions = [c["condition"] for s in alerted for c in json.loads(self.call("status", s, "--json")[1])["conditions"]]
         return set(conditions) <= {"CONDITION_SERVING", "CONDITION_FOLLOWING"}
@@ -146,6 +158,15 @@ class Site:
             file.write(f"copy-limits: {{host: {max(1, self.args.ballast // 10)}MB/s}}\n")
         self.restart("host")
 
+    def fit_disks(self):
+        parts = [p for p in self.ps("host", "global-store", "cell-store") if p["pid"]]
+        fault = CELLMEND, "lab", "fault", "--dir", self.lab
+        run(*fault, "kill", "agent")
+        run(*fault, "power-loss", *(p["name"] for p in parts))
+        self.disks = {p["name"]: Disk(p["data_dir"]) for p in parts}
+        run(*fault, "heal", "fleet")
+        assert self.healthy(60), "the fleet did not start on its disks"
+
     def prepare(self):
         groups, lease = self.groups(), self.args.lease
         if self.args.regions:
@@ -154,11 +175,16 @@ class Site:
             self.limit_copies()
         if lease:
             groups[-1]["reads"] = "lease"
+        if self.args.disks:
+            self.fit_disks()
+        fleet = dict(groups=groups)
+        if self.args.nodes and self.engine != "simdb":  # Two shards would otherwise share no host.
+            taken = {p["host"] for p in self.ps("replica")}
+            fleet["spare-hosts"] = [p["name"] for p in self.ps("host") if p["name"] not in taken and not p.get("new")]
         with open(self.fleet_file, "w") as file:
-            json.dump(dict(groups=groups), file, indent=1)
+            json.dump(fleet, file, indent=1)
         self.set_up()
-        self.meta.update(mixed=bool(self.args.upgrade_from))
-        self.meta.update(at_once=self.args.at_once, shards=sorted({p["shard"] for p in self.ps("replica")}))
+        self.meta.update(shards=sorted({p["shard"] for p in self.ps("replica")}))
         self.meta["lease"] = self.meta["shards"][-groups[-1]["shards"] :] if lease else []
         with open(self.out + "/meta.json", "w") as file:
             json.dump(self.meta, file)
@@ -175,10 +201,16 @@ class Site:
         """Waits for whatever goes on writing after the clients have stopped."""
 
     def read_back(self):
-        """Records all the data of each replica."""
+        """Records all the data of each replica, the global store's revisions, and how former primaries rejoined."""
+        with open(self.out + "/revisions.jsonl", "w") as file:
+            subprocess.run([self.lab + "/revisions", self.lab + "/certs", *(p["addr"] for p in self.ps("global-store"))], stdout=file)
+        keep_replicas_logs(self.lab, self.out)
+        for log in glob.glob(self.out + "/logs/s0*.log"):
+            for how in re.findall(r"the tail that is cut (needs no|takes a) rewind", open(log, errors="replace").read()):
+                self.w.log("rejoin", rewound=how == "takes a")
         for replica in self.ps("replica"):
             try:
-                result = dict(data=self.final(self.w, replica))
+                result = dict(data=self.final(self.w, replica), host=replica["host"])
             except FAILS as e:
                 result = dict(why=str(e), running=bool(replica["pid"]))
             self.w.log("final", s=replica["shard"], on=replica["name"], **result)
@@ -220,7 +252,8 @@ class PostgresSite(Site):
         super().__init__(args)
         self.meta.update(gateways=["127.0.0.1:6501", "127.0.0.1:6502"], publisher="127.0.0.1:6500")
         self.gateways, self.restarting = {}, threading.Lock()
-        self.programs = run("pg_config", "--bindir").strip()
+        self.programs = run("pg_config", "--bindir")
+        self.as_user = ("unshare", "--map-user=1000", "--map-group=1000") * args.disks  # PostgreSQL refuses to run as root.
 
     @staticmethod
     def jobs(w):
@@ -233,12 +266,13 @@ class PostgresSite(Site):
             "archive_mode": "on",
             "archive_command": f"cellmend-postgres archive {self.lab}/archive/{{shard}} %p",
         }
-        if self.args.upgrade_from:
-            settings["archive_command"] = f"test ! -f {self.lab}/archive/{{shard}}/%f && cp %p {self.lab}/archive/{{shard}}/%f"
-        backups = dict(postgres=dict(backup=dict(repository=dict(path=self.lab + "/archive")))) if self.args.backups else {}
+        both = {"cellmend.pool_size": "6"} if self.args.pool else {}
+        both |= {"cellmend.commit_wait": "guard"} if self.args.gated else {}
+        strict = dict(settings=both) if both else {}
+        strict |= dict(backup=dict(repository=dict(path=self.lab + "/archive"))) if self.args.backups else {}
         return [
-            dict(name="cohort-of-3", shards=1, engine="postgres", postgres=dict(settings=settings)),
-            dict(name="strict", shards=1, engine="postgres", **backups),
+            dict(name="cohort-of-3", shards=1, engine="postgres", postgres=dict(settings=settings | both)),
+            dict(name="strict", shards=1, engine="postgres", **dict(postgres=strict) if strict else {}),
         ]
 
     def session(self, s):
@@ -253,7 +287,7 @@ class PostgresSite(Site):
         self.restart("replica")
         self.restart_gateway(0)
         self.restart_gateway(1)
-        run(self.programs + "/initdb", "-D", self.lab + "/publisher", "-U", "postgres", "-A", "trust", "-N")
+        run(*self.as_user, self.programs + "/initdb", "-D", self.lab + "/publisher", "-U", "postgres", "-A", "trust", "-N")
         self.start_plain("publisher", 6500)
         assert self.healthy(60), "the fleet did not become healthy"
         self.create_tables()
@@ -273,7 +307,7 @@ class PostgresSite(Site):
     def start_plain(self, name, port, *more):
         """Starts a plain server on the data in the lab's folder of that name."""
         settings = *self.settings, f"port={port}", "unix_socket_directories=", "fsync=off", "dynamic_shared_memory_type=mmap", *more
-        command = self.programs + "/postgres", "-D", f"{self.lab}/{name}", *(f"--{setting}" for setting in settings)
+        command = *self.as_user, self.programs + "/postgres", "-D", f"{self.lab}/{name}", *(f"--{setting}" for setting in settings)
         return self.spawn(*command, stop=signal.SIGQUIT, stderr=open(f"{self.lab}/logs/{name}.log", "w"))
 
     def create_tables(self):
@@ -283,11 +317,12 @@ class PostgresSite(Site):
         for conn in first, second:
             conn(clients.SCHEMA)
             conn(sessions.SCHEMA)
+            conn(f"create role member login password '{self.password}' in role pg_read_all_settings; create role deputy role member")
             conn(f"create role tenant login superuser password '{self.password}'")
         first("create unlogged table scratch (id serial)")
         first(f"create role lazy login superuser password '{self.password}'; alter role lazy set synchronous_commit = off")
         first("create subscription feed connection 'host=127.0.0.1 port=6500 user=postgres' publication everything")
-        for conn, slot in (first, "polled"), (first, "streamed"), (second, "peeked"):
+        for conn, slot in [(first, "polled"), (first, "streamed"), (second, "peeked")] * (not self.args.no_slots):
             conn(f"select pg_create_logical_replication_slot('{slot}', 'test_decoding')")
 
     def restart_gateway(self, n, pause=0):

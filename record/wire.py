@@ -80,12 +80,14 @@ class Postgres:
     def log_in(self, password, parameters):
         body = struct.pack("!i", 196608) + b"".join(f"{k}\0{v}\0".encode() for k, v in parameters.items()) + b"\0"
         self.sock.sendall(struct.pack("!i", len(body) + 4) + body)
-        first = "n=,r=" + base64.b64encode(os.urandom(18)).decode()
+        first, signature = "n=,r=" + base64.b64encode(os.urandom(18)).decode(), None
         while True:
             kind, body = self.message()
             step = struct.unpack("!i", body[:4])[0] if kind == "R" else None
             if kind == "E":
-                raise self.error(body)
+                refusal = self.error(body)
+                refusal.late = bool(signature)  # It came after the password's challenge.
+                raise refusal
             elif step == 10:
                 self.put("p", b"SCRAM-SHA-256\0" + struct.pack("!i", len(first) + 3) + b"n,," + first.encode())
             elif step == 11:

@@ -11,6 +11,7 @@ import (
 
 func main() {
 	root := program.Root("cellmend", "Test cellmend, on real processes and in simulation", "cellmend demo")
+	root.PersistentPreRunE = nil // a bench gives its drills empty flags for their defaults
 	root.AddCommand(labcmd.Commands()...)
 	os.Exit(program.Run(root))
 }

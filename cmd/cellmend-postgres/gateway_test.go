@@ -41,6 +41,7 @@ func TestGateway(t *testing.T) {
 		{"the manual's first example", door.testFirstExample},
 		{"large messages", door.testLargeMessages},
 		{"cancel", door.testCancel},
+		{"wasted logins", door.testWastedLogins},
 		{"access rules", door.testAccessRules},
 		{"introductions", door.testIntroductions},
 		{"failovers", door.testFailovers},
@@ -206,6 +207,31 @@ func (d door) interruptPsql(t *testing.T, database string) {
 	d.awaitSleeper(t, database)
 	must(t, psql.Process.Signal(os.Interrupt))
 	awaitText(t, said, "canceling statement due to user request")
+}
+
+// testWastedLogins has a client give up each session after one answer, as a pool does whose queue is as long as its patience.
+func (d door) testWastedLogins(t *testing.T) {
+	const from, turn = "127.0.0.78", 2 * time.Second
+	eventually(t, func() error {
+		conn, err := d.dial(t.Context(), from, "s0001.shop")
+		must(t, err)
+		_, err = conn.Exec(t.Context(), "select")
+		must(t, errors.Join(err, conn.PgConn().CancelRequest(t.Context()), conn.Close(t.Context())))
+		if !strings.Contains(d.log(), "logins will wait") {
+			return errors.New("the gateway has not noticed")
+		}
+		return nil
+	})
+	// The first is alone, the second has the first turn, and the third waits for the next.
+	began := time.Now()
+	for range 3 {
+		conn, err := d.dial(t.Context(), from, "s0001.shop")
+		must(t, err)
+		defer conn.Close(t.Context())
+	}
+	if took := time.Since(began); took < turn {
+		t.Errorf("three logins took only %v", took)
+	}
 }
 
 func (d door) testCancel(t *testing.T) {

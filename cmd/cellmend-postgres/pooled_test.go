@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -17,9 +18,12 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sync/errgroup"
 
+	"cellmend/api"
 	"cellmend/internal/lab"
 	"cellmend/internal/postgres/pgwire"
 )
+
+var pooledSeed = flag.Uint64("pooled-seed", 0, "the seed after which TestAPoolAnswersAsAPlainServerDoes begins")
 
 // leastPooledProcess is the lowest number that a pooled session is told for its process. No real process has one so high.
 const leastPooledProcess = 1 << 30
@@ -38,7 +42,15 @@ const pooledSchema = `create role other; create role app login password 'secret'
 // server's socket. They keep their sessions for several sequences, so that any state which is lost, or is another's, shows.
 func TestAPoolAnswersAsAPlainServerDoes(t *testing.T) {
 	t.Parallel()
-	d := startFleetWith(t, map[string]string{"cellmend.pool_size": "3", "cellmend.pool_roles": "app"}).startGateway(t)
+	topology, err := lab.Uniform(3, 2, 6)
+	must(t, err)
+	// No store fails here, and more members would take a sixth of two cores.
+	topology.Engine, topology.Global = lab.Postgres, []string{"a"}
+	for i := range topology.Cells {
+		topology.Cells[i].StoreMembers = 1
+	}
+	topology.Declare(map[string]string{"cellmend.pool_size": "3", "cellmend.pool_roles": "app"})
+	d := startFleetOf(t, topology).startGateway(t)
 	for _, name := range []string{"s0001", "s0002"} {
 		d.psql(t, name, pooledSchema)
 	}
@@ -48,9 +60,25 @@ func TestAPoolAnswersAsAPlainServerDoes(t *testing.T) {
 		host, port, _ := net.SplitHostPort(m.GetDbAddr())
 		hosts, ports = append(hosts, host), append(ports, port)
 	}
-	c := &pooledComparison{plain: d.conninfo("postgres", d.socketOf(t, "s0002"), login)}
+	c := &pooledComparison{}
+	c.seed.Store(*pooledSeed)
 	direct := d.conninfo("postgres", login, "target_session_attrs=primary", "host="+strings.Join(hosts, ","), "port="+strings.Join(ports, ","))
 	never := func() bool { return false }
+	// Only a standby's port gives its pool all of a pipeline at once.
+	other := d.record(t, "s0002")
+	standby := other.GetCohort()[slices.IndexFunc(other.GetCohort(), func(m *api.Member) bool { return m.GetId() != other.GetPrimary() })]
+	c.plain = d.conninfo("postgres", d.socketOfReplica(t, standby.GetId()), login)
+	for _, conninfo := range []string{c.plain, d.conninfo("s0001_standby", login)} {
+		eventually(t, func() error {
+			conn, err := pgconn.Connect(t.Context(), conninfo)
+			if err == nil {
+				err = conn.Close(t.Context())
+			}
+			return err
+		})
+	}
+	must(t, c.run(t, d.conninfo("s0001_standby", login), never))
+	c.plain = d.conninfo("postgres", d.socketOf(t, "s0002"), login)
 	must(t, c.run(t, direct, never))
 	must(t, c.run(t, d.conninfo("s0001", login), never))
 
@@ -65,7 +93,7 @@ func TestAPoolAnswersAsAPlainServerDoes(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}
-	for n := 0; n < 1 || c.seed.Load() < 3**sequences/2 && len(ended) == 0; n++ {
+	for n := 0; n < 1 || c.seed.Load() < *pooledSeed+2**sequences && len(ended) == 0; n++ {
 		d.switchOver(t, "--grace", "1m")
 		awaitMore()
 		c.kills.Add(1)
@@ -220,9 +248,15 @@ func (s *sequence) probe() string {
 // addStatementUse adds a request about a prepared statement, which an earlier transaction may have made.
 func (s *sequence) addStatementUse() {
 	name := pick(s, "", "named", "second")
-	switch s.IntN(8) {
+	switch s.IntN(10) {
+	case 8:
+		s.add(&pgproto3.Describe{ObjectType: 'S', Name: name})
+	case 9: // the transaction fails with no Query, which would drop the unnamed statement
+		s.add(&pgproto3.Parse{Name: "begin", Query: "begin"}, &pgproto3.Bind{PreparedStatement: "begin"}, &pgproto3.Execute{})
+		s.add(&pgproto3.Close{ObjectType: 'S', Name: "begin"}, &pgproto3.Bind{PreparedStatement: "none"})
 	case 0, 1, 2:
-		s.add(&pgproto3.Parse{Name: name, Query: pick(s, "select 1", "select 2", "select choose('prepared')", "select 'a', 2", "begin")})
+		s.add(&pgproto3.Parse{Name: name, Query: pick(s, "select 1", "select 2", "select choose('prepared')", "select 'a', 2", "begin",
+			"select $1::int", "rollback", "reset all", "select date '2001-02-03'")})
 	case 3:
 		s.add(&pgproto3.Close{ObjectType: 'S', Name: name})
 	case 4:
@@ -241,6 +275,9 @@ func TestWarmBackendsOutlastAPromotionAndAChangedPasswordEndsIdleSessions(t *tes
 	d.psql(t, "s0001", pooledSchema)
 	const login, processes = "user=app password=secret", "select pid from pg_stat_activity where usename = 'app'"
 	conn, stale := execute(t, d.connect(t, "s0001", login), "select choose('mine')"), d.connect(t, "s0001", login)
+	const date = "select extract(epoch from timestamptz '1970-01-01')::int::text" // the driver prepares it once
+	expectValue(t, execute(t, conn, "set time zone 0"), date, "0")
+	execute(t, conn, "set time zone 5")
 	var drawn int64
 	must(t, conn.QueryRow(t.Context(), "select max(nextval('draws')) from generate_series(1, 100)").Scan(&drawn))
 	var warm []string
@@ -259,6 +296,7 @@ func TestWarmBackendsOutlastAPromotionAndAChangedPasswordEndsIdleSessions(t *tes
 	d.inject(t, lab.Kill, record.GetPrimary())
 	awaitText(t, func() string { return d.psql(t, "s0001", "select 'served'") }, "served")
 	expectValue(t, conn, fmt.Sprintf("select concat_ws(' ', current_setting('app.tenant'), nextval('draws') > %d)", drawn), "mine t")
+	expectValue(t, conn, date, "0")
 	// One may have been replaced meanwhile, if the server has analysed a catalog.
 	if now := strings.Fields(d.psql(t, "s0001", processes)); !slices.ContainsFunc(now, func(pid string) bool { return slices.Contains(warm, pid) }) {
 		t.Errorf("the new primary has the backends %v, and the warm ones were %v", now, warm)

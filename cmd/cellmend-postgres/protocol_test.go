@@ -60,9 +60,13 @@ func TestAGatewayAnswersAsAPlainServerDoes(t *testing.T) {
 
 // socketOf returns the part of a connection string that leads to a primary's server, and not to its port.
 func (d door) socketOf(t *testing.T, shard string) string {
-	primary, found := d.record(t, shard).GetPrimary(), ""
+	return d.socketOfReplica(t, d.record(t, shard).GetPrimary())
+}
+
+func (d door) socketOfReplica(t *testing.T, replica string) string {
+	var found string
 	must(t, filepath.WalkDir(d.Dir(), func(path string, _ fs.DirEntry, _ error) error {
-		if filepath.Base(path) == ".s.PGSQL.5432" && strings.Contains(path, primary) {
+		if filepath.Base(path) == ".s.PGSQL.5432" && strings.Contains(path, replica) {
 			found = filepath.Dir(path)
 		}
 		return nil

@@ -33,7 +33,7 @@ func TestRunbook(t *testing.T) {
 	// A lab's stores take most of a core even when idle. Parallel subtests would not bound the labs, since each gives up its turn to its scripts.
 	var labs errgroup.Group
 	labs.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
-	for _, kind := range []string{"upkeep", "stores", "replicas", "isolated", "disturbed", "operators"} {
+	for _, kind := range []string{"upkeep", "stores", "replicas", "isolated", "disturbed", "operators", "hosts"} {
 		labs.Go(func() error {
 			t.Run(kind, func(t *testing.T) { runScripts(t, programs, kind) })
 			return nil
@@ -76,7 +76,7 @@ func runbookFleet(t *testing.T, kind string) lab.Topology {
 	switch kind {
 	case "upkeep":
 		return upkeepFleet()
-	case "disturbed", "operators":
+	case "disturbed", "operators", "hosts":
 		return lab.Topology{Cells: []lab.Cell{{Name: "a", Hosts: 2}, {Name: "b", Hosts: 1}, {Name: "c", Hosts: 2}}, Groups: []plan.Group{{Name: "main", Shards: 2}}}
 	}
 	topology, err := lab.Uniform(4, 4, 13)

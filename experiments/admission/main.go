@@ -6,7 +6,7 @@
 // Three agents want each shard's lock. The one that gets it waits as long as a
 // fence and a sync take, and commits a record of the usual size.
 //
-//	go run ./experiments/admission -shards 3000 -runs 3
+//	experiments/run admission -shards 3000 -runs 3
 package main
 
 import (

@@ -1,7 +1,7 @@
 // Command baseline is the controller that operators have today, to measure
 // cellmend against. It takes an agent's place in the lab:
 //
-//	go build -o bin/ ./experiments/baseline
+//	go build -C experiments -o ../bin/ ./baseline
 //	bin/cellmend drill drills/global-outage.yaml --agent baseline
 //	bin/cellmend drill drills/discovery.yaml --agent 'baseline --list-per-shard'
 //

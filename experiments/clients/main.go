@@ -1,6 +1,6 @@
 // Command clients times the Go client and the gateway on a lab of real processes.
 //
-//	make build && go run ./experiments/clients -dir /dev/shm/clients
+//	make build && experiments/run clients -dir /dev/shm/clients
 //
 // It prints a Markdown table. Every answer to the Go client and to go-redis is
 // checked; redis-benchmark, which must be installed, fails on an error.

@@ -11,7 +11,7 @@ rates=
 for each in ${RATES_PER_SHARD:-114 228 456 912 1824}; do rates+=${rates:+,}$((each * shards)); done
 driver=$(mktemp)
 trap 'rm "$driver"' EXIT
-CGO_ENABLED=0 go build -o "$driver" ./experiments/syncs
+CGO_ENABLED=0 go build -C experiments -o "$driver" ./syncs
 for _ in 1 2 3; do
 	for programs; do
 		echo "$programs"

@@ -3,8 +3,8 @@
 // the delays that a follower has seen. It builds each with an overlay, so no
 // source file changes. Run it from the repository's root:
 //
-//	go run ./experiments/detector -seeds 200                        # in the simulation
-//	go run ./experiments/detector -seeds 0 -runs 3 -only 1s,Peak    # in drills, side by side
+//	experiments/run detector -seeds 200                        # in the simulation
+//	experiments/run detector -seeds 0 -runs 3 -only 1s,Peak    # in drills, side by side
 package main
 
 import (

@@ -67,6 +67,8 @@ func patches(rule string) map[string][][2]string {
 func writeOverlay(root, dir, rule string) (string, error) {
 	replace := map[string]string{
 		filepath.Join(root, "internal/lab/sim/trials_test.go"): filepath.Join(root, "experiments/detector/testdata/trials_test.go"),
+		// With this file hidden, the detectors belong to the product's module, which can then import them.
+		filepath.Join(root, "experiments/go.mod"): "",
 	}
 	for name, pairs := range patches(rule) {
 		original := filepath.Join(root, "internal", name)

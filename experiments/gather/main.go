@@ -2,7 +2,7 @@
 // poll at each replica, as in the product, and a long poll at each host, whose
 // gatherer polls its own replicas and answers in batches.
 //
-//	make build && go run ./experiments/gather -programs bin
+//	make build && experiments/run gather -programs bin
 //
 // It starts a lab and kills its agents, so that nothing repairs the settings that
 // it changes. Watchers, which only listen, take their places. Each watcher and

@@ -1,7 +1,7 @@
 // Command large times one large simdb shard on a lab of real processes: its memory,
 // its snapshots and its repairs, beside a steady stream of small writes.
 //
-//	make build && go run ./experiments/large -dir /var/tmp/large
+//	make build && experiments/run large -dir /var/tmp/large
 //
 // With -programs it times another build. It ends by comparing the replicas' data.
 package main

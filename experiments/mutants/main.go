@@ -3,7 +3,7 @@
 //
 // Run it from the repository's root:
 //
-//	go run ./experiments/mutants -seeds 20000
+//	experiments/run mutants -seeds 20000
 package main
 
 import (

@@ -3,7 +3,7 @@
 //
 //	bin/cellmend lab up --detach --dir /tmp/lab --shards 1 --replicas 3
 //	bin/cellmend lab fault --dir /tmp/lab disk-slow s0001 --delay 200ms
-//	go run ./experiments/overload -config /tmp/lab/cellmend.yaml -clients 50 -rates 20000,40000,200000
+//	experiments/run overload -config /tmp/lab/cellmend.yaml -clients 50 -rates 20000,40000,200000
 package main
 
 import (

@@ -1,7 +1,7 @@
 // Command patroni puts cellmend and Patroni through the same faults, on the same
 // PostgreSQL, machine and load. It needs a built bin/, and runs the patroni and etcd on PATH.
 //
-//	go run ./experiments/patroni
+//	experiments/run patroni
 package main
 
 import (

@@ -1,6 +1,6 @@
 // Command plots draws the results of one bench, or of several, as SVG files.
 //
-//	go run ./experiments/plots -out docs results-*
+//	experiments/run plots -out docs results-*
 package main
 
 import (

@@ -2,7 +2,7 @@
 // no answer held, so that pgbench can time them: the product's lanes, and
 // a thread for each direction of each session.
 //
-//	go run ./experiments/port -server /var/run/postgresql/.s.PGSQL.5432
+//	experiments/run port -server /var/run/postgresql/.s.PGSQL.5432
 //	PGSSLMODE=disable pgbench -h 127.0.0.1 -p 6001 -S -c 32    # threads are on 6002
 package main
 

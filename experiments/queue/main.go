@@ -2,7 +2,7 @@
 // own as replicas are. For each way of writing it prints how many the disk
 // takes, and how long one more writer waits, as a term change would.
 //
-//	go run ./experiments/queue -dir /var/tmp
+//	experiments/run queue -dir /var/tmp
 package main
 
 import (

@@ -67,7 +67,7 @@ fault set d-host2/replica --setting ack --value no
 sleep 3
 measure "global store silent, one host's replicas killed, another's broken and held"
 if [ $# -gt 2 ]; then
-	DASHBOARD=$dashboard go run ./experiments/reports "$3"
+	DASHBOARD=$dashboard experiments/run reports "$3"
 fi
 
 fault freeze c/agent d/agent a-agent1

@@ -1,7 +1,7 @@
 // Command syncs compares one sync for each replica with syncs shared by a
 // machine's replicas, on a real lab.
 //
-//	make build && CGO_ENABLED=0 go run ./experiments/syncs -programs bin -shards 15 -replicas 50 -rates 1650,20000
+//	make build && CGO_ENABLED=0 experiments/run syncs -programs bin -shards 15 -replicas 50 -rates 1650,20000
 //
 // The lab runs this program in place of simdb. Its replicas are the product's, on
 // a disk that syncs logs in one of several ways.

@@ -1,7 +1,7 @@
 // Command tables compares three ways for a simdb replica to hold its keys: the Go
 // map of version 0.1, the Pebble library, and the slabs that it uses now.
 //
-//	go -C experiments/tables run . -kind pebble -dir /var/tmp/pebble
+//	experiments/run tables -kind pebble -dir /var/tmp/pebble
 //
 // It is a module of its own, so that the product does not depend on Pebble. Like a
 // replica it uses one processor. Pebble writes no log, since simdb has one.

@@ -1,8 +1,8 @@
 // Command transport compares the product's frames with gRPC, as a stream and as
 // single calls, between two processes on loopback with the same mutual TLS.
 //
-//	go run ./experiments/transport
-//	go run ./experiments/transport faults    # needs nft and user namespaces
+//	experiments/run transport
+//	experiments/run transport faults    # needs nft and user namespaces
 package main
 
 import (

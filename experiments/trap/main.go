@@ -1,7 +1,7 @@
 // Command trap runs a plain server whose clients connect to it directly, but whose every send waits in the
 // kernel until this process lets it go on. It checks nothing, so pgbench times the least that a guard with no hop could cost.
 //
-//	go run ./experiments/trap postgres -D DATA -p 6003
+//	experiments/run trap postgres -D DATA -p 6003
 package main
 
 import (

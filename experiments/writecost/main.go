@@ -1,6 +1,6 @@
 // Command writecost measures all the CPU that an acknowledged write costs, on a real lab.
 //
-//	make build && sudo taskset -c 0-7 go run ./experiments/writecost -programs bin -shards 112 -rates 12400,1344,0
+//	make build && sudo taskset -c 0-7 experiments/run writecost -programs bin -shards 112 -rates 12400,1344,0
 //
 // The clients get the last of the cores that it is given, and the fleet the rest. Root
 // is needed to sample the kernel. The defaults are one machine's share of the full fleet on 32.

@@ -48,8 +48,9 @@ type machine struct {
 	*reach.Machine
 	// tried is when the question that is open was sent, on behalf of a primary in doubt, or zero.
 	tried time.Time
-	// reached is when the latest question was sent that its host has answered.
+	// reached is when the latest question was sent that its host has answered, and took how long that answer took.
 	reached time.Time
+	took    time.Duration
 	// configured is the host as the agent's configuration has it, or nil.
 	configured *api.Host
 }
@@ -278,13 +279,13 @@ func (r *replicaWatch) hostGone() (since time.Time, gone bool) {
 	}
 	a := r.shard.agent
 	host, _ := a.Directory.Host(r.member().GetHost())
-	since = r.quietSince().Add(a.Timing.HostGone())
-	lately := since.Add(-a.Timing.HostGone() - a.Timing.Machine().ShortageLingers())
-	if a.verdicts.LastStarved(r.member().GetHost()).After(lately) {
-		// It fell silent when it was short of processors, and may only be shorter now. So it gets
-		// as long as any failing replica does, and no longer: a replacement needs the rest of the time all the more.
-		since = since.Add(max(a.Timing.GiveUp()-a.Timing.HostGone()-a.Timing.ReplaceAfter(r.dataBytes), 0))
+	// One whose answers were late for want of processors may only be shorter now, so its slack is added. It gets no
+	// longer than any failing replica does: a replacement needs the rest of the time all the more.
+	most := max(a.Timing.GiveUp()-a.Timing.HostGone()-a.Timing.ReplaceAfter(r.dataBytes), 0)
+	if errors.Is(r.hostError, transport.ErrDown) && errors.Is(r.unreachable, transport.ErrDown) {
+		most = 0 // a process that is only starved keeps its port open
 	}
+	since = r.quietSince().Add(a.Timing.HostGone() + min(fault.Slack(r.status), most))
 	return since, (!host.Alive || r.unheard) && !r.machine.HostMissed().Before(since) && !repair.Drained(a.holds(), r.member())
 }
 

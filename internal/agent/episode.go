@@ -143,6 +143,8 @@ type episode struct {
 	noted    time.Time
 	changing bool
 
+	// applied is how far the primary had applied its log at the last inspection that it answered.
+	applied uint64
 	// answered is the most replicas that have answered one of a shard's inspections.
 	answered int
 	// far holds the silent members of other cells, for a shard that is down.

@@ -11,21 +11,22 @@ import (
 )
 
 // forewarn does, while a follower still doubts its primary, all that a failover would otherwise
-// wait for and that changes nothing. It finds out which agents and store members can be reached. If it
-// is this agent's turn, it connects to the other followers, and tries the primary's host. It does not yield.
+// wait for and that changes nothing. It finds out which agents and store members can be reached, and tries the primary's host, since
+// an agent that has no word from that deposes a primary which the others spare. If it is its turn, it connects to the other followers. It does not yield.
 func (s *shardWatch) forewarn() {
 	a, record := s.agent, s.record()
 	if record == nil {
 		return
 	}
 	a.Global.Rouse()
+	s.doubted = a.Sched.Now()
+	primary := shard.Primary(record)
+	a.tryHost(s.name, primary)
 	for _, other := range s.line(false) {
 		if a.peers.availabilityOf(other, api.Scope_SCOPE_SHARD, true) != absent {
 			return
 		}
 	}
-	primary := shard.Primary(record)
-	a.tryHost(s.name, primary)
 	far := slices.DeleteFunc(repair.Without(record.GetCohort(), primary.GetId()), func(m *api.Member) bool { return s.replica(m.GetId()) != nil })
 	a.Sched.Go(func() {
 		defer a.dials.Enter()()

@@ -38,6 +38,12 @@ func crowded(hosts []store.HostState) int {
 
 // spareHosts lists the hosts that may take a replica's replacement. Its own is one if it has lost the replica for good.
 func (p *placer) spareHosts(old *api.Registration, requested bool) []store.HostState {
+	hosts, _ := p.sortHosts(old, requested)
+	return hosts
+}
+
+// sortHosts returns the spare hosts, and by name what is wrong with each that not even an operator may choose.
+func (p *placer) sortHosts(old *api.Registration, requested bool) (spare []store.HostState, objections map[string]string) {
 	a := p.agent
 	name, holds := old.GetShard(), a.holds()
 	taken := slices.DeleteFunc(repair.Members(a.Directory.Replicas(name)), func(m *api.Member) bool {
@@ -46,16 +52,24 @@ func (p *placer) spareHosts(old *api.Registration, requested bool) []store.HostS
 	})
 	silent := a.shards[name].watch(old.GetMember().GetId()).hostSilent()
 	hosts := a.Directory.Hosts()
-	most := crowded(hosts)
-	return slices.DeleteFunc(hosts, func(h store.HostState) bool {
+	most, objections := crowded(hosts), map[string]string{}
+	for _, h := range hosts {
 		place := &api.Member{Id: h.Host.GetName(), Host: h.Host.GetName(), Cell: h.Host.GetCell()}
-		unfit := !h.Alive || repair.Drained(holds, place) || silent && place.GetHost() == old.GetMember().GetHost()
 		// Machines that fell silent together come back a little apart, and the first must not be given the others' replicas.
 		justBack := a.Sched.Now().Sub(a.machine(place.GetHost()).HostMissed()) < a.Timing.HostGone()
 		onlyIfAsked := repair.Holding(holds, name, place) != nil || h.Replicas >= most || silent && justBack
-		hasShard := slices.ContainsFunc(taken, func(m *api.Member) bool { return m.GetHost() == place.GetHost() })
-		return unfit || hasShard || onlyIfAsked && !requested
-	})
+		switch {
+		case !h.Alive || silent && place.GetHost() == old.GetMember().GetHost():
+			objections[place.GetHost()] = "does not answer: start its unit"
+		case repair.Drained(holds, place):
+			objections[place.GetHost()] = "is drained: run `cellmend undrain` first"
+		case slices.ContainsFunc(taken, func(m *api.Member) bool { return m.GetHost() == place.GetHost() }):
+			objections[place.GetHost()] = "has a replica of this shard already: name another host"
+		case requested || !onlyIfAsked:
+			spare = append(spare, h)
+		}
+	}
+	return spare, objections
 }
 
 // place places a replica's replacement on the host whose replicas weigh least, of those that may take it.
@@ -82,6 +96,11 @@ func (p *placer) placeAmong(hosts []store.HostState, entry *api.Repair, target r
 		m := a.verdicts.Of(h.Host.GetName())
 		return !fault.Strained(m) && 2*m.GetReplicas().GetSlowDisks() <= m.GetReplicas().GetAnswering()
 	}
+	// Under a heavy load every machine may be unfit. One that is sick or robbed has often been emptied, and is the worst though it weighs least.
+	ailing := func(h store.HostState) bool {
+		m := a.verdicts.Of(h.Host.GetName())
+		return m.GetState() == api.MachineState_MACHINE_SICK || m.GetStarved() && fault.Stolen(m)
+	}
 	slack := func(h store.HostState) bool {
 		m := a.verdicts.Of(h.Host.GetName())
 		return m.GetLoad() == nil || fault.HasSlack(m)
@@ -90,6 +109,7 @@ func (p *placer) placeAmong(hosts []store.HostState, entry *api.Repair, target r
 		return cmp.Or(
 			refused(x).Compare(refused(y)),
 			shard.Prefer(fit(x), fit(y)),
+			shard.Prefer(!ailing(x), !ailing(y)),
 			shard.Prefer(slack(x), slack(y)),
 			cmp.Compare(load(x), load(y)),
 			shard.CompareRank(name, x.Host.GetName(), y.Host.GetName()),

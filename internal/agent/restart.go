@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -78,11 +79,11 @@ func (a *Agent) Move(name, id, to string, pin bool, by string) (*api.Repair, err
 		}
 		target := repair.Target{Registration: old, Record: a.Directory.Record(name), DataBytes: dataBytes}
 		target.Overtaken = func() bool { return a.notReplaced(name, id) != nil } // by another agent, for another operator
-		hosts := a.placer.spareHosts(old, true)
-		if len(hosts) == 0 {
-			return fmt.Errorf("this needs %w", errNoSpareHost)
-		}
+		hosts, objections := a.placer.sortHosts(old, true)
 		if to == "" {
+			if len(hosts) == 0 {
+				return fmt.Errorf("this needs %w", errNoSpareHost)
+			}
 			// A host that has no room refuses, and then comes last.
 			err := a.placer.place(entry, target, true)
 			for left := len(hosts) - 1; left > 0 && api.Refused(err, api.Code_CODE_UNAVAILABLE); left-- {
@@ -92,7 +93,7 @@ func (a *Agent) Move(name, id, to string, pin bool, by string) (*api.Repair, err
 		}
 		i := slices.IndexFunc(hosts, func(h store.HostState) bool { return h.Host.GetName() == to })
 		if i < 0 {
-			return api.Refuse(api.Code_CODE_INVALID, "%s is not %v", to, errNoSpareHost)
+			return api.Refuse(api.Code_CODE_INVALID, "%s %s", to, cmp.Or(objections[to], "is no host of this replica's cell: `cellmend status --load` lists the hosts"))
 		}
 		target.Pin = pin
 		return a.Place(entry, target, hosts[i].Host, true)

@@ -38,8 +38,8 @@ type shardWatch struct {
 	// evidenceAt is when a replica's evidence about the primary last changed.
 	evidenceAt, inspected time.Time
 	healing               healing
-	// complained is when a client's complaint was last passed on to the followers.
-	complained time.Time
+	// complained is when a client's complaint was last passed on to the followers, and doubted when one last began to doubt the primary.
+	complained, doubted time.Time
 	// referred is when another cell last said that it has a replacement which it can't give a place.
 	referred time.Time
 	// stalledSince is zero unless a replica says that the primary takes no writes.
@@ -314,6 +314,12 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 		s.judge() // the time that a fault has stood in one term says nothing of the next
 	}
 	e, now := s.episode, s.agent.Sched.Now()
+	if applied := seen.Answers[seen.Record.GetPrimary()].GetAppliedIndex(); applied > e.applied {
+		// It has had a write quorum between two looks, so its followers are being repaired, and have only broken again.
+		if e.applied = applied; s.retries[fault.FollowersUnrepaired] != nil {
+			s.retries[fault.FollowersUnrepaired].present = time.Time{}
+		}
+	}
 	// On a lossy link, a missed answer would start each fault's patience again. Only a short one can afford that.
 	s.retries.seeSome(now, seen.findings, func(c *retryState) bool {
 		return len(seen.Answers) < len(seen.asked) && seen.StalledFor > 0 && max(seen.StalledFor, c.entry.Patience) > s.agent.Timing.LongStall()

@@ -46,7 +46,7 @@ func (a *Agent) askProcess(host transport.Endpoint, name string, m *api.Member, 
 		return nil, err
 	}
 	if on := a.machine(host.Name); sent.After(on.reached) {
-		on.reached = sent
+		on.reached, on.took = sent, a.Sched.Now().Sub(sent)
 	}
 	return process, nil
 }
@@ -98,10 +98,14 @@ func (s *shardWatch) awaitStarvedPrimary(seen *inspection) *pause {
 	}
 	a, p := s.agent, s.askPrimaryHost()
 	primary, asked := shard.Primary(seen.Record), p.asked
-	if tried := a.machine(primary.GetHost()).tried; !tried.IsZero() && tried.Before(asked) {
-		asked = tried
+	on, least := a.machine(primary.GetHost()), a.Timing.Turn/4
+	if !on.tried.IsZero() && on.tried.Before(asked) {
+		asked = on.tried
 	}
-	due := asked.Add(a.inspector.answersWithin([]*api.Member{primary}, a.Timing.Turn/4) + max(a.delay.Slack(), seen.Slack()))
+	if s.hostAlive(primary.GetHost()) {
+		least = max(least, 2*on.took)
+	}
+	due := asked.Add(a.inspector.answersWithin([]*api.Member{primary}, least) + max(a.delay.Slack(), seen.Slack()))
 	sched.Until(a.Sched, &s.changed, due.Sub(a.Sched.Now()), func() bool { return !p.asking })
 	if s.mayBeRobbed(p) {
 		return &pause{api.Wait_WAIT_DELAY, "the primary, whose machine's processors are being taken", a.Timing.Turn}
@@ -109,7 +113,8 @@ func (s *shardWatch) awaitStarvedPrimary(seen *inspection) *pause {
 	// A process that had questions to answer would not sleep. One that is awake is given the time to get through them.
 	awake := p.first.GetRunnable() || p.latest.GetRunnable()
 	// It is given the longer the shorter its followers are, since they would then do no better.
-	if !awake || p.had(a.Sched.Now().Sub(p.since), a.Timing.Grown(a.Timing.PrimaryStarved(), seen.Slack())) >= a.Timing.Stagger() {
+	limit := a.Timing.Grown(a.Timing.PrimaryStarved(), seen.Slack())
+	if !awake || p.had(a.Sched.Now().Sub(p.since), limit) >= a.Timing.Stagger() {
 		return nil
 	}
 	return &pause{api.Wait_WAIT_DELAY, "the primary, which is waiting for a processor", a.Timing.Turn}
@@ -119,7 +124,12 @@ func (s *shardWatch) awaitStarvedPrimary(seen *inspection) *pause {
 // not be waiting for a processor. Its host must have answered during the silence, and must not find it stopped.
 func (s *shardWatch) mayBeRobbed(p *primaryHost) bool {
 	a, host := s.agent, shard.Primary(p.record).GetHost()
-	now := a.Sched.Now()
-	alive := now.Sub(a.machine(host).reached) < a.Timing.Pause
-	return fault.Stolen(a.verdicts.Of(host)) && alive && !p.latest.GetStopped() && now.Sub(p.since) < a.Timing.Watch()
+	return fault.Stolen(a.verdicts.Of(host)) && s.hostAlive(host) && !p.latest.GetStopped() && a.Sched.Now().Sub(p.since) < a.Timing.Watch()
+}
+
+// hostAlive reports whether the primary's host has answered during its silence. An agent whose turn comes late last asked it when the doubt began.
+func (s *shardWatch) hostAlive(host string) bool {
+	a := s.agent
+	on, now := a.machine(host), a.Sched.Now()
+	return now.Sub(on.reached) < a.Timing.Pause || now.Sub(s.doubted) < a.Timing.PrimaryStarved() && on.reached.Add(on.took).After(s.doubted)
 }

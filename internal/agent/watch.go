@@ -215,6 +215,9 @@ func (r *replicaWatch) hear(status *api.Status) {
 			a.peers.tellQuiet(r.shard.name, f.GetMember())
 		}
 	}
+	if was.GetContact() == api.Contact_CONTACT_SILENT && status.GetContact() == api.Contact_CONTACT_OK {
+		r.shard.primaryHost = nil // the primary has answered, so its next silence is a new one
+	}
 	if status.GetPrimaryDoubted() && !was.GetPrimaryDoubted() {
 		r.shard.forewarn()
 	}

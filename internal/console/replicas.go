@@ -52,7 +52,7 @@ func (s *shardView) replicaLines(inspection *api.Inspection) (lines []*api.Repli
 		line.Lag, line.LagKnown = end.lagOf(seen)
 		r := s.replica(m.GetId())
 		if line.Pinned = r != nil && r.pinned; r != nil && s.replaced(r) {
-			line.Role = replacedRole
+			line.Role, line.Pinned = replacedRole, false
 		} else if shard.Far(record, m) {
 			line.FarLag = end.farLagOf(seen)
 		}

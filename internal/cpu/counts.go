@@ -4,12 +4,7 @@ package cpu
 
 import (
 	"bytes"
-	"fmt"
-	"os"
-	"path/filepath"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // Counts is what the kernel knows of some threads at one instant. The zero
@@ -28,7 +23,8 @@ type Counts struct {
 // Of adds up the counts of all the threads of some processes. It reads two small files for each thread, and no disk.
 func Of(pids ...int) (sum Counts) {
 	for _, pid := range pids {
-		for _, thread := range threads(pid) {
+		for _, id := range threads(pid) {
+			thread := threadDir(pid, id)
 			// A thread that has ended meanwhile has no files, and counts for nothing.
 			state := stateIn(thread)
 			ran, queue := schedstat(thread)
@@ -40,56 +36,32 @@ func Of(pids ...int) (sum Counts) {
 }
 
 // State returns the kernel's letter for what a process is doing, or nothing if it has ended.
-func State(pid int) string { return stateIn(fmt.Sprint("/proc/", pid)) }
+func State(pid int) string { return stateIn(processDir(pid)) }
 
 // Blocked reports whether a State is that of a call which can't be interrupted. Some kernels leave a wait behind another process's
 // sync out of the load average, and so give it the letter of an idle thread.
 func Blocked(state string) bool { return state == "D" || state == "I" }
 
 func stateIn(dir string) string {
-	stat := beginning(dir+"/stat", new([headBytes]byte))
-	// The state follows the program's name, which may hold any character.
-	state, _, _ := bytes.Cut(bytes.TrimSpace(stat[bytes.LastIndexByte(stat, ')')+1:]), []byte(" "))
+	state, _, _ := bytes.Cut(afterName(beginning(dir+"/stat", make([]byte, headBytes))), []byte(" "))
 	return string(state)
 }
 
 // schedstat reads the scheduler's counts of a thread. They are zero if it has ended.
 func schedstat(thread string) (ran time.Duration, queue Queue) {
-	text := beginning(thread+"/schedstat", new([headBytes]byte))
-	_, _ = fmt.Sscan(string(text), &ran, &queue.Waited, &queue.Waits)
+	return parseSchedstat(beginning(thread+"/schedstat", make([]byte, headBytes)))
+}
+
+func parseSchedstat(text []byte) (ran time.Duration, queue Queue) {
+	numbers(text, 0, (*int64)(&ran), (*int64)(&queue.Waited), &queue.Waits)
 	return ran, queue
 }
 
 // WaitsForSockets reports whether a process is asleep in poll or select, as one that accepts connections is between them. It reports
 // false for one that is at work, stopped or stuck elsewhere, and on a kernel that does not tell.
 func WaitsForSockets(pid int) bool {
-	waitsIn := beginning(fmt.Sprint("/proc/", pid, "/wchan"), new([headBytes]byte))
+	waitsIn := beginning(processDir(pid)+"/wchan", make([]byte, headBytes))
 	return bytes.Contains(waitsIn, []byte("poll")) || bytes.Contains(waitsIn, []byte("select"))
-}
-
-// headBytes is as much of any of those files as is needed.
-const headBytes = 128
-
-// beginning reads the start of one of the kernel's files, or nothing if that has gone. It makes three system calls, where os.ReadFile makes ten.
-func beginning(path string, space *[headBytes]byte) []byte {
-	file, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil
-	}
-	n, _ := unix.Read(file, space[:])
-	_ = unix.Close(file) // it was only read
-	return space[:max(n, 0)]
-}
-
-// threads lists the directories of a process's threads.
-func threads(pid int) []string {
-	dir := fmt.Sprintf("/proc/%d/task", pid)
-	entries, _ := os.ReadDir(dir) // a process that has gone has none
-	paths := make([]string, len(entries))
-	for i, entry := range entries {
-		paths[i] = filepath.Join(dir, entry.Name())
-	}
-	return paths
 }
 
 // Had returns how much of a silence was the process's own, and not spent waiting for a

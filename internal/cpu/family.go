@@ -1,13 +1,12 @@
 package cpu
 
 import (
-	"fmt"
+	"bytes"
 	"os"
 	"strconv"
-	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // Tick is the unit in which the kernel gives a process's times.
@@ -15,32 +14,51 @@ const Tick = time.Second / 100
 
 // Used returns the processor time of a process, and that of the children which it has waited for. Both are zero if it has gone.
 func Used(pid int) (own, ended time.Duration) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return 0, 0
-	}
-	stat, _ := process.Stat() // One that has just ended has used nothing.
-	return time.Duration(stat.UTime+stat.STime) * Tick, time.Duration(stat.CUTime+stat.CSTime) * Tick
+	own, ended, _ = usedAndThreads(pid)
+	return own, ended
+}
+
+func usedAndThreads(pid int) (own, ended time.Duration, threads int64) {
+	// These count from the state, in a line whose first twenty numbers fit in lineBytes.
+	const timesAt, threadsAt, lineBytes = 11, 17, 512
+	var user, system, endedUser, endedSystem int64
+	stat := afterName(beginning(processDir(pid)+"/stat", make([]byte, lineBytes)))
+	numbers(stat, timesAt, &user, &system, &endedUser, &endedSystem)
+	numbers(stat, threadsAt, &threads)
+	return time.Duration(user+system) * Tick, time.Duration(endedUser+endedSystem) * Tick, threads
 }
 
 // Children lists a process's children. It reads one small file for each of its threads, however many processes the machine has.
 func Children(pid int) (children []int) {
-	for _, thread := range threads(pid) {
-		listed, _ := os.ReadFile(thread + "/children") // A thread that has ended has none.
-		for word := range strings.FieldsSeq(string(listed)) {
-			if child, err := strconv.Atoi(word); err == nil {
-				children = append(children, child)
-			}
-		}
+	for _, id := range threads(pid) {
+		own, _ := ChildrenOfThread(pid, id) // A thread that has ended has none.
+		children = append(children, own...)
 	}
 	return children
+}
+
+// ChildrenOfThread lists those that one thread has started. It fails if that has ended, or the kernel keeps no such list.
+func ChildrenOfThread(pid, id int) (children []int, err error) {
+	var listed []byte
+	err = readAll(threadDir(pid, id)+"/children", unix.Read, func(piece []byte) { listed = append(listed, piece...) })
+	for word := range bytes.FieldsSeq(listed) {
+		child, _ := strconv.Atoi(string(word)) // the kernel's
+		children = append(children, child)
+	}
+	return children, err
 }
 
 // UsedByFamily returns the processor time of a process and all its descendants, living or waited for.
 // A child that ends during the reading is missed this once, and is never counted twice.
 func UsedByFamily(pid int) time.Duration {
-	own, ended := Used(pid)
-	for _, child := range Children(pid) {
+	own, ended, threads := usedAndThreads(pid)
+	var children []int
+	if threads > 1 {
+		children = Children(pid)
+	} else {
+		children, _ = ChildrenOfThread(pid, pid) // One that has ended has none.
+	}
+	for _, child := range children {
 		ended += UsedByFamily(child)
 	}
 	return own + ended
@@ -48,6 +66,6 @@ func UsedByFamily(pid int) time.Duration {
 
 // WorkingDirectory returns a process's, with no symbolic link in it, or nothing if that can't be seen.
 func WorkingDirectory(pid int) string {
-	dir, _ := os.Readlink(fmt.Sprint("/proc/", pid, "/cwd"))
+	dir, _ := os.Readlink(processDir(pid) + "/cwd")
 	return dir
 }

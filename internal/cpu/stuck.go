@@ -20,8 +20,8 @@ type Stuck struct {
 func (s *Stuck) Look(pid int) (stuck bool) {
 	before := s.blocked
 	s.blocked = map[string]time.Duration{}
-	for _, thread := range threads(pid) {
-		if Blocked(stateIn(thread)) {
+	for _, id := range threads(pid) {
+		if thread := threadDir(pid, id); Blocked(stateIn(thread)) {
 			s.blocked[thread], _ = schedstat(thread)
 			ran, was := before[thread]
 			stuck = stuck || was && ran == s.blocked[thread]

@@ -1,14 +1,10 @@
 package cpu
 
-import (
-	"fmt"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 // OfThread is Of for one thread, or for the first of a process.
 func OfThread(id int) Counts {
-	dir := fmt.Sprintf("/proc/%d/task/%[1]d", id)
+	dir := threadDir(id, id)
 	state := stateIn(dir)
 	ran, queue := schedstat(dir)
 	return Counts{Ran: ran, Waited: queue.Waited, Runnable: state == "R", Blocked: state == "D", Stopped: state == "T"}

@@ -38,10 +38,8 @@ func goAhead(leads ...int) {
 	for _, steps := range leads {
 		// A thread takes its niceness from its maker, so a second pass finds any that the first was too late for.
 		for range 2 {
-			for _, thread := range threads(os.Getpid()) {
-				if id, err := strconv.Atoi(filepath.Base(thread)); err == nil {
-					_ = unix.Setpriority(unix.PRIO_PROCESS, id, -steps) // it may not be allowed
-				}
+			for _, id := range threads(os.Getpid()) {
+				_ = unix.Setpriority(unix.PRIO_PROCESS, id, -steps) // it may not be allowed
 			}
 		}
 	}
@@ -86,7 +84,7 @@ func sessionNiceness(pid string) (nice int, grouped bool) {
 // Wanted returns how many threads of the whole machine have or want a processor now.
 func Wanted() (threads int) {
 	// The count is the word before the slash, as in "0.5 0.4 0.3 2/700 12345".
-	text, _, _ := bytes.Cut(beginning("/proc/loadavg", new([headBytes]byte)), []byte("/"))
+	text, _, _ := bytes.Cut(beginning("/proc/loadavg", make([]byte, headBytes)), []byte("/"))
 	threads, _ = strconv.Atoi(string(text[bytes.LastIndexByte(text, ' ')+1:])) // every kernel has it
 	return threads
 }

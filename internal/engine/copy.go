@@ -88,24 +88,6 @@ type Tree interface {
 	Remove(name string) error
 }
 
-// Streamer is implemented by an engine that version 0.3 had. Its replicas give and take a whole copy only as one stream of bytes.
-type Streamer interface {
-	OpenCopy() (CopyReader, error)
-	Restore() (CopyWriter, error)
-}
-
-// CopyReader is the source of such a stream. It returns io.EOF at the end.
-type CopyReader interface {
-	Next(maxBytes int) ([]byte, error)
-	Close()
-}
-
-// CopyWriter receives one. Its Abort discards what has come.
-type CopyWriter interface {
-	Installer
-	Write(data []byte) error
-}
-
 // LogKeeper is implemented by an engine that can keep more log than usual for a replica that is about to follow.
 type LogKeeper interface {
 	// KeepLog keeps the entries after an index for a few seconds, as far as the disk allows. It does not yield.

@@ -20,7 +20,6 @@ type Features struct {
 	Quiescer         Quiescer
 	Greeter          Greeter
 	BackupKeeper     BackupKeeper
-	Streamer         Streamer
 	Spooler          Spooler
 	LogKeeper        LogKeeper
 	MemberKeeper     MemberKeeper

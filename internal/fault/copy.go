@@ -30,7 +30,7 @@ func CopyProgress(p *api.CopyProgress) string {
 		when(p.GetYielding(), ", yielding to commits")
 }
 
-// copyEvidence describes the reseed that a replica reports. One of version 0.3 only counts bytes.
+// copyEvidence describes the reseed that a replica reports. Without its progress, only the bytes of this run are known.
 func copyEvidence(s *api.Status) string {
 	text := fmt.Sprintf("a whole copy is under way, and this run has received %d MiB", s.GetVitals().GetReceivedBytes()>>20)
 	if s.GetCopy() != nil {

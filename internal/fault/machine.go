@@ -30,6 +30,11 @@ func Busy(m *api.Machine) bool {
 // Stolen reports whether a hypervisor takes much of a machine's processors.
 func Stolen(m *api.Machine) bool { return m.GetLoad().GetStolenPercent() >= StolenPercent }
 
+// farLessStolen reports whether a machine loses at most half as much as one that a primary would leave, if that one is robbed at all.
+func farLessStolen(m, left *api.Machine) bool {
+	return !Stolen(left) || 2*m.GetLoad().GetStolenPercent() <= left.GetLoad().GetStolenPercent()
+}
+
 // Short reports whether waits for a processor may inflate whatever is timed on a machine.
 func Short(m *api.Machine) bool { return Busy(m) || Stolen(m) }
 
@@ -89,6 +94,9 @@ func (s *Shard) BlamesDisk(f *Finding) bool {
 }
 
 // evacuated reports whether the primary is to leave a sick machine. One that has lately left another may bring the trouble with it.
+// One that is idle loses nothing by a want of processors, which may be over by the time that it has work.
 func (s *Shard) evacuated() bool {
-	return s.primaryMachine().GetDraining() && (s.Record.GetCause() != MachineSick || s.TermAge >= s.Timing.Machine().SickRelapse())
+	m := s.primaryMachine()
+	harmed := !s.primary().GetVitals().GetIdle() || MostDisksSlow(m) && !Stolen(m)
+	return m.GetDraining() && harmed && (s.Record.GetCause() != MachineSick || s.TermAge >= s.Timing.Machine().SickRelapse())
 }

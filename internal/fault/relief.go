@@ -207,7 +207,7 @@ func (s relief) refuges() []string {
 	if m := s.primaryMachine(); MostDisksSlow(m) && !Stolen(m) && !SlowDisk(s.Timing, s.primary()) {
 		return nil // the disk has recovered since the verdict, or this replica has another
 	}
-	return s.welcoming()
+	return slices.DeleteFunc(s.welcoming(), func(id string) bool { return !farLessStolen(s.machineOf(id), s.primaryMachine()) })
 }
 
 // welcoming is refuges for a primary that is to leave its machine, whatever the reason.

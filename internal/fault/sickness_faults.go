@@ -11,6 +11,9 @@ import (
 
 const primarySlow, primaryStalled = "primary-slow", "primary-stalled"
 
+// FollowersUnrepaired names the fault of a shard that has long had no write quorum, for want of repairs that its cells should make.
+const FollowersUnrepaired = "followers-unrepaired"
+
 // sicknessFaults judge a primary that answers by its outcomes, whatever their
 // cause. Each is present only while some member would do better.
 func sicknessFaults(p timing.Policy) Faults {
@@ -61,7 +64,7 @@ func sicknessFaults(p timing.Policy) Faults {
 			Test: "commits are slow for the sake of some of the primary's followers, or of a network that fails others too, and another member would be at least four times quicker",
 		}, func(s *Shard) string { return when(relief{s}.causeMayLieElsewhere(), s.speeds()) }),
 		{
-			Name: "followers-unrepaired", Scope: wide, Remedy: Renew, Patience: p.Unrepaired(),
+			Name: FollowersUnrepaired, Scope: wide, Remedy: Renew, Patience: p.Unrepaired(),
 			Test:   "the primary lacks a write quorum for want of followers whose own cells have not put them right, which a term change does",
 			Advice: "Check those cells' agents and stores. " + needs,
 			ofShard: func(s *Shard) string {

@@ -73,7 +73,7 @@ func (e cohortEngine) State() engine.State {
 }
 
 func (e cohortEngine) Features() engine.Features {
-	features := engine.Features{ApplyWaiter: e, RoomKeeper: e, Pacer: e, Greeter: e, LeisurelyApplier: e, ReaderEvicter: e, Streamer: e.r.db, MemberKeeper: &e.r.members}
+	features := engine.Features{ApplyWaiter: e, RoomKeeper: e, Pacer: e, Greeter: e, LeisurelyApplier: e, ReaderEvicter: e, MemberKeeper: &e.r.members}
 	if e.r.spooler != nil {
 		features.Spooler = e.r.spooler
 	}

@@ -16,6 +16,7 @@ import (
 	"cellmend/internal/guard"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
+	"cellmend/internal/version"
 )
 
 func noise(seed string, size int) []byte {
@@ -336,28 +337,36 @@ func TestThePartOfACopyIsDiscardedOnceTheReplicaFollowsWithoutIt(t *testing.T) {
 	c.within(time.Minute, "discarded", func() bool { return !f.leftovers() })
 }
 
-// listless is the network between replicas of which one has version 0.3, and so does not know the list of files.
-type listless struct{ transport.Network }
+// listless is the network to or from a replica of version 0.3, which neither asks for a list of files nor gives one.
+type listless struct {
+	transport.Network
+	oldSource bool
+}
 
 func (n listless) Call(to transport.Endpoint, request, answer transport.Message, timeout time.Duration) error {
-	switch r := request.(type) {
-	case *api.CopyRequest:
+	if r, is := request.(*api.CopyRequest); is && n.oldSource {
+		answer.(*api.Piece).Last = true
+		return nil
+	} else if is {
 		r.List = nil
-	case *api.BlocksRequest, *api.EndCopyRequest, *api.KeepLogRequest:
-		return api.Refuse(api.Code_CODE_INVALID, "this server takes no %q", transport.Method(request))
 	}
 	return n.Network.Call(to, request, answer, timeout)
 }
 
-func TestACopyIsOneStreamIfEitherEndKnowsNoOther(t *testing.T) {
-	c, primary, f, source := serving(t)
-	f.adjust = func(o *guard.Options) { o.Net = listless{o.Net} }
-	f.restart()
-	f.set("fetch", "no")
-	primary.writeNoise("large")
-	c.thin(100 << 10)
-	f.copyFrom(source)
-	c.within(time.Second, "following", func() bool { return f.healthy() && f.has("large") })
+func TestACopyToOrFromVersion03IsRefusedAndChangesNothing(t *testing.T) {
+	for _, oldSource := range []bool{false, true} {
+		c, primary, f, source := serving(t)
+		f.adjust = func(o *guard.Options) { o.Net = listless{o.Net, oldSource} }
+		f.restart()
+		f.set("fetch", "no")
+		primary.writeNoise("large")
+		before := f.status().GetPosition()
+		f.reseed(source)
+		c.within(time.Minute, "refused", func() bool { return strings.Contains(f.status().GetReseedError(), version.Remedy) })
+		if after := f.status().GetPosition(); !after.EqualVT(before) {
+			t.Errorf("its log went from %v to %v", before, after)
+		}
+	}
 }
 
 func TestATermChangesCopyStandsStillIfOnlyItsListArrives(t *testing.T) {

@@ -166,7 +166,7 @@ func (r *reporter) vitals(state engine.State) *api.Vitals {
 	}
 	if r.leader != nil {
 		vitals.CommitMicros = env.Micros(max(r.leader.CommitTime(), sync))
-		vitals.UnheardMs = env.Millis(r.leader.QuorumUnheard())
+		vitals.UnheardMs, vitals.Idle = env.Millis(r.leader.QuorumUnheard()), r.leader.Idle()
 		vitals.QuietRoundTripMicros = env.Micros(r.leader.QuietRoundTrip())
 	} else if r.promise.Record().GetPrimary() != r.ID() {
 		r.follower.DescribeLag(vitals)

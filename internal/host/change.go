@@ -43,7 +43,7 @@ func (h *Host) process(_ transport.Peer, request *api.ProcessRequest) (*api.Proc
 // describe reads the promise first, so that "not running" is true of its boot id.
 func (h *Host) describe(s *seat, target *api.Identity) (*api.Process, error) {
 	held, err := h.promise(s, target)
-	id, process := target.GetReplica(), &api.Process{Promise: held.Promise}
+	id, process := target.GetReplica(), &api.Process{Promise: held.Promise, EndedBootId: s.ended}
 	if errors.Is(err, promise.ErrTokenLost) {
 		process.Promise, process.Lost = &api.Promise{Identity: target}, err.Error()
 	} else if err != nil {
@@ -125,6 +125,7 @@ func (h *Host) start(from transport.Peer, request *api.StartRequest) (*api.Proce
 		err = a.readdress()
 	}
 	if err == nil {
+		a.ended = process.GetPromise().GetBootId()
 		err = h.opts.Runner.Start(a.replica)
 	}
 	if err != nil {

@@ -122,6 +122,8 @@ type seat struct {
 	started *api.Token
 	// abandonedBy is the boot id of the last run whose data was set aside as abandoned, or 0.
 	abandonedBy uint64
+	// ended is the boot id of the run that was over before the latest start, or 0.
+	ended uint64
 }
 
 // busyTimeout bounds the wait for another change to the same replica.

@@ -92,7 +92,7 @@ func (s *supervisor) bringUp() error {
 		}
 	}
 	fail(nil)
-	return s.swapAgents()
+	return errors.Join(s.stepUp(), s.swapAgents())
 }
 
 // watchStart fails the start as soon as one of its processes ends, with that one's last words.

@@ -148,6 +148,14 @@ func (k *strike) storeCommand(verb string, args ...string) error {
 	return nil
 }
 
+// storeFlags name a member's store to such a command, which takes the global one by default.
+func (p *part) storeFlags() []string {
+	if cell := p.storeCell(); cell != "" {
+		return []string{"--cell", cell}
+	}
+	return nil
+}
+
 func (k *strike) storeBackup() error {
 	firsts := k.wholeStores()
 	if err := k.needOneMachine(); err != nil {
@@ -158,7 +166,7 @@ func (k *strike) storeBackup() error {
 		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.RemoveAll(path)); err != nil {
 			return err
 		}
-		return k.storeCommand("snapshot", "--cell", p.storeCell(), path)
+		return k.storeCommand("snapshot", append(p.storeFlags(), path)...)
 	})
 }
 
@@ -185,7 +193,7 @@ func (k *strike) storeRestore() error {
 		if err := k.s.stores.await(k.s.life, p); err != nil {
 			return err
 		}
-		return k.storeCommand("reopen", "--cell", p.storeCell())
+		return k.storeCommand("reopen", p.storeFlags()...)
 	})
 }
 

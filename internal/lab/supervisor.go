@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"cellmend/internal/config"
@@ -33,6 +34,8 @@ type supervisor struct {
 	roster *roster
 	probe  *Probe
 	stores *stores
+	// stepped is set once the parts no longer start from the programs in MadeBy.
+	stepped atomic.Bool
 
 	// starting is held for reading while a process is started, so that none
 	// starts after the lab's end has been seen with it held for writing.

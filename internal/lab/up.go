@@ -31,6 +31,8 @@ type Options struct {
 	Programs string
 	// From, if set, is a directory of older programs, which each part runs until it is upgraded.
 	From string
+	// MadeBy, if set, is a directory of still older programs. They make the fleet, which is rolled to From's before the lab is up.
+	MadeBy string
 	// Prepared is a directory that Prepare wrote, used in place of Topology.
 	// Only the share of the machine with index Machine is started. If DataDir
 	// holds that share from an earlier run, it is restarted, with no wait.
@@ -115,7 +117,7 @@ func (o *Options) complete() error {
 	}
 	o.Programs = cmp.Or(o.Programs, filepath.Dir(self))
 	o.DataDir = cmp.Or(o.DataDir, filepath.Join(o.Dir, "data"))
-	for _, path := range []*string{&o.Dir, &o.DataDir, &o.Programs, &o.From, &o.Prepared} {
+	for _, path := range []*string{&o.Dir, &o.DataDir, &o.Programs, &o.From, &o.MadeBy, &o.Prepared} {
 		if *path != "" {
 			if *path, err = filepath.Abs(*path); err != nil {
 				return err

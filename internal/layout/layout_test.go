@@ -16,7 +16,7 @@ import (
 )
 
 // layers lists the packages, each with what is under it, from the bottom up.
-const layers = `api internal/need internal/loopback internal/hbaline internal/clientcert internal/archivecmd internal/backupplan internal/version internal/password internal/logqueue internal/overload internal/quiesce internal/timing internal/cpu internal/sched internal/child internal/disk internal/transport internal/arrival internal/engine/kind internal/config internal/pki internal/transport/mtls internal/roster internal/command
+const layers = `api internal/need internal/loopback internal/hbaline internal/clientcert internal/archivecmd internal/backupplan internal/version internal/password internal/logqueue internal/overload internal/quiesce internal/timing internal/cpu internal/sched internal/inotify internal/child internal/disk internal/transport internal/arrival internal/engine/kind internal/config internal/pki internal/transport/mtls internal/roster internal/command
 	internal/shard internal/readgate internal/freshness internal/placement internal/weight internal/fault internal/engine internal/guard internal/trail internal/replica internal/node internal/store internal/repair
 	internal/host internal/plan internal/joining internal/agent internal/console client internal/upstream internal/simdb internal/postgres internal/mysql internal/lab cmd deploy experiments record`
 

@@ -51,7 +51,7 @@ func sign(key, text []byte) []byte {
 // storedKey is the digest of the client's key.
 func (v Verifier) storedKey() []byte {
 	encoded, _, _ := strings.Cut(string(v[strings.LastIndex(string(v), "$")+1:]), ":")
-	key, _ := base64.StdEncoding.DecodeString(encoded) // Parse has checked it
+	key, _ := base64.StdEncoding.DecodeString(encoded) // Anything else matches no key.
 	return key
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 )
 
@@ -20,6 +21,32 @@ const (
 	maxSalts = 4096
 )
 
+// Key is what a client derives from its password. RFC 5802 calls it ClientKey.
+type Key [sha256.Size]byte
+
+// Prove masks the key with a signature of some text. RFC 5802 calls the text AuthMessage, and the result ClientProof.
+func (k Key) Prove(text []byte) []byte {
+	proof := sign(sum(k[:]), text)
+	subtle.XORBytes(proof, proof, k[:])
+	return proof
+}
+
+// KeyOf takes the mask off a proof of some text. It reports whether the key is that of the verifier's password.
+func (v Verifier) KeyOf(proof, text []byte) (key Key, right bool) {
+	stored := v.storedKey()
+	subtle.XORBytes(key[:], proof, sign(stored, text))
+	if len(proof) != len(key) || subtle.ConstantTimeCompare(sum(key[:]), stored) != 1 {
+		return Key{}, false
+	}
+	return key, true
+}
+
+// Countersign shows a client that the server has the verifier. RFC 5802 calls the result ServerSignature.
+func (v Verifier) Countersign(text []byte) []byte {
+	key, _ := base64.StdEncoding.DecodeString(string(v[strings.LastIndex(string(v), ":")+1:])) // The client judges the signature.
+	return sign(key, text)
+}
+
 // Challenge gives what a client needs for a proof, as rounds:salt.
 func (c *Checker) Challenge() string {
 	return fmt.Sprintf("%d:%s", c.rounds, base64.StdEncoding.EncodeToString(c.salt))
@@ -27,11 +54,9 @@ func (c *Checker) Challenge() string {
 
 // AdmitsProof reports whether a client has made a proof with the password, for the connection that binding stands for.
 func (c *Checker) AdmitsProof(proof string, binding []byte) bool {
-	key, err := base64.StdEncoding.DecodeString(proof)
-	stored := c.Verifier().storedKey()
-	subtle.XORBytes(key, key, sign(stored, binding))
-	sum := sha256.Sum256(key)
-	return err == nil && subtle.ConstantTimeCompare(sum[:], stored) == 1
+	decoded, err := base64.StdEncoding.DecodeString(proof)
+	_, right := c.Verifier().KeyOf(decoded, binding)
+	return err == nil && right
 }
 
 // Prover makes proofs of a password. It is safe for concurrent use.
@@ -49,10 +74,7 @@ func (p *Prover) Prove(challenge string, binding []byte) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	stored := sha256.Sum256(key)
-	proof := sign(stored[:], binding)
-	subtle.XORBytes(proof, proof, key)
-	return base64.StdEncoding.EncodeToString(proof), nil
+	return base64.StdEncoding.EncodeToString(Key(key).Prove(binding)), nil
 }
 
 func (p *Prover) key(challenge string) ([]byte, error) {

@@ -15,6 +15,9 @@ import (
 
 const observed = "{name: x, shards: 1, cells: [a, b, c], observers: {d: 1}}"
 
+// beforePlacements is the protocol level of 0.3.
+const beforePlacements = 3
+
 // placeUnsigned places a replica as 0.3 does, and as a host can by itself.
 func (f *fleet) placeUnsigned(r *api.Registration) {
 	r.Placement = nil
@@ -39,7 +42,7 @@ func (f *fleet) expectChecked(checked bool, signed int) {
 
 func TestApplyHasHostsCheckedOnceTheWholeFleetCanShowItsPlacements(t *testing.T) {
 	f := newFleet(t)
-	f.startHosts(version.MinLevel)
+	f.startHosts(beforePlacements)
 	f.apply(observed, 1, 4)
 	_, replicas := f.stored()
 	for _, r := range replicas {
@@ -66,7 +69,7 @@ func TestApplyHasHostsCheckedOnceTheWholeFleetCanShowItsPlacements(t *testing.T)
 
 func TestApplyLeavesHostsUncheckedWhileOneMayHaveReplicasThatNoStoreLists(t *testing.T) {
 	f := newFleet(t)
-	f.startHosts(version.MinLevel)
+	f.startHosts(beforePlacements)
 	f.apply("{name: x, shards: 1, cells: [a, b, c]}", 1, 3)
 	f.startHosts(version.Level)
 	f.hosts[len(f.hosts)-1].Stop()

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -96,6 +97,27 @@ func TestFilesThatAreDamagedBeforeOrDuringABackupGiveNone(t *testing.T) {
 	}
 	if folders, _ := filepath.Glob(filepath.Join(repository, "s1/backup/s1/2*")); len(folders) != 1 {
 		t.Errorf("the repository has %q", folders)
+	}
+}
+
+func TestABackupThatIsAskedForBeforeAPromotionsCheckpointIsTaken(t *testing.T) {
+	t.Parallel()
+	a, b, stop, _ := newBackedUpPair(t, backupplan.Plan{})
+	b.hasReplayed(a)
+	b.signalProcess("checkpointer", syscall.SIGSTOP)
+	stop()
+	switchTo(t, a, b, 2)
+	var thawed bool
+	report := b.askForBackup(false, func(step string) {
+		// pgBackRest has read the control file by the time that it starts the server's backup.
+		const starting = "select count(*) from pg_stat_activity where application_name like 'pgBackRest%' and query like '%pg_backup_start%'"
+		if !thawed && (strings.Contains(step, "checkpoint") || b.inside(starting) == "1") {
+			thawed = true
+			b.signalProcess("checkpointer", syscall.SIGCONT)
+		}
+	})
+	if report.GetFailure() != "" {
+		t.Errorf("the backup failed: %s", report.GetFailure())
 	}
 }
 

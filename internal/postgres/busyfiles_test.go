@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -20,7 +21,7 @@ const smallPages, largePages = 100, 4500
 
 // newPairWithWideTable also returns the standby's file of it.
 func newPairWithWideTable(t *testing.T, pages int) (a, b *node, stop func(), file string) {
-	a, b, stop = newPair(t, "autovacuum=off", "bgwriter_lru_maxpages=0") // its brief openings would have the file read anyway
+	a, b, stop = newPair(t, "autovacuum=off")
 	file = b.path(a.run("create table wide (n int, v text) with (fillfactor = 10)",
 		fmt.Sprintf("insert into wide select 0, repeat('x', 700) from generate_series(1, %d)", pages), "select pg_relation_filepath('wide')"))
 	b.settle(a, a.connect())
@@ -40,15 +41,82 @@ func keepBusy(a, b *node) {
 	b.hasReplayed(a)
 }
 
+// overflowBuffers has it change more pages than its buffers hold, so that its background writer has work too.
+func overflowBuffers(a, b *node) {
+	a.run("update wide set n = n + 1 where ctid between '(10,0)' and '(3000,0)'")
+	b.hasReplayed(a)
+}
+
+const sparedWords = "files that only the server has written"
+
 // hasSpared reports whether a promotion did without a busy file. Its glance at the others often reads one of this size all the same.
 func (n *node) hasSpared() bool {
-	return strings.Contains(n.guardLog.String(), "files that only the server has written")
+	return strings.Contains(n.guardLog.String(), sparedWords)
 }
 
 func (n *node) refusesToLeadUnspared(says string) {
 	n.t.Helper()
 	if n.refusesToLead(2, says); n.hasSpared() {
 		n.t.Error("the promotion had meant to leave the file unread")
+	}
+}
+
+// newPairWithSparedTable returns once a promotion would leave some of the table unread, though the standby keeps writing it.
+//
+// At a restartpoint the server may close the file before the guard has seen it open. The guard then has to read it again, within rest.
+// Crowded cores make that likelier and each try slower, so the tries are counted. An idle machine makes as many within patience.
+func newPairWithSparedTable(t *testing.T, rest time.Duration) (a, b *node, stop func(), file string) {
+	const tries = 10
+	a, b, stop, file = newPairWithWideTable(t, largePages)
+	for try := 0; !b.hasSpared(); try++ {
+		if try == tries {
+			t.Fatalf("none of %d promotions would have spared the table", tries)
+		}
+		time.Sleep(aRest) // the routine readings pause after each try
+		for range 2 {
+			overflowBuffers(a, b)
+			b.settle(a, a.connect())
+		}
+		if overflowBuffers(a, b); rest > 0 {
+			time.Sleep(rest)
+			overflowBuffers(a, b)
+		}
+		must(t, b.engine.files.VerifyForPromotion(t.Context()))
+		t.Logf("try %d is over", try+1)
+	}
+	return a, b, stop, file
+}
+
+const aRest = 8 * integrity.LookEvery
+
+func TestAPromotionSparesALargeFileThatOnlyItsServerHasWritten(t *testing.T) {
+	t.Parallel()
+	_, b, _, _ := newPairWithSparedTable(t, aRest)
+	must(t, b.engine.files.VerifyAfterCopy(t.Context()))
+}
+
+// With no rest, the guard must have seen each of the server's openings.
+func TestAPromotionSparesALargeFileJustAfterRestartpoints(t *testing.T) {
+	t.Parallel()
+	_, b, _, _ := newPairWithSparedTable(t, 0)
+	must(t, b.engine.files.VerifyAfterCopy(t.Context()))
+}
+
+// The watch hears nothing of a write through the server's own descriptor, as it hears nothing of a disk.
+func TestAPromotionReadsWhatHasLeftThePageCacheOfALargeBusyFile(t *testing.T) {
+	t.Parallel()
+	var system unix.Statfs_t
+	if must(t, unix.Statfs(os.TempDir(), &system)); system.Type == unix.TMPFS_MAGIC || errors.Is(unix.Cachestat(0, nil, nil, 0), unix.ENOSYS) {
+		t.Skip("it needs a disk, and Linux 6.5")
+	}
+	a, b, stop, file := newPairWithSparedTable(t, aRest)
+	overflowBuffers(a, b)
+	stop()
+	before, servers := b.guardLog.String(), replaysDescriptor(t, b, file)
+	_, err := servers.WriteAt(make([]byte, server.PageSize), 3*server.PageSize)
+	must(t, errors.Join(err, servers.Sync(), unix.Fadvise(int(servers.Fd()), 0, 0, unix.FADV_DONTNEED)))
+	if b.refusesToLead(2, "block 3 is invalid"); strings.Contains(strings.TrimPrefix(b.guardLog.String(), before), sparedWords) {
+		t.Error("the promotion had meant to leave the file unread")
 	}
 }
 

@@ -1,9 +1,7 @@
 package postgres
 
 import (
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -129,20 +127,12 @@ func TestStandbyThatLosesAFileIsDamagedThoughReplayMakesItAnew(t *testing.T) {
 
 // tryCopy reads a whole copy, and returns why that failed.
 func (n *node) tryCopy() error {
-	return n.do(func() error {
-		reader, err := streamer{n.engine}.OpenCopy()
-		if err != nil {
-			return err
-		}
-		defer reader.Close()
-		for err == nil {
-			_, err = reader.Next(1 << 20)
-		}
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
+	given, err := n.giveCopy()
+	if err != nil {
 		return err
-	})
+	}
+	defer given.close()
+	return given.read(dropAll)
 }
 
 func TestDamagedFilesAreNeitherCopiedNorPromotedNorReplacedUnasked(t *testing.T) {

@@ -1,9 +1,9 @@
 package postgres
 
 import (
-	"io"
 	"testing"
 
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/server"
 )
 
@@ -15,14 +15,12 @@ func TestCopyAfterOneThatACloneSpoiledIsSpared(t *testing.T) {
 			a, b, _ := newPairWithTemplate(t)
 			source := map[string]*node{"primary": a, "standby": b}[from]
 			duringCopy := func(work func()) {
-				stream := copyStream{source: source}
-				must(t, source.do(func() (err error) { stream.reader, err = streamer{source.engine}.OpenCopy(); return err }))
-				defer func() { must(t, source.do(func() error { stream.reader.Close(); return nil })) }()
-				_, err := io.ReadFull(stream, make([]byte, 1<<10))
+				given, err := source.giveCopy()
 				must(t, err)
+				defer given.close()
+				must(t, given.read(func(_ engine.CopyFile, content []byte) bool { return len(content) == 0 }))
 				work()
-				_, err = io.Copy(io.Discard, stream)
-				must(t, err)
+				must(t, given.read(dropAll))
 			}
 			const clone = "create database march template shop strategy file_copy"
 			duringCopy(a.cloneAndEmpty)

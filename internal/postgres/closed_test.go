@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"io"
 	"os"
 	"strings"
 	"testing"
@@ -73,13 +72,7 @@ func TestAClosedStandbyWithAShortFileIsDamagedAndGivesNoCopy(t *testing.T) {
 	a.run(insert("later"))
 	b.damaged("pages are left")
 
-	stream := copyStream{source: b}
-	err := b.do(func() (err error) { stream.reader, err = streamer{b.engine}.OpenCopy(); return err })
-	if err == nil {
-		_, err = io.Copy(io.Discard, stream)
-		must(t, b.do(func() error { stream.reader.Close(); return nil }))
-	}
-	if err == nil || !strings.Contains(err.Error(), "pages are left") {
+	if err := b.tryCopy(); err == nil || !strings.Contains(err.Error(), "pages are left") {
 		t.Errorf("a copy ended with %v", err)
 	}
 }

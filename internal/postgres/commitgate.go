@@ -32,4 +32,7 @@ func (r gatedReplica) Process() (process *server.Process) {
 
 func (r gatedReplica) ServingChanged() { r.e.set(func() {}) }
 
-func (r gatedReplica) DropClients() { r.e.front.Drop() }
+func (r gatedReplica) DropClients() {
+	r.e.opts.Log.Warn("the clients' sessions are ended, since no write quorum confirms this primary's term")
+	r.e.front.Drop()
+}

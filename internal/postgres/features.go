@@ -12,7 +12,6 @@ func (e *Engine) Features() engine.Features {
 		ApplyWaiter:      e,
 		LeisurelyApplier: feedPacer{e},
 		ReaderEvicter:    evicter{e},
-		Streamer:         streamer{e},
 		LogKeeper:        logKeeper{e},
 		MemberKeeper:     &e.readers.members,
 		RoomKeeper:       &e.room,

@@ -9,7 +9,6 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/postgres/server"
-	"cellmend/internal/postgres/subscriptions"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -196,7 +195,7 @@ func (in *intake) publish(appended []byte, received wal.LSN) bool {
 	return len(commits) > 0
 }
 
-// inspect shows the subscriptions' guard a primary's records, which begin at the boundary at, before they can be acknowledged.
+// inspect shows the newsroom a primary's records, which begin at the boundary at, before they can be acknowledged.
 // It passes over those that it has seen.
 func (in *intake) inspect(records []byte, at wal.LSN) {
 	end := at + wal.LSN(len(records))
@@ -206,9 +205,4 @@ func (in *intake) inspect(records []byte, at wal.LSN) {
 	from := max(at, in.inspected)
 	records, at, in.inspected = records[from-at:], from, end
 	newsroom{in.e}.inspect(in.log.Size, records, at)
-	var guard *subscriptions.Guard
-	var file uint32
-	if in.e.get(func() { guard, file = in.e.server.subscriptions, in.e.server.SubscriptionsFile }); guard != nil {
-		guard.Inspect(in.e.life, in.log.Size, records, at, file)
-	}
 }

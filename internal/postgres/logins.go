@@ -157,7 +157,10 @@ func (p timedPort) Dial(ctx context.Context) (conn net.Conn, err error) {
 
 func callerOf(client port.Client, leading bool) logins.Caller {
 	host, _, _ := net.SplitHostPort(client.Addr.String()) // all that have no host count as one
-	return logins.Caller{Host: host, User: client.Parameters["user"], Application: client.Parameters["application_name"], OfStandby: !leading}
+	return logins.Caller{
+		Host: host, User: client.Parameters["user"], Application: client.Parameters["application_name"],
+		OfStandby: !leading, Relayed: client.Gateway != nil,
+	}
 }
 
 // slowSearch holds a login that is likely to be part of a search for the primary. Its two waits overlap.

@@ -11,40 +11,41 @@ import (
 func TestPublisherHearsOfNoRowThatAFailoverLoses(t *testing.T) {
 	t.Parallel()
 	const worker = "select pid from pg_stat_subscription where relid is null"
-	waiting := func(a *node) {
-		eventually(a.t, "the worker waits for a quorum", func() bool { return a.inside(waitingPids) != "" })
-	}
-	for name, endWait := range map[string]func(a *node){
-		"its postmaster dies": func(a *node) { waiting(a); must(a.t, syscall.Kill(postmaster(a.t, a), syscall.SIGKILL)) },
-		"it is cancelled":     func(a *node) { waiting(a); a.inside("select pg_cancel_backend((" + worker + "))") },
+	endings := map[string]func(a *node){
+		"its postmaster dies": func(a *node) { must(a.t, syscall.Kill(postmaster(a.t, a), syscall.SIGKILL)) },
+		"it is cancelled":     func(a *node) { a.inside("select pg_cancel_backend((" + worker + "))") },
 		// The next worker starts after the row, which the server has committed.
-		"it is terminated": func(a *node) { waiting(a); a.inside("select pg_terminate_backend((" + worker + "))") },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			publisher, subscribe := newPublisher(t)
-			a, b, stop := newPair(t)
-			query(t, a.connect(), subscribe)
-			source := publisher.connect()
-			eventually(t, "the copy is done", func() bool { return a.inside("select srsubstate from pg_subscription_rel") == "r" })
-			query(t, source, "insert into t values ('first')")
-			b.shows("copied first")
-			stop()
-			query(t, source, "insert into t values ('second')")
-			endWait(a)
-			time.Sleep(3 * quiet)
+		"it is terminated": func(a *node) { a.inside("select pg_terminate_backend((" + worker + "))") },
+	}
+	for name, endWait := range endings {
+		for setting, committed := range map[string]string{"on": waitingPids, "off": "select v from public.t where v = 'second'"} {
+			t.Run(name+" with synchronous_commit "+setting, func(t *testing.T) {
+				t.Parallel()
+				publisher, subscribe := newPublisher(t)
+				a, b, stop := newPair(t)
+				query(t, a.connect(), subscribe+" with (synchronous_commit = "+setting+")")
+				source := publisher.connect()
+				eventually(t, "the copy is done", func() bool { return a.inside("select srsubstate from pg_subscription_rel") == "r" })
+				query(t, source, "insert into t values ('first')")
+				b.shows("copied first")
+				stop()
+				query(t, source, "insert into t values ('second')")
+				eventually(t, "the worker has committed", func() bool { return a.inside(committed) != "" })
+				endWait(a)
+				time.Sleep(3 * quiet)
 
-			must(t, a.do(a.engine.Yield))
-			c := b.newNode()
-			c.copyFrom(b)
-			b.lead(2)
-			replicate(b, c)
-			query(t, source, "insert into t values ('third')")
-			eventually(t, "the subscription goes on", func() bool { return strings.HasSuffix(b.inside(listRows), "third") })
-			if rows := b.inside(listRows); rows != "copied first second third" {
-				t.Errorf("the shard has the rows %q", rows)
-			}
-		})
+				must(t, a.do(a.engine.Yield))
+				c := b.newNode()
+				c.copyFrom(b)
+				b.lead(2)
+				replicate(b, c)
+				query(t, source, "insert into t values ('third')")
+				eventually(t, "the subscription goes on", func() bool { return strings.HasSuffix(b.inside(listRows), "third") })
+				if rows := b.inside(listRows); rows != "copied first second third" {
+					t.Errorf("the shard has the rows %q", rows)
+				}
+			})
+		}
 	}
 }
 

@@ -42,7 +42,23 @@ func (g sessionGate) AwaitRelease(ctx context.Context, answer port.Answer) error
 			return err
 		}
 	}
+	if err := g.awaitOpenings(ctx); err != nil {
+		return err
+	}
 	return g.release(ctx, answer)
+}
+
+// awaitOpenings keeps a login to a standby from passing for a stranger in its files. Clients that search for a primary make many.
+func (g sessionGate) awaitOpenings(ctx context.Context) error {
+	if g.session == nil || g.session.Requests() > 0 {
+		return nil
+	}
+	var process *server.Process
+	var leading bool
+	if g.e.get(func() { process, leading = g.e.server.process, g.e.leading }); process == nil || leading {
+		return nil
+	}
+	return process.AwaitOpenings(ctx)
 }
 
 func (g sessionGate) DropsSlot() (heard func()) { return g.e.slots.Dropping() }

@@ -317,13 +317,15 @@ func (p *promotion) startLeading(ctx context.Context) error {
 	p.login.done.Wait()
 	e, process, opened, relay := p.e, p.process, p.opened, p.relay
 	p.relay = nil
-	in := &intake{e: e, log: p.from.log}
+	in, checkpointed := &intake{e: e, log: p.from.log}, make(chan struct{})
 	e.leadership.start(e.life,
 		e.sequences.Load().Run, e.objects.Run, e.backups.revokeAgain, e.settings.Debt.Pay,
 		func(ctx context.Context) { in.keepRelaying(ctx, relay, process.RelayName, opened) },
 		func(ctx context.Context) { e.commits.Run(ctx, process, e.serverWAL(opened.Timeline)) },
 		func(ctx context.Context) { e.archive.Lead(ctx, opened.Timeline, opened.Begin) },
-		e.unlogged.Watch, e.keepRoom, e.slots.KeepPublishing, e.backups.taker.Lead, p.keepOpening, p.checkpoint)
+		func(ctx context.Context) { e.backups.taker.Lead(ctx, checkpointed) },
+		func(ctx context.Context) { p.checkpoint(ctx); close(checkpointed) },
+		e.unlogged.Watch, e.keepRoom, e.slots.KeepPublishing, p.keepOpening)
 	var refusal error
 	err := e.awaitServer(ctx, func() bool { refusal = e.server.relayRefusal; return refusal != nil || e.durable() > opened.Begin })
 	return errors.Join(err, refusal)

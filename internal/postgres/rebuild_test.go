@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"archive/tar"
 	"context"
 	"errors"
 	"fmt"
@@ -140,43 +139,61 @@ func TestRebuildWaitsForAPrimaryThatIsSlowToLookAtItsFiles(t *testing.T) {
 	}
 }
 
-// copyStream is a whole copy as an io.Reader.
-type copyStream struct {
-	source *node
-	reader engine.CopyReader
+// givenCopy is a whole copy that a test reads a file at a time.
+type givenCopy struct {
+	from   *node
+	source engine.CopySource
 }
 
-func (c copyStream) Read(p []byte) (n int, err error) {
-	err = c.source.do(func() error { data, err := c.reader.Next(len(p)); n = copy(p, data); return err })
-	if errors.Is(err, io.EOF) {
-		err = io.EOF
-	}
-	return n, err
+func (n *node) giveCopy() (*givenCopy, error) {
+	c := &givenCopy{from: n}
+	return c, n.do(func() (err error) { c.source, err = n.engine.GiveCopy(); return err })
 }
+
+func (c *givenCopy) close() { must(c.from.t, c.from.do(func() error { c.source.Close(); return nil })) }
+
+// read gives each further file to take, until that returns false or the copy ends.
+func (c *givenCopy) read(take func(file engine.CopyFile, content []byte) bool) error {
+	for {
+		var file engine.CopyFile
+		switch err := c.from.do(func() (err error) { file, err = c.source.Next(); return err }); {
+		case errors.Is(err, engine.ErrNotYet) || errors.Is(err, engine.ErrBarrier):
+			continue
+		case errors.Is(err, engine.ErrEnd):
+			return nil
+		case err != nil:
+			return err
+		}
+		content := make([]byte, file.Size)
+		if _, err := io.ReadFull(io.NewSectionReader(file.Content, 0, file.Size), content); err != nil || !take(file, content) {
+			return err
+		}
+	}
+}
+
+func dropAll(engine.CopyFile, []byte) bool { return true }
 
 func TestCopyEndsWithTheLogThatWasWrittenWhileItTravelled(t *testing.T) {
 	t.Parallel()
 	a, _, _ := newPair(t)
-	conn, stream := a.connect(), copyStream{source: a}
-	must(t, a.do(func() (err error) { stream.reader, err = streamer{a.engine}.OpenCopy(); return err }))
-	defer func() { must(t, a.do(func() error { stream.reader.Close(); return nil })) }()
+	conn := a.connect()
+	given, err := a.giveCopy()
+	must(t, err)
+	defer given.close()
 	var newest, last string
-	for in := tar.NewReader(stream); ; {
-		header, err := in.Next()
-		if errors.Is(err, io.EOF) {
-			break
+	must(t, given.read(func(file engine.CopyFile, _ []byte) bool {
+		if !strings.HasPrefix(file.Name, logDir+"/") {
+			return true
 		}
-		if must(t, err); !strings.HasPrefix(header.Name, logDir+"/") {
-			continue
-		}
-		if last = filepath.Base(header.Name); newest == "" {
+		if last = filepath.Base(file.Name); newest == "" {
 			for _, sql := range []string{"insert into t values ('v')", "select pg_switch_wal()", "insert into t values ('w')"} {
 				query(t, conn, sql)
 			}
 			v := a.engine.look()
 			newest = filepath.Base(v.log.Path(v.end - 1))
 		}
-	}
+		return true
+	}))
 	if newest == "" || last < newest {
 		t.Errorf("the copy ends in the segment %q, and the log had reached %q", last, newest)
 	}

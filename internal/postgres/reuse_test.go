@@ -3,7 +3,6 @@ package postgres
 import (
 	"context"
 	"errors"
-	"io"
 	"os"
 	"strconv"
 	"syscall"
@@ -251,23 +250,27 @@ func TestRewindSpoilsNoClonedDatabase(t *testing.T) {
 func TestCopyThatWouldSpoilACloneIsRefused(t *testing.T) {
 	t.Parallel()
 	a, _, _ := newPairWithTemplate(t)
-	c, stream := a.newNode(), copyStream{source: a}
-	must(t, a.do(func() (err error) { stream.reader, err = streamer{a.engine}.OpenCopy(); return err }))
-	defer func() { must(t, a.do(func() error { stream.reader.Close(); return nil })) }()
-	first := make([]byte, 1<<10)
-	_, err := io.ReadFull(stream, first)
+	c := a.newNode()
+	given, err := a.giveCopy()
 	must(t, err)
-	a.cloneAndEmpty()
-	rest, err := io.ReadAll(stream)
-	must(t, err)
-	var writer engine.CopyWriter
-	must(t, c.do(func() (err error) {
-		if writer, err = c.engine.Features().Streamer.Restore(); err != nil {
-			return err
+	defer given.close()
+	var target engine.CopyTarget
+	must(t, c.do(func() (err error) { target, err = c.engine.TakeCopy(); return err }))
+	cloned := false
+	must(t, given.read(func(file engine.CopyFile, content []byte) bool {
+		must(t, c.do(func() error {
+			if file.Dir {
+				return target.Incoming.MakeDir(file.Name)
+			}
+			return target.Incoming.WriteAt(file.Name, content, 0)
+		}))
+		if !cloned && len(content) > 0 {
+			cloned = true
+			a.cloneAndEmpty()
 		}
-		return errors.Join(writer.Write(first), writer.Write(rest))
+		return true
 	}))
-	if err := c.do(func() error { defer writer.Abort(); _, err := writer.Seal(); return err }); !errors.Is(err, rebuild.ErrCloneSpoiled) {
+	if err := c.do(func() error { defer target.Abort(); _, err := target.Seal(); return err }); !errors.Is(err, rebuild.ErrCloneSpoiled) {
 		t.Errorf("a copy that was taken across the clone gave %v", err)
 	}
 	c.copyFrom(a)

@@ -1,13 +1,15 @@
 package postgres
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/subscriptions"
@@ -23,50 +25,151 @@ func newPublisher(t *testing.T) (publisher *plain, subscribe string) {
 	return publisher, "create subscription s connection " + quoted(publisher.conninfo()) + " publication p"
 }
 
-// noteCommits makes each row of t say how the session that wrote it commits.
-const noteCommits = `create function note() returns trigger language plpgsql as
-	$$ begin new.v = left(new.v, 6) || '=' || current_setting('synchronous_commit'); return new; end $$;
-	create trigger note before insert on t for each row execute function note(); alter table t enable always trigger note`
-
-func TestSubscriptionCommitsSynchronouslyFromItsFirstRow(t *testing.T) {
-	t.Parallel()
+// newSubscriber returns a pair that has copied its publisher's table, and a session at that publisher.
+func newSubscriber(t *testing.T, settings ...string) (a, b *node, stop func(), source *pgconn.PgConn) {
 	publisher, subscribe := newPublisher(t)
-	a, b, _ := newPair(t)
-	conn := a.connect()
-	query(t, conn, noteCommits)
-	// No probe or audit can come to the rescue before the workers start.
-	var sleeping sync.Mutex
-	eventually(t, "the guard's session is busy", func() bool {
-		if sleeping.TryLock() { // on a busy machine, a whole sleep may pass between two looks
-			go func() { defer sleeping.Unlock(); a.inside("select pg_sleep(1)") }()
-		}
-		return query(t, conn, "select count(*) from pg_stat_activity where wait_event = 'PgSleep'") == "1"
-	})
-	query(t, conn, subscribe)
-	b.shows("copied=on")
-
-	query(t, conn, "alter subscription s set (synchronous_commit = off)")
-	eventually(t, "it is put right", func() bool { return query(t, conn, "select subsynccommit from pg_subscription") == "on" })
-	query(t, publisher.connect(), "insert into t values ('stream')")
-	b.shows("copied=on stream=on")
-	query(t, conn, "drop subscription s")
+	a, b, stop = newPair(t, settings...)
+	a.run(subscribe)
+	eventually(t, "the copy is done", func() bool { return a.inside("select srsubstate from pg_subscription_rel") == "r" })
+	b.shows("copied")
+	return a, b, stop, publisher.connect()
 }
 
-func TestWorkersAreHeldUntilANewSubscriptionHasAQuorum(t *testing.T) {
+var noOtherFlushes = []string{"bgwriter_lru_maxpages=0", "autovacuum=off"}
+
+// stopFlushing stills a primary's WAL writer, and waits until all the WAL so far has a write quorum.
+func (n *node) stopFlushing() (resume func()) {
+	t := n.t
+	// Either of these would flush in its place.
+	eventually(t, "the worker that copied has ended", func() bool {
+		return n.inside("select count(*) from pg_stat_subscription where relid is not null") == "0"
+	})
+	eventually(t, "the gate reads the server's memory", func() bool { reads, _ := n.engine.commits.ReadsMemory(); return reads })
+	flusher, err := strconv.Atoi(n.inside("select pid from pg_stat_activity where backend_type = 'walwriter'"))
+	must(t, err)
+	// It holds no lock while it waits for work, and it may have been given some just before it stopped.
+	eventually(t, "the WAL writer stands still", func() bool {
+		must(t, syscall.Kill(flusher, syscall.SIGCONT))
+		time.Sleep(10 * time.Millisecond)
+		must(t, syscall.Kill(flusher, syscall.SIGSTOP))
+		return n.inside(fmt.Sprint("select wait_event from pg_stat_activity where pid = ", flusher)) == "WalWriterMain"
+	})
+	resume = func() { _ = syscall.Kill(flusher, syscall.SIGCONT) } // it may have ended
+	t.Cleanup(resume)
+	must(t, n.engine.commits.AwaitWritten(t.Context()))
+	return resume
+}
+
+// confirmsAll returns a query for whether the subscriber has confirmed all that its publisher has by now.
+func confirmsAll(t *testing.T, source *pgconn.PgConn) string {
+	return "select confirmed_flush_lsn >= '" + query(t, source, "select pg_current_wal_flush_lsn()") + "' from pg_replication_slots where slot_name = 's'"
+}
+
+// The worker goes on while the server flushes nothing, which is what lets it keep up.
+func TestSubscriptionAppliesABatchThatNobodyHearsOfWithoutAQuorum(t *testing.T) {
 	t.Parallel()
-	a, b, stop := newPair(t)
-	conn := a.connect()
-	const holders = "select count(*) from pg_locks where relation = 'pg_replication_origin'::regclass and mode = 'AccessExclusiveLock' and granted"
+	a, b, stop, source := newSubscriber(t, noOtherFlushes...)
+	reader := a.connect()
+	resume := a.stopFlushing()
 	stop()
-	// In a subtransaction, the row's transaction is not the one in the commit record.
-	created := begin(t, conn, "begin; savepoint a; create subscription s connection '' publication p with (connect = false); release a; commit")
-	eventually(t, "the workers are held", func() bool { return a.inside(holders) == "1" })
-	replicate(a, b)
-	<-created
-	eventually(t, "they are let go", func() bool { return a.inside(holders) == "0" })
-	if setting := a.inside("select subsynccommit from pg_subscription"); setting != "on" {
-		t.Errorf("the subscription has synchronous_commit=%s", setting)
+	for _, row := range []string{"1", "2", "3"} {
+		query(t, source, insert(row))
+		eventually(t, "the worker applies a row with no quorum", func() bool { return a.inside("select v from public.t where v = '"+row+"'") != "" })
 	}
+	confirmed := confirmsAll(t, source)
+	resume()
+	read := begin(t, reader, "select count(*) from t")
+	if time.Sleep(3 * quiet); len(read) > 0 || query(t, source, confirmed) != "f" {
+		t.Fatal("a reader or the publisher has heard of rows with no quorum")
+	}
+	if replicate(a, b); <-read != "4" {
+		t.Error("the reader did not get the rows")
+	}
+	eventually(t, "the publisher hears of them", func() bool { return query(t, source, confirmed) == "t" })
+}
+
+// The worker writes nothing for an update whose row is gone, and so has no commit of its own to wait for.
+func TestSubscriptionConfirmsNoUpdateThatItSkippedForADeleteWithNoQuorum(t *testing.T) {
+	t.Parallel()
+	a, b, stop, source := newSubscriber(t, noOtherFlushes...)
+	const identity = "alter table t replica identity full"
+	query(t, source, identity)
+	deleter := a.connect()
+	query(t, deleter, identity+"; set synchronous_commit = off")
+	resume := a.stopFlushing()
+	stop()
+	// The guard flushes a commit once its answer is due.
+	begin(t, deleter, "do $$ begin delete from t; commit; perform pg_sleep(3600); end $$")
+	eventually(t, "the row is gone", func() bool { return a.inside("select count(*) from public.t") == "0" })
+	query(t, source, "update t set v = 'updated'")
+	confirmed := confirmsAll(t, source)
+	if time.Sleep(3 * quiet); query(t, source, confirmed) != "f" {
+		t.Error("the update is confirmed")
+	}
+	resume()
+	failOver(a, b, 2)
+	query(t, source, insert("later"))
+	eventually(t, "the subscription goes on", func() bool { return strings.Contains(b.inside(listRows), "later") })
+	if rows := b.inside(listRows); rows != "later updated" {
+		t.Errorf("the shard has the rows %q", rows)
+	}
+}
+
+// A signal makes a process repeat the call in which it waits.
+func TestSignalledNewWorkerConfirmsNoneOfItsPredecessorsRowsWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	a, _, stop, source := newSubscriber(t, noOtherFlushes...)
+	apart := a.engine.home.NewSession()
+	defer apart.Close()
+	ask := func(sql string) string {
+		row, err := apart.Row(t.Context(), sql)
+		must(t, err)
+		return append(row, "")[0]
+	}
+	ask("select pg_advisory_lock(1)")
+	a.stopFlushing()
+	stop()
+	query(t, source, insert("second"))
+	confirmed := confirmsAll(t, source)
+	eventually(t, "the worker has committed", func() bool { return ask(listRows) == "copied second" })
+	// The flush that the new worker waits for is held up.
+	var busy task
+	busy.start(t.Context(), func(context.Context) { a.inside("select pg_advisory_xact_lock(1)") })
+	defer busy.stop()
+	eventually(t, "the guard's session is busy", func() bool { return ask("select pid from pg_locks where not granted") != "" })
+	const worker = "select pid from pg_stat_subscription where relid is null"
+	ask("select pg_terminate_backend((" + worker + "), 10000)")
+	eventually(t, "there is a new worker", func() bool { return ask(worker) != "" })
+	for range 10 {
+		time.Sleep(quiet / 5)
+		ask("select pg_reload_conf()")
+	}
+	if query(t, source, confirmed) != "f" {
+		t.Error("the publisher has heard of a row with no quorum")
+	}
+	ask("select pg_advisory_unlock(1)")
+}
+
+// Only what goes to the publisher has the shorter wait.
+func TestSubscriptionsTriggerTellsAnotherServerNothingThatLacksAQuorum(t *testing.T) {
+	t.Parallel()
+	remote, _ := newPublisher(t)
+	a, b, stop, source := newSubscriber(t, "wal_writer_delay=10s")
+	a.run("create extension dblink", `create function tell() returns trigger language plpgsql as $$ begin
+		if public.dblink_get_connections() is null then perform public.dblink_connect('there', `+quoted(remote.conninfo())+`); end if;
+		if new.v = 'tell' then perform public.dblink_exec('there', format('insert into t values (%L)', (select count(*) from public.t))); end if;
+		return new; end $$`, "create trigger tell before insert on t for each row execute function tell()", "alter table t enable always trigger tell")
+	query(t, source, insert("open"))
+	eventually(t, "the trigger has connected", func() bool { return a.run(listRows) == "copied open" })
+	b.shows("copied open")
+	stop()
+	query(t, source, "begin; "+insert("secret")+"; commit; "+insert("tell"))
+	there := remote.connect()
+	if time.Sleep(3 * quiet); query(t, there, listRows) != "copied" {
+		t.Fatal("the other server has heard of a row with no quorum")
+	}
+	replicate(a, b)
+	eventually(t, "it is told", func() bool { return query(t, there, "select count(*) from t where v = '3'") == "1" })
 }
 
 func TestDecodingInSQLReturnsOnlyWhatHasAQuorum(t *testing.T) {
@@ -178,19 +281,4 @@ func TestFirstCopyThatHasLostItsSlotIsReported(t *testing.T) {
 		now = now.Add(2 * time.Second)
 		return namesSubscription(copies.Alerts(t.Context(), a.engine.session, now))
 	})
-}
-
-func TestDropOfANewSubscriptionNeitherHangsNorFails(t *testing.T) {
-	t.Parallel()
-	a, _, _ := newPair(t)
-	conn := a.connect()
-	// The guard's shared session is kept busy, so that the DROP locks the row before the guard can change it.
-	var sleeping sync.WaitGroup
-	defer sleeping.Wait()
-	sleeping.Go(func() { a.inside("select pg_sleep(0.5)") })
-	// The later rounds race with the guard's change.
-	for range 20 {
-		query(t, conn, "create subscription s connection '' publication p with (connect = false, slot_name = none)")
-		query(t, conn, "drop subscription s")
-	}
 }

@@ -12,7 +12,6 @@ import (
 	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/settings"
-	"cellmend/internal/postgres/subscriptions"
 	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
@@ -41,7 +40,6 @@ type serverState struct {
 	// relayFailures counts the failed attempts in a row to stream from it. relayRefusal is set if the last was locked out.
 	relayFailures int
 	relayRefusal  error
-	subscriptions *subscriptions.Guard
 	templates     *integrity.Templates
 }
 
@@ -212,7 +210,7 @@ func (r runner) run(ctx context.Context, fallback *settings.Fallback) (fault sup
 	e.set(func() {
 		e.news.catalog = e.end // any of the log that it has yet to replay may change the catalog
 		e.server.watcher, e.server.templates, e.server.lockStuck = watcher, files.Templates, clones.Locks.Stuck
-		e.server.process, e.server.subscriptions, e.server.resumeAt = process, subscriptions.NewGuard(e.home, e.session, e.opts.Log), e.replayLimit
+		e.server.process, e.server.resumeAt = process, e.replayLimit
 	})
 	watching, restart := context.WithCancelCause(ctx)
 	defer restart(nil)

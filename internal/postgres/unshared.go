@@ -2,12 +2,9 @@ package postgres
 
 import (
 	"context"
-	"maps"
-	"slices"
 
 	"cellmend/api"
 	"cellmend/internal/engine"
-	"cellmend/internal/postgres/settings"
 	"cellmend/internal/postgres/supervisor"
 )
 
@@ -27,12 +24,6 @@ func (e *Engine) Unshared() *api.Unshared {
 		}
 		if leading {
 			unshared.Loss = e.unlogged.Objection(ctx)
-			return
-		}
-		// An agent of 0.3 moves a primary of 0.3 only to a follower that reports the same overrides.
-		overrides, _ := e.home.Overrides(currentData)
-		for _, name := range slices.Sorted(maps.Keys(overrides)) {
-			unshared.Settings = append(unshared.Settings, settings.Digest(name, overrides[name]))
 		}
 	})
 	return unshared

@@ -150,6 +150,8 @@ func (r upgradedReplica) KeepLogins(logins server.Logins) error {
 	return r.e.home.Put(filepath.Join(current, oldLoginsFile), sealed.Encode(logins))
 }
 
+func (r upgradedReplica) NoteRead(segments []wal.Page) { r.e.files.NoteRead(segments) }
+
 func (r upgradedReplica) HoldLog() (release func()) { return r.e.holdLog() }
 
 func (r upgradedReplica) Objection(ctx context.Context) error {

@@ -21,9 +21,9 @@ type followers struct {
 	distance time.Duration
 	answers  chan error
 	// heartbeat is how often their fetches renew the lease, or zero.
-	heartbeat        time.Duration
-	rounds, renewals atomic.Int64
-	gone             atomic.Bool
+	heartbeat               time.Duration
+	rounds, renewals, drops atomic.Int64
+	gone                    atomic.Bool
 }
 
 func (f *followers) Lease() time.Duration    { return testLease }
@@ -62,7 +62,7 @@ func (f *followers) AwaitLease(_ time.Time, timeout time.Duration) time.Time {
 func leading(t *testing.T, f *followers, test func(t *testing.T, g *Gate, endTerm func())) {
 	synctest.Test(t, func(t *testing.T) {
 		f.s, f.answers = sched.NewReal(), make(chan error)
-		g := New(Options{Sched: f.s, Quorum: f, ServingChanged: func() {}, DropClients: func() {}})
+		g := New(Options{Sched: f.s, Quorum: f, ServingChanged: func() {}, DropClients: func() { f.drops.Add(1) }})
 		g.Observe(Log{Leading: true, End: 10, Commit: 5})
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
@@ -134,6 +134,25 @@ func TestReadsOnLeaseEndWithIt(t *testing.T) {
 		f.gone.Store(true)
 		if time.Sleep(testLease); g.Clear(g.Ticket(), Read) || g.Clear(Ticket{}, Provisional) {
 			t.Error("it answers after its lease")
+		}
+	})
+}
+
+func TestClientsOutlastFollowersThatFetchNothingUntilTheTermIsInDoubt(t *testing.T) {
+	f := new(followers)
+	leading(t, f, func(t *testing.T, g *Gate, _ func()) {
+		f.gone.Store(true)
+		for range 4 {
+			f.answers <- nil
+			if time.Sleep(lastCheck + RenewEvery); f.drops.Load() > 0 || g.Clear(Ticket{}, Provisional) {
+				t.Fatalf("with its term confirmed and no lease, it dropped its clients %d times, or answered them", f.drops.Load())
+			}
+		}
+		for want := range int64(2) {
+			f.answers <- errors.New("no answer")
+			if time.Sleep(lastCheck + RenewEvery); f.drops.Load() != want {
+				t.Errorf("after %d checks had failed, it had dropped its clients %d times", want+1, f.drops.Load())
+			}
 		}
 	})
 }

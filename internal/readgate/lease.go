@@ -3,6 +3,7 @@ package readgate
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"cellmend/internal/sched"
@@ -16,6 +17,9 @@ const (
 	renewalsPerLease = 3
 	// ConfirmTimeout is how long a primary keeps its clients with no word from a write quorum.
 	ConfirmTimeout = 12 * RenewEvery
+	// lastCheck is the end of that time, in which it asks only whether its term still stands.
+	// A yes outlasts one more renewal that fails, since followers that are so slow may miss a check too.
+	lastCheck, checkLasts = ConfirmTimeout / 2, 3 * ConfirmTimeout / 2
 )
 
 // Serving reports whether the replica is a primary whose term a write quorum keeps confirming. It does not wait.
@@ -32,7 +36,8 @@ func (g *Gate) holdsLease() bool { return g.serving && sched.Passed(g.leased, ti
 // so that a deposed primary which nobody can fence does not hold on to them.
 func (g *Gate) keepLease(ctx context.Context) {
 	// heard is when it asked for its latest lease, or zero if it has dropped its clients since.
-	var heard time.Time
+	// stood is when a write quorum last said that the term stands, though it gave no lease.
+	var heard, stood time.Time
 	for {
 		var asked time.Time
 		if sched.Await(ctx, &g.moved, func() bool { asked = time.Now(); return !g.log.Suspended }) != nil || ctx.Err() != nil {
@@ -40,14 +45,18 @@ func (g *Gate) keepLease(ctx context.Context) {
 		}
 		// An answer from before a suspension says nothing of the term after it.
 		overtaken := func() bool { return g.log.Suspended || g.log.Resumed.After(asked) }
+		stands := g.checkTermLate(ctx)
 		lease, readsOnLease := g.renew(ctx)
+		if stands() && lease == 0 {
+			stood = time.Now()
+		}
 		renewed, lapsed := lease > 0, false
 		g.set(func() {
 			g.serving, g.leased = renewed && g.log.Leading && !overtaken(), asked.Add(lease)
 			g.readsOnLease = readsOnLease
 			// A fence ends the term a moment before it says whether clients may wait.
 			opening := !heard.After(g.log.Resumed) && time.Since(g.log.Resumed) < g.opts.OpeningPatience
-			lapsed = !overtaken() && !opening && time.Since(heard) >= ConfirmTimeout
+			lapsed = !overtaken() && !opening && time.Since(heard) >= ConfirmTimeout && time.Since(stood) >= checkLasts
 		})
 		g.opts.ServingChanged()
 		if renewed {
@@ -60,6 +69,18 @@ func (g *Gate) keepLease(ctx context.Context) {
 		_ = sched.Await(rest, &g.moved, overtaken) // either way it is time to ask again
 		cancel()
 	}
+}
+
+// checkTermLate asks a write quorum whether the term stands, if a renewal that begins now is about to fail. The result gives the answer so far.
+// A renewal waits for the followers' next fetches, and so for their disks, which a bulk load can hold up for seconds. This question does not.
+// Its answer gives no lease, so the clients that it keeps hear nothing until there is one.
+func (g *Gate) checkTermLate(ctx context.Context) (stands func() bool) {
+	var confirmed atomic.Bool
+	check := time.AfterFunc(ConfirmTimeout-lastCheck, func() {
+		yes, _ := sched.Ask(ctx, g.opts.Sched, func() bool { return g.opts.Quorum.ConfirmTerm(lastCheck) == nil })
+		confirmed.Store(yes)
+	})
+	return func() bool { return !check.Stop() && confirmed.Load() }
 }
 
 // followFetches extends a lease that began at since, for as long as writes or heartbeats renew it in time. It returns when the last began.

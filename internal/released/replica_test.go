@@ -1,6 +1,7 @@
 package released_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -165,10 +166,17 @@ func simdbOpensItsSnapshotLogsSideFileAndCopy(t *testing.T, _ release, dir strin
 	})
 }
 
+// restore takes a copy's frames, which the samples have in one stream, as the files that now carry them.
 func restore(db *simdb.DB, whole []byte) error {
-	w, err := db.Restore()
+	const header, lengthAt = 12, 4
+	target, err := db.TakeCopy()
+	for i := 0; err == nil && len(whole) > 0; i++ {
+		end := header + binary.LittleEndian.Uint32(whole[lengthAt:])
+		err, whole = target.Incoming.WriteAt(fmt.Sprintf("%08d", i), whole[header:end], 0), whole[end:]
+	}
 	if err != nil {
 		return err
 	}
-	return errors.Join(w.Write(whole), w.Finish())
+	_, err = target.Seal()
+	return errors.Join(err, target.Finish())
 }

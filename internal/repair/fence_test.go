@@ -21,8 +21,6 @@ type obedientFleet struct {
 	directory store.Directory
 	loss      string
 	asked     int
-	// quiet is how many more questions it answers with no loss.
-	quiet int
 	// fences has, for each of a1's, whether it kept the database.
 	fences []bool
 	// refuses reports whether a replica has begun a new run by the time of a request.
@@ -30,6 +28,7 @@ type obedientFleet struct {
 }
 
 func (*obedientFleet) Epoch() uint64                                    { return 0 }
+func (*obedientFleet) Health() *api.StoreHealth                         { return &api.StoreHealth{Up: true} }
 func (f *obedientFleet) Reserve(store.Claim) (store.Reservation, error) { return grantedLock{}, nil }
 
 func (f *obedientFleet) Call(to transport.Endpoint, request, answer transport.Message, _ time.Duration) error {
@@ -45,7 +44,7 @@ func (f *obedientFleet) Call(to transport.Endpoint, request, answer transport.Me
 	status.Position, status.Token, status.Unshared = replica.GetPosition(), replica.GetToken(), new(api.Unshared)
 	status.Proven, status.Declared = true, replica.GetDeclared()
 	if question, _ := request.(*api.StatusRequest); question.GetUnshared() {
-		if f.asked++; f.asked > 1+f.quiet {
+		if f.asked++; f.asked > 1 {
 			status.Unshared.Loss = f.loss
 		}
 	}
@@ -80,12 +79,14 @@ func TestAPrimaryIsFencedOnceUnlessItObjectsAfterItsSuccessorHasCaughtUp(t *test
 		move{"it has a cache", "", "a1 stays the primary, since it has a cache", nil})
 }
 
-func TestAPrimaryOfVersion03ThatMakesAnUnloggedTableJustBeforeItsFenceLeadsOn(t *testing.T) {
-	expectMoves(t, func(f *obedientFleet) {
-		f.quiet, f.scene.Answers["a1"].Level, f.scene.Answers["a1"].Build = 1, 0, "0.3"
-	},
-		move{"", "b1", "<nil>", []bool{true, false}},
-		move{"it has a cache", "a1", "a1 stays the primary, since it has a cache", []bool{true}})
+func TestAPrimaryOfVersion03IsNotFencedForAMoveThatWasPlannedWithoutItsAnswer(t *testing.T) {
+	s := serving("a1 b1 c1", "a1 b1 c1")
+	plan, old := s.Switchover("b1"), s.Answers["a1"]
+	old.Level, old.Build, old.Unshared = 0, "0.3", new(api.Unshared)
+	fleet := &obedientFleet{scene: s, directory: noSpecs{}}
+	if record, err := fleet.changeTerm(t, plan); !strings.Contains(fmt.Sprint(err), "a1 runs 0.3") || len(fleet.fences) > 0 {
+		t.Errorf("%q leads after the fences %v: %v", record.GetPrimary(), fleet.fences, err)
+	}
 }
 
 func TestAFailoverCountsTheOldPrimaryOnceAFollowerDropsOut(t *testing.T) {

@@ -59,7 +59,9 @@ func (c *termChange) outlastLease() {
 }
 
 // runEnded reports whether a host knows that the run which a record names as its primary is over. No other run leads in that term.
+// The next run is often started at once, and stores its own boot id only when it has loaded its data.
 func runEnded(record *api.Record, process *api.Process) bool {
-	bootID := process.GetPromise().GetBootId()
-	return !process.GetRunning() || bootID != 0 && !shard.Synced(record, record.GetPrimary(), bootID)
+	named := func(bootID uint64) bool { return shard.Synced(record, record.GetPrimary(), bootID) }
+	latest, ended := process.GetPromise().GetBootId(), process.GetEndedBootId()
+	return !process.GetRunning() || latest != 0 && !named(latest) || ended != 0 && named(ended)
 }

@@ -5,6 +5,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/shard"
+	"cellmend/internal/version"
 )
 
 // objection asks a serving primary's engine whether the move that an operator has ordered would lose anything that is not in its log.
@@ -17,12 +18,16 @@ func (c *termChange) objection(planned *api.Record) error {
 	}
 	old := shard.Primary(c.plan.Record)
 	id := old.GetId()
+	// The engines of 0.3 did not see to that. The planner refuses them too, but only if they have answered it.
+	if err := version.Check(id, c.seen[id]); err != nil {
+		return &Blocked{Loses: true, Why: err.Error()}
+	}
 	patience := c.Timing.Objections()
 	round := c.AskWith(&api.StatusRequest{Unshared: true}, c.plan.Shard, []*api.Member{old}, patience)
 	if !round.Await(patience, func() bool { return round.Answers.has(id) }) {
 		return &Blocked{Loses: true, Why: id + " must say what a move would leave behind, and does not answer"}
 	}
-	if loss := c.leftBehind(round.Answers[id], planned.GetPrimary()); loss != "" {
+	if loss := round.Answers[id].GetUnshared().GetLoss(); loss != "" {
 		return &Blocked{Loses: true, Why: fmt.Sprintf("%s stays the primary, since %s", id, loss)}
 	}
 	// It has judged by the declaration that it has, whose consent a newer one may end.

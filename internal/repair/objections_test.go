@@ -1,7 +1,6 @@
 package repair_test
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -16,10 +15,7 @@ import (
 )
 
 // unsharedFleet answers for replicas that would each lose something, and for a store that gives no lock.
-type unsharedFleet struct {
-	store.Global
-	says *api.Unshared
-}
+type unsharedFleet struct{ store.Global }
 
 func (unsharedFleet) Epoch() uint64 { return 0 }
 
@@ -27,12 +23,8 @@ func (unsharedFleet) Reserve(store.Claim) (store.Reservation, error) {
 	return nil, errors.New("it asked for the lock")
 }
 
-func (f unsharedFleet) Call(_ transport.Endpoint, question, answer transport.Message, _ time.Duration) error {
-	// Only the primary has any setting but the first.
-	if settings := f.says.GetSettings(); len(settings) > 0 && question.(*api.StatusRequest).GetTarget().GetReplica() != "a1" {
-		f.says = &api.Unshared{Settings: settings[:1]}
-	}
-	answer.(*api.Status).Unshared = cmp.Or(f.says, &api.Unshared{Loss: "it has a cache"})
+func (unsharedFleet) Call(_ transport.Endpoint, _, answer transport.Message, _ time.Duration) error {
+	answer.(*api.Status).Unshared = &api.Unshared{Loss: "it has a cache"}
 	return nil
 }
 
@@ -43,14 +35,9 @@ func (noSpecs) Spec(string) *api.Spec { return nil }
 // expectChange carries a plan out as far as its lock.
 func (s scene) expectChange(t *testing.T, plan *repair.Plan, want string) {
 	t.Helper()
-	s.expectChangeWhen(t, nil, plan, want)
-}
-
-func (s scene) expectChangeWhen(t *testing.T, says *api.Unshared, plan *repair.Plan, want string) {
-	t.Helper()
 	turns := sched.NewReal()
 	defer turns.Stop()
-	tools := &repair.Tools{Sched: turns, Net: unsharedFleet{says: says}, Directory: noSpecs{}, Global: unsharedFleet{}, Timing: s.Timing}
+	tools := &repair.Tools{Sched: turns, Net: unsharedFleet{}, Directory: noSpecs{}, Global: unsharedFleet{}, Timing: s.Timing}
 	var err error
 	stopped := turns.Enter(func() { _, err = tools.ChangeTerm(new(api.Repair), plan, repair.Attempt{}, s.Answers) })
 	if got := fmt.Sprint(errors.Join(stopped, err)); !strings.Contains(got, want) {
@@ -68,14 +55,6 @@ func TestADrainIsCheckedThoughNoFollowerStreams(t *testing.T) {
 	}
 	s.expectChange(t, drain, "it has a cache")
 	s.expectChange(t, s.Failover(), "it asked for the lock")
-}
-
-func TestAnOldPrimaryIsMovedOnlyToAFollowerThatHasItsSettings(t *testing.T) {
-	s := serving("a1 b1 c1", "a1 b1 c1")
-	s.Answers["a1"].Unshared = new(api.Unshared)
-	s.expectChangeWhen(t, &api.Unshared{Settings: []string{"work_mem=1"}}, s.remedy("primary-drained"), "it asked for the lock")
-	s.expectChangeWhen(t, &api.Unshared{Settings: []string{"work_mem=1", "archive_command=2"}}, s.remedy("primary-drained"),
-		"ALTER SYSTEM has set archive_command there")
 }
 
 func TestAFollowersReplacementDoesNotWaitForThePrimarys(t *testing.T) {

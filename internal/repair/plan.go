@@ -31,6 +31,8 @@ type Plan struct {
 	Waiver  *Waiver
 	// vouched are the runs that count as proven on an operator's word. It has none unless the answers need that.
 	vouched shard.Vouched
+	// trusts is set if that word is the spec's, which may be withdrawn.
+	trusts bool
 
 	// fenced is set once the shard takes no writes for the sake of this plan, which admits its fallbacks.
 	fenced bool

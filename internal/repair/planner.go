@@ -141,6 +141,7 @@ func (p Planner) begin(f *fault.Finding, elective bool, team *Team) *Plan {
 	plan.heirs, plan.ordered = p.heirs(), f.Ordered || f.Remedy == fault.ChangeCohort
 	plan.seen, plan.Grace = p.Answers, p.Holds.grace(shard.Primary(p.Record))
 	plan.vouched = p.vouched()
+	plan.trusts = len(plan.vouched) > 0 && p.Spec.GetTrustReboots()
 	plan.evacuates = f.Remedy == fault.Depose && f.Ordered
 	if f.Streaks() && p.TermAge < p.Timing.Relapse() {
 		plan.Streak = p.Record.GetStreak() + 1

@@ -47,6 +47,8 @@ func (f *restoringFleet) Holder() string                                 { retur
 
 func (f *restoringFleet) Epoch() uint64 { return f.epoch }
 
+func (*restoringFleet) Health() *api.StoreHealth { return &api.StoreHealth{Up: true} }
+
 func (f *restoringFleet) Vouched(*api.Record, uint64) bool { return false }
 
 func (f *restoringFleet) Registered(string) ([]*api.Registration, error) {

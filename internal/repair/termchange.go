@@ -135,14 +135,9 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 	}
 
 	// 2. Fence enough replicas that the old term can acknowledge nothing more.
-	looks := c.needsLastLook(planned)
-	fenced, err := c.fence(planned, keep || looks)
+	fenced, err := c.fence(planned, keep)
 	if err != nil {
 		return nil, err
-	}
-	var kept error
-	if looks {
-		kept = c.lastLook(fenced, planned.GetPrimary())
 	}
 
 	// 3. Copy the highest log to the new primary and its write quorum.
@@ -167,7 +162,7 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 	// 6. Announce it.
 	err = c.announce(next)
 	c.notePause(entry)
-	return next, cmp.Or(err, kept)
+	return next, err
 }
 
 // checkAhead is step 0. It takes no lock for a change that could not succeed, or that the primary's engine objects to.
@@ -202,7 +197,9 @@ func (c *termChange) prepare(entry *api.Repair, waited time.Duration) (planned *
 		return nil, false, errEveryone
 	}
 	unwanted := waited > c.grace() && c.StillWanted != nil && !c.StillWanted()
-	if unwanted || c.forbidden() {
+	// Taking the lock has brought the newest spec.
+	distrusted := c.plan.trusts && !c.Directory.Spec(c.plan.Shard).GetTrustReboots()
+	if unwanted || distrusted || c.forbidden() {
 		return nil, false, ErrOvertaken
 	}
 	c.token = &api.Token{Term: c.lock.Term(), Holder: c.lock.Holder()}
@@ -220,6 +217,11 @@ func (c *termChange) prepare(entry *api.Repair, waited time.Duration) (planned *
 		if err := c.quiesce(entry, planned); err != nil {
 			c.release()
 			return nil, false, err
+		}
+		// Only a commit undoes a fence, so a primary that is fenced now would serve nobody until the store is back.
+		if !c.Global.Health().GetUp() {
+			c.release()
+			return nil, false, fmt.Errorf("the global store was lost before the fence, so nothing was changed: %w", store.ErrUnavailable)
 		}
 	}
 	if c.forbidden() {

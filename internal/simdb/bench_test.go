@@ -34,8 +34,8 @@ func BenchmarkWith64MiB(b *testing.B) {
 		n := filled(b, size)
 		b.Run("copy/"+strconv.Itoa(size), func(b *testing.B) {
 			for b.Loop() {
-				target, stream := newNode(b, n.world, Options{}), n.wholeCopy()
-				target.must(func() error { return restore(target.DB, stream) })
+				target, whole := newNode(b, n.world, Options{}), n.wholeCopy()
+				target.must(func() error { return restore(target.DB, whole) })
 				target.process.Stop()
 			}
 		})

@@ -2,17 +2,14 @@ package simdb
 
 import (
 	"errors"
-	"io"
 	"path/filepath"
 	"slices"
-	"time"
 
-	"cellmend/internal/engine"
 	"cellmend/internal/shard"
 )
 
 // A whole copy is a snapshot of what is applied, then the entries after it, then
-// a second end. Version 0.3 sends those frames as one stream, and later ones as files (copyfiles.go).
+// a second end. This file makes and takes those frames, and copyfiles.go turns them into files.
 
 type copyReader struct {
 	db    *DB
@@ -22,57 +19,16 @@ type copyReader struct {
 	sent    uint64
 	until   shard.Position
 	rewinds uint64
-	at      place
-	// gave is when the latest piece was given.
-	gave time.Time
-	// unsent is the rest of frame.
-	frame, unsent []byte
-	ended         bool
-}
-
-// OpenCopy implements engine.Streamer.
-func (db *DB) OpenCopy() (engine.CopyReader, error) {
-	if db.damage != nil {
-		return nil, db.damage
-	}
-	return db.newCopyReader(), nil
+	// frame is the latest, whose memory the next one uses again.
+	frame []byte
+	ended bool
 }
 
 func (db *DB) newCopyReader() *copyReader {
 	st := db.store
-	c := &copyReader{db: db, store: st, image: st.freeze(), sent: st.machine.applied, until: st.durable, rewinds: st.rewinds, gave: db.s.Now()}
+	c := &copyReader{db: db, store: st, image: st.freeze(), sent: st.machine.applied, until: st.durable, rewinds: st.rewinds}
 	st.copies = append(st.copies, c)
 	return c
-}
-
-// Writes wait while a piece is encoded and sent, so a piece is as short as leastPiece.
-// A distant asker, which would then get little done, earns pieceRate bytes more for each second that it was away.
-const leastPiece, pieceRate = 128 << 10, 32 << 20
-
-func (c *copyReader) Next(maxBytes int) ([]byte, error) {
-	maxBytes = min(maxBytes, leastPiece+int(c.db.s.Now().Sub(c.gave).Seconds()*pieceRate))
-	defer func() { c.gave = c.db.s.Now() }()
-	var piece []byte
-	for len(piece) < maxBytes && (len(c.unsent) > 0 || !c.ended) {
-		if len(c.unsent) == 0 {
-			frame, err := c.nextFrame()
-			if err != nil {
-				return nil, err
-			}
-			c.at.seal(frame)
-			c.at.offset += int64(len(frame))
-			c.frame, c.unsent = frame, frame
-		}
-		if piece == nil && len(c.unsent) >= snapshotFrame/2 {
-			piece = make([]byte, 0, maxBytes)
-		}
-		n := min(len(c.unsent), maxBytes-len(piece))
-		piece, c.unsent = append(piece, c.unsent[:n]...), c.unsent[n:]
-	}
-	if len(piece) == 0 {
-		return nil, io.EOF
-	}
-	return piece, nil
 }
 
 func (c *copyReader) nextFrame() ([]byte, error) {
@@ -100,20 +56,16 @@ func (c *copyReader) Close() {
 
 // copyWriter builds a store in a directory of its own as the copy arrives.
 type copyWriter struct {
-	db       *DB
-	store    *store
-	stream   splitter
+	db    *DB
+	store *store
+	// at is the place of the next frame.
+	at       place
 	loader   *loader
 	snapshot *draft
 	ended    bool
-	// err stays, since the stream can't be resumed after one.
-	err error
+	// over is set once the copy has been finished or discarded.
+	over bool
 }
-
-var errCopyOver = errors.New("the copy has been finished or discarded")
-
-// Restore implements engine.Streamer.
-func (db *DB) Restore() (engine.CopyWriter, error) { return db.newCopyWriter() }
 
 func (db *DB) newCopyWriter() (*copyWriter, error) {
 	db.generation++
@@ -125,15 +77,6 @@ func (db *DB) newCopyWriter() (*copyWriter, error) {
 		return nil, err
 	}
 	return &copyWriter{db: db, store: st, loader: st.newLoader(), snapshot: db.newDraft(st.snapshotPath())}, nil
-}
-
-func (c *copyWriter) Write(data []byte) error {
-	if c.err == nil {
-		if err := c.stream.feed(data, c.take); err != nil {
-			c.err = err
-		}
-	}
-	return c.err
 }
 
 func (c *copyWriter) take(frame []byte) error {
@@ -168,13 +111,16 @@ func (c *copyWriter) takeSnapshot(frame []byte) error {
 }
 
 func (c *copyWriter) Seal() (shard.Position, error) {
-	if c.err == nil && (!c.ended || len(c.stream.partial) > 0) {
+	switch {
+	case c.over:
+		return shard.Position{}, errors.New("the copy has been finished or discarded")
+	case !c.ended:
 		return shard.Position{}, errors.New("the copy is not whole")
 	}
-	return c.store.end, c.err
+	return c.store.end, nil
 }
 
-func (c *copyWriter) Progress() uint64 { return uint64(c.stream.at.offset) }
+func (c *copyWriter) Progress() uint64 { return uint64(c.at.offset) }
 
 func (c *copyWriter) Finish() error {
 	db := c.db
@@ -198,7 +144,7 @@ func (c *copyWriter) Finish() error {
 		return errors.Join(err, db.afterRead(db.store, err))
 	}
 	old := db.store
-	c.store.dir, c.err = dir, errCopyOver
+	c.store.dir, c.over = dir, true
 	db.store, db.damage, db.full = c.store, nil, false
 	db.gate.Changed()
 	old.discard()
@@ -207,10 +153,10 @@ func (c *copyWriter) Finish() error {
 }
 
 func (c *copyWriter) Abort() {
-	if errors.Is(c.err, errCopyOver) {
+	if c.over {
 		return
 	}
-	c.err = errCopyOver
+	c.over = true
 	c.snapshot.discard()
 	c.store.discard()
 	if err := c.db.fs.Remove(c.store.dir); err != nil {

@@ -134,11 +134,11 @@ func (c copyTarget) Seal() (shard.Position, error) {
 		if n := c.files.ReadAt(file.Name, frame[frameHeader:], 0); n == 0 || int64(n) != file.Size {
 			return shard.Position{}, fmt.Errorf("the copy's %s can't be read", file.Name)
 		}
-		c.stream.at.seal(frame)
+		c.at.seal(frame)
 		if err := c.take(frame); err != nil {
 			return shard.Position{}, err
 		}
-		c.stream.at.offset += int64(size)
+		c.at.offset += int64(size)
 	}
 	return c.copyWriter.Seal()
 }

@@ -1,6 +1,7 @@
 package simdb
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -102,9 +103,9 @@ func TestARestoreIsAllOrNothingThroughACrash(t *testing.T) {
 		source.must(func() error { return source.Set("apply", "no") })
 		source.expect(set("unapplied", "tail"), command.Unknown)
 		target.count(20)
-		stream, before, finished := source.wholeCopy(), target.digest(), false
+		whole, before, finished := source.wholeCopy(), target.digest(), false
 		source.must(func() error { return source.Set("apply", "yes") })
-		target.process.Go(func() { finished = restore(target.DB, stream) == nil })
+		target.process.Go(func() { finished = restore(target.DB, whole) == nil })
 		target.crash(3 * time.Millisecond)
 		target.commitAll()
 		replaced := target.digest() == source.digest() && target.State().End == source.State().End
@@ -220,28 +221,14 @@ func FuzzAnOverwrittenFileIsNeverServedWrong(f *testing.F) {
 	})
 }
 
-// frames seals each line of bodies, so that a fuzzer gets past the checksums.
-func frames(bodies []byte) (stream []byte) {
-	for body := range strings.SplitSeq(string(bodies), "\xff\n") {
-		frame := append(make([]byte, frameHeader), body...)
-		place{offset: int64(len(stream))}.seal(frame)
-		stream = append(stream, frame...)
-	}
-	return stream
-}
-
 func FuzzACopyIsRefusedOrReopens(f *testing.F) {
-	var bodies []string
-	_ = new(splitter).feed(written(f).wholeCopy(), func(frame []byte) error {
-		bodies = append(bodies, string(frame[frameHeader:]))
-		return nil
-	})
-	f.Add([]byte(strings.Join(bodies, "\xff\n")))
+	between := []byte("\xff\n")
+	f.Add(bytes.Join(written(f).wholeCopy(), between))
 	f.Fuzz(func(t *testing.T, bodies []byte) {
 		n := newPrimary(t, newWorld(t, 1), Tiny())
 		n.count(2)
 		before := n.digest()
-		if err := n.try(func() error { return restore(n.DB, frames(bodies)) }); err != nil {
+		if err := n.try(func() error { return restore(n.DB, bytes.Split(bodies, between)) }); err != nil {
 			if n.digest() != before || n.State().End.Index != 3 {
 				t.Fatalf("a copy that failed with %v changed the data", err)
 			}

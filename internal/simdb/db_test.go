@@ -116,8 +116,8 @@ func TestASessionsWritesApplyOnceAndInOrder(t *testing.T) {
 	try(command.ID{Session: 3, Seq: 1}, command.Done, 5)
 
 	// Session 1 has been dropped, and that must survive a copy and a restart.
-	stream := n.wholeCopy()
-	n.must(func() error { return restore(n.DB, stream) })
+	whole := n.wholeCopy()
+	n.must(func() error { return restore(n.DB, whole) })
 	n.start()
 	n.promote(2)
 	try(command.ID{Session: 1, Seq: 4}, command.Forgotten, 0)
@@ -136,8 +136,8 @@ func TestDiskAndMemoryStayFlat(t *testing.T) {
 	if err := late.pull(n); !errors.Is(err, engine.ErrNeedsCopy) {
 		t.Fatalf("reading trimmed entries gave %v", err)
 	}
-	stream := n.wholeCopy()
-	late.must(func() error { return restore(late.DB, stream) })
+	whole := n.wholeCopy()
+	late.must(func() error { return restore(late.DB, whole) })
 	n.count(5)
 	if err := late.pull(n); err != nil {
 		t.Fatal(err)
@@ -189,13 +189,13 @@ func TestFilesSwappedUnderARunningReplicaAreDamage(t *testing.T) {
 			image = n.disk.Clone()
 		}
 		n.count(1)
-		stream := n.wholeCopy()
+		whole := n.wholeCopy()
 		n.disk.Replace(image)
 		if n.world.Run(checkEvery + time.Millisecond); n.State().Disk != api.Disk_DISK_DAMAGED {
 			t.Fatalf("rolled back %v: %+v", rolledBack, n.State())
 		}
 		n.expect(get("n"), command.Retry)
-		n.must(func() error { return restore(n.DB, stream) })
+		n.must(func() error { return restore(n.DB, whole) })
 		n.start()
 		if n.promote(2); n.expect(get("n"), command.Done).Value != "4" {
 			t.Error("the reseed did not bring the data back")

@@ -3,6 +3,8 @@ package simdb
 import (
 	"errors"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -187,36 +189,51 @@ func (n *node) pull(source *node) error {
 	return nil
 }
 
-func (n *node) wholeCopy() (stream []byte) {
+// wholeCopy returns the contents of a copy's files, in the order in which a receiver reads them.
+func (n *node) wholeCopy() [][]byte {
 	n.t.Helper()
-	n.must(func() error {
-		reader, err := n.OpenCopy()
-		for err == nil {
-			var piece []byte
-			piece, err = reader.Next(1000)
-			stream = append(stream, piece...)
-		}
-		if reader.Close(); errors.Is(err, io.EOF) {
-			return nil
-		}
-		return err
-	})
-	return stream
+	return n.copyWhile(func() {})
 }
 
-func restore(engine engine.Streamer, stream []byte) error {
-	writer, err := engine.Restore()
+// copyWhile is wholeCopy with some work after each file.
+func (n *node) copyWhile(work func()) (bodies [][]byte) {
+	n.t.Helper()
+	var source engine.CopySource
+	n.must(func() (err error) { source, err = n.GiveCopy(); return err })
+	files := map[string][]byte{}
+	for ended := false; !ended; work() {
+		n.must(func() error {
+			file, err := source.Next()
+			if ended = errors.Is(err, engine.ErrEnd); ended {
+				source.Close()
+				return nil
+			} else if err == nil {
+				files[file.Name], err = io.ReadAll(io.NewSectionReader(file.Content, 0, file.Size))
+			}
+			return err
+		})
+	}
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		bodies = append(bodies, files[name])
+	}
+	return bodies
+}
+
+func restore(db engine.Engine, bodies [][]byte) error {
+	target, err := db.TakeCopy()
 	if err != nil {
 		return err
 	}
-	for ; len(stream) > 0 && err == nil; stream = stream[min(len(stream), 333):] {
-		err = writer.Write(stream[:min(len(stream), 333)])
+	defer target.Abort()
+	for i, body := range bodies {
+		if err := target.Incoming.WriteAt(numbered(headPrefix, uint64(i)), body, 0); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		err = writer.Finish()
+	if _, err := target.Seal(); err != nil {
+		return err
 	}
-	writer.Abort()
-	return err
+	return target.Finish()
 }
 
 func get(key string) command.Request { return command.Request{Op: command.Get, Key: []byte(key)} }

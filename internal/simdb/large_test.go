@@ -1,8 +1,6 @@
 package simdb
 
 import (
-	"errors"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -85,19 +83,10 @@ func TestACopyIsOfOneInstantThoughWritesGoOn(t *testing.T) {
 		}
 	}
 	write(300)
-	var reader engine.CopyReader
-	var stream []byte
-	err := source.try(func() (err error) { reader, err = source.OpenCopy(); return err })
-	for ; err == nil; write(10) {
-		err = source.try(func() error {
-			piece, err := reader.Next(50_000)
-			stream = append(stream, piece...)
-			return err
-		})
-	}
+	copied := source.copyWhile(func() { write(10) })
 	target := newNode(t, source.world, Options{})
-	if target.must(func() error { return restore(target.DB, stream) }); !errors.Is(err, io.EOF) || target.digest() != churned(t, 300) {
-		t.Errorf("the copy ended with %v, at %+v", err, target.State())
+	if target.must(func() error { return restore(target.DB, copied) }); target.digest() != churned(t, 300) {
+		t.Errorf("the copy ended at %+v", target.State())
 	}
 }
 

@@ -56,7 +56,7 @@ func (db *DB) memoryLimit(bytes int64) int64 {
 
 // Features implements engine.Engine.
 func (db *DB) Features() engine.Features {
-	return engine.Features{Streamer: db, RoomKeeper: db, CapacityKeeper: db}
+	return engine.Features{RoomKeeper: db, CapacityKeeper: db}
 }
 
 // Capacity implements engine.CapacityKeeper.

@@ -15,8 +15,8 @@ func TestAnotherShardsDataIsNeverContinued(t *testing.T) {
 	unmarked.options.Owner = "fleet/s1"
 	unmarked.start()
 	copied := newNode(t, w, Options{Owner: "fleet/s1"})
-	stream := written.wholeCopy()
-	copied.must(func() error { return restore(copied, stream) })
+	whole := written.wholeCopy()
+	copied.must(func() error { return restore(copied, whole) })
 	for name, n := range map[string]*node{"written": written, "from an earlier version": unmarked, "copied": copied} {
 		other := newNode(t, w, Options{Owner: "fleet/s2"})
 		other.disk.Replace(n.disk)

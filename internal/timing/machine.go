@@ -37,6 +37,3 @@ func (t Machine) SickRelapse() time.Duration { return 20 * t.policy.Repair }
 
 // SlackLasts is how long an agent goes by the slack that a replica last reported.
 func (t Machine) SlackLasts() time.Duration { return 5 * t.policy.Pause }
-
-// ShortageLingers is how long after a shortage of processors a machine's silence may still be put down to it.
-func (t Machine) ShortageLingers() time.Duration { return t.policy.Repair / 3 }

@@ -19,6 +19,8 @@ const (
 	sparesLinger = time.Minute
 	// Each round of restocking begins at most sparesPerRound handshakes, which take a fifth of a processor.
 	restockEvery, sparesPerRound = time.Second, 256
+	// A shard gets no new spares for so long after a term has begun. Its clients' logins need the processors, and many shards may have failed together.
+	loginsFirst = 5 * time.Second
 	// A replica that keeps no spare is asked again after a pause that doubles up to longestRestockPause.
 	longestRestockPause = time.Minute
 	// A spare is lost if the kernel is still sending its first bytes again after lostAfter.
@@ -156,7 +158,7 @@ func (f *Finder) KeepSpares(ctx context.Context) {
 	}
 }
 
-// wish is how many spares a member should have. While its shard has sessions that wait, none is added.
+// wish is how many spares a member should have. While its shard has sessions that wait, or a new term, none is added.
 type wish struct {
 	member *api.Member
 	spares int
@@ -170,8 +172,9 @@ func (f *Finder) wantedSpares(ctx context.Context) map[stockKey]wish {
 	for name, peak := range peaks {
 		// The router has known the shard since its first session, so this asks nobody.
 		if at, err := f.options.Router.Locate(ctx, name); err == nil && !shard.Removed(at.Record) {
+			newTerm := time.Since(time.UnixMilli(at.Record.GetCommittedUnixMs())).Abs() < loginsFirst
 			for _, member := range at.Record.GetCohort() {
-				wishes[stockOf(member)] = wish{member, min(peak, mostSpares), busy[name]}
+				wishes[stockOf(member)] = wish{member, min(peak, mostSpares), busy[name] || newTerm}
 			}
 		}
 	}

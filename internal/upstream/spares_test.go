@@ -71,6 +71,21 @@ func TestAFailoverNeedsNoHandshake(t *testing.T) {
 	})
 }
 
+func TestSparesAreReplacedOnlyOnceAFailoversLoginsAreOver(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fleet) {
+		f.keepSpares(100)
+		f.Expect("")
+		f.expectSpares(2*restockEvery, 3)
+		f.promote("b")
+		f.at.Load().Record.CommittedUnixMs = time.Now().UnixMilli()
+		if failed := f.crowd(1, "")(); failed != 0 {
+			t.Fatal("the session failed")
+		}
+		f.expectSpares(loginsFirst-restockEvery, 2)
+		f.expectSpares(3*restockEvery, 3)
+	})
+}
+
 func TestSparesAreBounded(t *testing.T) {
 	for most, want := range map[int]int{2: 2, 7: 6, 100: 3 * mostSpares} {
 		simulate(t, func(_ *testing.T, f *fleet) {

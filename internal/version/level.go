@@ -19,8 +19,6 @@ import (
 const (
 	// Level is the protocol level of this build.
 	Level = 8
-	// ObjectionsLast is the lowest level at which a primary need not be asked again once it is fenced.
-	ObjectionsLast = 4
 	// Regions is the lowest level that knows regions, and the terms of later eras.
 	Regions = 4
 	// ClientCertificates is the lowest level that keeps and obeys such an authority.
@@ -31,10 +29,12 @@ const (
 	PasswordProofs = 7
 	// Joining is the lowest level that knows of joined and retired hosts.
 	Joining = 8
-	// MinLevel is the lowest level that this build runs beside, and minRelease the first release that has it.
-	MinLevel   = 3
-	minRelease = "0.3"
+	// MinLevel is the lowest level that this build runs beside.
+	MinLevel = 4
 )
+
+// Remedy is the changelog's advice for a fleet that has a part below MinLevel.
+const Remedy = "upgrade the whole fleet to 0.4 (commit 8501e6a8) first, with its `cellmend roll`"
 
 // Peer is what an agent, a host or a replica says of itself.
 type Peer interface {
@@ -49,8 +49,7 @@ type TooOld struct {
 }
 
 func (e *TooOld) Error() string {
-	return fmt.Sprintf("%s runs %s, and cellmend %s runs beside nothing older than %s: upgrade the whole fleet to %[4]s first, with its `cellmend roll`",
-		e.Who, cmp.Or(e.Build, "0.2 or 0.1"), Release, minRelease)
+	return fmt.Sprintf("%s runs %s, and cellmend %s does not run beside that: %s", e.Who, cmp.Or(e.Build, "0.2 or 0.1"), Release, Remedy)
 }
 
 // Check returns a *TooOld if a peer's level is below MinLevel.
@@ -69,13 +68,15 @@ func CheckBuild(who, build string) error {
 	return nil
 }
 
-// levelOf is the level of a peer that states none. Only 0.1 and 0.2 leave their version out anywhere.
+// levelOf is the level of a peer that states none, as far as its version shows that. Only 0.1 and 0.2 leave their version out anywhere.
 func levelOf(build string) uint32 {
 	switch build {
 	case "", "0.1":
 		return 1
 	case "0.2":
 		return 2
+	case "0.3":
+		return 3
 	}
-	return 3
+	return MinLevel
 }

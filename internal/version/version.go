@@ -7,7 +7,7 @@ import (
 )
 
 // Release is the version in CHANGELOG.md. Peers report it to each other.
-const Release = "0.4"
+const Release = "0.5"
 
 // String is Release, with the commit if the build recorded one.
 func String() string {

@@ -22,4 +22,4 @@ With that alone, the 16th drop in a row failed with "tuple concurrently updated"
 
 ## Test
 
-`TestDropOfANewSubscriptionNeitherHangsNorFails`.
+It had a test, which went [with the guard's lock](../subscriber-batches.md).

@@ -66,6 +66,7 @@ It exits 0 only if every promise and expectation held, and writes the history an
 	flags.StringVar(&o.Out, "out", "", "the `directory` for the history and the report (default: a new temporary one)")
 	flags.StringVar(&o.Work, "work", "", "the `directory` to make the lab's own in, for its data and logs (default: --out)")
 	flags.StringVar(&o.From, "from", "", "start the fleet on the older programs in this `directory`, which an upgrade step replaces")
+	flags.StringVar(&o.MadeBy, "made-by", "", "make the fleet with the still older programs in this `directory`, and roll it to those of --from before the drill")
 	flags.BoolVar(&keep, "keep", false, "keep the lab's data and logs even if the drill passes")
 	flags.BoolVar(&o.Timetable, "timetable", false, "also record and report where the machines' time goes in each labelled phase")
 	flags.BoolVar(&asJSON, "json", false, "print the summary as one JSON object")

@@ -27,6 +27,7 @@ func labTopologyFlags(command *cobra.Command) func() (lab.Topology, error) {
 	var each lab.Cell
 	flags.IntVar(&each.Hosts, "hosts", 0, "hosts in each cell (default one for each 50 replicas, and at least 2)")
 	flags.IntVar(&each.SpareHosts, "spare-hosts", 0, "empty hosts in each cell, for replacements")
+	flags.IntVar(&each.NewHosts, "new-hosts", 0, "machines in each cell that are no part of the fleet until the fault join")
 	flags.IntVar(&each.Agents, "agents", 2, "agents in each cell")
 	return func() (lab.Topology, error) {
 		if !flags.Changed("replicas") {
@@ -76,7 +77,7 @@ follower is attached. The lab then runs until Ctrl-C or, with --detach, until
 	flags.IntVar(&options.Machine, "machine", 0, "with --prepared, this machine's `index` in the list, from 0")
 	asJSON := flags.Bool("json", false, "print one object once the lab is up")
 	command.MarkFlagsRequiredTogether("prepared", "machine")
-	for _, name := range []string{"cells", "shards", "replicas", "engine", "set", "packed", "guards-per-node", "hosts", "spare-hosts", "agents"} {
+	for _, name := range []string{"cells", "shards", "replicas", "engine", "set", "packed", "guards-per-node", "hosts", "spare-hosts", "new-hosts", "agents"} {
 		command.MarkFlagsMutuallyExclusive("prepared", name)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

@@ -11,18 +11,6 @@ import (
 	"cellmend/internal/roster"
 )
 
-// ConfigFlag adds --config to a command, and returns what loads that file.
-func ConfigFlag(command *cobra.Command) func() (*config.Config, error) {
-	file := ConfigPathFlag(command)
-	return func() (*config.Config, error) {
-		path, err := file()
-		if err != nil {
-			return nil, err
-		}
-		return config.Load(path)
-	}
-}
-
 // FleetFlags adds --config and --as to an operator's command. The first function returns the configuration with all that the agents have learned.
 func FleetFlags(command *cobra.Command) (load func() (*config.Config, error), as func() string) {
 	file, as := ConfigPathFlag(command), AsFlag(command)
@@ -39,7 +27,7 @@ func FleetFlags(command *cobra.Command) (load func() (*config.Config, error), as
 	}, as
 }
 
-// ConfigPathFlag is ConfigFlag for a command that needs only the file's path.
+// ConfigPathFlag adds --config to a command, and returns what gives that file's path.
 func ConfigPathFlag(command *cobra.Command) func() (string, error) {
 	flag := command.Flags().String("config", "", "the fleet's configuration `file` (default $CELLMEND_CONFIG)")
 	return func() (string, error) {

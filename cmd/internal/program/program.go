@@ -35,6 +35,7 @@ func Run(root *cobra.Command) int {
 // Root returns a root command that leaves its errors to Run.
 func Root(name, short, example string) *cobra.Command {
 	root := &cobra.Command{Use: name, Short: short, Example: "  " + example, Version: version.String(), SilenceUsage: true, SilenceErrors: true}
+	root.PersistentPreRunE = refuseEmpty
 	root.Flags().Bool("version", false, "print the version and the commit")
 	return root
 }

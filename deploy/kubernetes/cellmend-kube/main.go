@@ -105,7 +105,7 @@ func anchorCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "anchor SECRET-DIR IMAGE", Args: cobra.ExactArgs(2),
 		Short:   "Copy a node's Secret and this image's programs to the node's disk",
-		Example: "  cellmend-kube anchor /etc/delivery localhost/cellmend-postgres:0.4",
+		Example: "  cellmend-kube anchor /etc/delivery localhost/cellmend-postgres:0.5",
 		RunE: func(command *cobra.Command, args []string) error {
 			self, err := os.Executable()
 			if err == nil {

@@ -38,15 +38,17 @@ nodes:
   returnAfter: 5m
 
 gateway:
+  # These are beside the one on each node, and serve the clients that have none of their own.
   replicas: 3
   # How long a gateway that is to stop goes on serving its open connections. Have clients renew theirs sooner than this.
   lingerSeconds: 300
-  # Further names for its certificate, beside those of the Service.
+  # Further names for its certificate, beside those of the Services.
   aliases: []
   serviceType: ClusterIP
   # With ClientIP, cancel requests always find their gateway, but a client stays with a dead one until Kubernetes notices.
   sessionAffinity: None
   resources: {requests: {cpu: 100m, memory: 64Mi}}
+  # Each node that these allow gets a gateway, so they should allow every node that has clients.
   nodeSelector: {}
   tolerations: []
 

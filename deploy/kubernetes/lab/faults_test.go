@@ -49,6 +49,17 @@ func TestThePagesThreeCommandsMakeAFirstWrite(t *testing.T) {
 		t.Error("a host keeps its witnesses elsewhere")
 	}
 
+	t.Log("The page's addresses are in the certificate, and a client whose node has no gateway goes on to the second.")
+	c.run(`kubectl patch daemonset shop-local-gateway -p '{"spec": {"template": {"spec": {"nodeSelector": {"no": "node"}}}}}'`)
+	c.run("kubectl wait --for delete pod -l app.kubernetes.io/component=local-gateway --timeout 2m")
+	addresses := regexp.MustCompile(`host=shop-local,shop [^\n]*`).Find(page)
+	numbers := c.run("kubectl get service shop-local shop -o 'jsonpath={.items[0].spec.clusterIP},{.items[1].spec.clusterIP}'")
+	for _, given := range []string{string(addresses) + " hostaddr=" + numbers, "host=shop-local sslmode=verify-full hostaddr=" + strings.Split(numbers, ",")[1]} {
+		if rows := c.run("kubectl exec deploy/shop-courier -- psql -At '%s dbname=s0001' -c 'select id from orders'", given); rows != "1" {
+			t.Errorf("with %s, the table has %q", given, rows)
+		}
+	}
+
 	t.Log("The fleet outlasts its release.")
 	c.run("helm uninstall shop --wait && kubectl wait --for delete pod --all --timeout 3m")
 	c.run("%s", commands[1])
@@ -107,20 +118,22 @@ func TestRepairsNeedNeitherTheAPINorTheGlobalStore(t *testing.T) {
 	l.finish()
 }
 
-// loseNode cuts the power of the node that leads the first shard, and returns once all shards take writes again.
+// loseNode cuts the power of the node that leads the first shard, and returns once each client on the other nodes writes again.
 func (l *load) loseNode() int {
 	primary, _ := l.members(shards[0])
+	others := slices.DeleteFunc(slices.Clone(firstNodes), func(node int) bool { return node == nodeOf(primary) })
 	began := time.Now()
 	l.cut(nodeOf(primary))
-	l.awaitWrites()
-	l.t.Logf("losing node %d paused writes for %v", nodeOf(primary), l.longestPause(began))
+	// Clients renew their connections meanwhile, and a new one must not go to the lost node either.
+	time.Sleep(2 * connectionLife)
+	l.t.Logf("losing node %d paused a client on another node for at most %v", nodeOf(primary), l.pauseOnNodes(began, others))
 	return nodeOf(primary)
 }
 
 func TestStaticPodsOutlastALostNodeAndItsRebootWithNoAPI(t *testing.T) {
 	f := newCluster(t).install("postgres", "nodes.staticPodDir=/var/lib/static-pods")
-	// With no API, the Service goes on naming the lost node's gateway. So each writer keeps to one gateway.
-	l := f.startLoad(f.pods("gateway", "status.podIP"))
+	l := f.startLoad(f.service())
+	l.addClientsOnNodes()
 	thaw := f.freeze(apiServer)
 	node := l.loseNode()
 	f.await("agents to miss the node", func() bool { return f.overview().GetCounts().GetDegraded() == uint32(len(shards)) })
@@ -132,7 +145,8 @@ func TestStaticPodsOutlastALostNodeAndItsRebootWithNoAPI(t *testing.T) {
 
 func TestOrdinaryPodsOutlastALostNodeWithNoAPI(t *testing.T) {
 	f := newCluster(t).install("postgres")
-	l := f.startLoad(f.pods("gateway", "status.podIP"))
+	l := f.startLoad(f.service())
+	l.addClientsOnNodes()
 	thaw := f.freeze(apiServer)
 	node := l.loseNode()
 	thaw()
@@ -147,6 +161,7 @@ func TestMySQLOutlastsALostNodeAndADrain(t *testing.T) {
 		t.Errorf("the courier's client says %q", out)
 	}
 	l := f.startLoad(f.service())
+	l.addClientsOnNodes()
 	f.boot(l.loseNode())
 	f.await("health", f.whole)
 	f.run("kubectl drain node2 --ignore-daemonsets --delete-emptydir-data --timeout 3m")

@@ -3,10 +3,12 @@ package lab_test
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,7 +22,9 @@ import (
 // connectionLife must be shorter than the gateways' lingering, as the docs ask of any client's pool.
 const connectionLife = 5 * time.Second
 
-// open returns a client's pool for one database at an address.
+var firstNodes = []int{1, 2, 3}
+
+// open returns a client's pool for one database at an address. For PostgreSQL that may be a list, with commas.
 func (f *fleet) open(address, database string) *sql.DB {
 	var db *sql.DB
 	if f.engine == "mysql" {
@@ -28,7 +32,7 @@ func (f *fleet) open(address, database string) *sql.DB {
 		c.Net, c.Addr, c.User, c.Passwd, c.TLSConfig, c.DialFunc, c.Logger = "tcp", address, "admin", f.password, "skip-verify", f.dial, new(mysql.NopLogger)
 		db = sql.OpenDB(must(mysql.NewConnector(c)))
 	} else {
-		c := must(pgx.ParseConfig(fmt.Sprintf("postgres://postgres:%s@%s/%s?sslmode=require", f.password, address, database)))
+		c := must(pgx.ParseConfig(fmt.Sprintf("postgres://postgres:%s@%s/%s?sslmode=require&connect_timeout=%d", f.password, address, database, 3*strings.Count(address, ","))))
 		c.DialFunc = f.dial
 		db = stdlib.OpenDB(*c)
 	}
@@ -45,14 +49,28 @@ func (f *fleet) viaGateway(gateway, shard string) *sql.DB {
 	return f.open(net.JoinHostPort(gateway, strconv.Itoa(port)), shard)
 }
 
+// fromNode returns the pool of a client on a node, with the addresses that the docs give it. It uses the node's own network.
+func (f *fleet) fromNode(node int, shard string) *sql.DB {
+	there, network := *f, *f.cluster
+	there.cluster, network.first = &network, f.processes("--node-ip " + addressOf(node))[0]
+	local := f.run("kubectl get service shop-local -o 'jsonpath={.spec.clusterIP}'")
+	if f.engine == "mysql" {
+		return there.viaGateway(local, shard)
+	}
+	return there.open(local+":5432,"+f.service()[0]+":5432", shard)
+}
+
 type ack struct {
 	key int64
 	at  time.Time
+	// node is the writer's, or 0 for one outside the nodes.
+	node int
 }
 
 // load writes to every shard through each of some gateways, and remembers what was acknowledged.
 type load struct {
 	*fleet
+	running context.Context
 	stop    context.CancelFunc
 	writers sync.WaitGroup
 
@@ -60,11 +78,13 @@ type load struct {
 	key    int64
 	acks   map[string][]ack
 	errors []error
+	// gaveUp has each node on which a writer has waited in vain for as long as it would.
+	gaveUp map[int]bool
 }
 
 func (f *fleet) startLoad(gateways []string) *load {
 	ctx, stop := context.WithCancel(context.Background())
-	l := &load{fleet: f, stop: stop, acks: map[string][]ack{}}
+	l := &load{fleet: f, running: ctx, stop: stop, acks: map[string][]ack{}, gaveUp: map[int]bool{}}
 	for _, shard := range shards {
 		for _, statement := range []string{"create schema shop", "create table shop.writes (k bigint primary key)"} {
 			_, err := f.viaGateway(gateways[0], shard).ExecContext(ctx, statement)
@@ -72,7 +92,7 @@ func (f *fleet) startLoad(gateways []string) *load {
 		}
 		for _, gateway := range slices.Repeat(gateways, 3/len(gateways)) {
 			db := f.viaGateway(gateway, shard)
-			l.writers.Go(func() { l.write(ctx, db, shard) })
+			l.writers.Go(func() { l.write(db, shard, 0) })
 		}
 	}
 	f.t.Cleanup(func() { stop(); l.writers.Wait() })
@@ -80,9 +100,41 @@ func (f *fleet) startLoad(gateways []string) *load {
 	return l
 }
 
+// addClientsOnNodes starts a writer for each shard on each of the first nodes.
+func (l *load) addClientsOnNodes() {
+	for _, node := range firstNodes {
+		for _, shard := range shards {
+			db := l.fromNode(node, shard)
+			l.writers.Go(func() { l.write(db, shard, node) })
+		}
+	}
+	l.pauseOnNodes(time.Now(), firstNodes)
+}
+
+// pauseOnNodes waits for more writes from each client on some nodes, and returns the longest that any one of them has paused since a moment.
+func (l *load) pauseOnNodes(since time.Time, nodes []int) (longest time.Duration) {
+	l.t.Helper()
+	began := time.Now()
+	for _, node := range nodes {
+		for _, shard := range shards {
+			own := func(since time.Time) []ack {
+				return slices.DeleteFunc(l.acksSince(shard, since), func(a ack) bool { return a.node != node })
+			}
+			l.await(fmt.Sprintf("writes to %s from node %d", shard, node), func() bool { return len(own(began)) >= 20 })
+			longest = max(longest, longestGap(since, own(since)))
+		}
+		l.mu.Lock()
+		if l.gaveUp[node] {
+			l.t.Errorf("a client on node %d has waited for its timeout", node)
+		}
+		l.mu.Unlock()
+	}
+	return longest
+}
+
 // write takes its connection explicitly, so that database/sql hides no error by trying again.
-func (l *load) write(ctx context.Context, db *sql.DB, shard string) {
-	for sched.Rest(ctx, 50*time.Millisecond) {
+func (l *load) write(db *sql.DB, shard string, node int) {
+	for sched.Rest(l.running, 50*time.Millisecond) {
 		l.mu.Lock()
 		l.key++
 		key := l.key
@@ -96,9 +148,10 @@ func (l *load) write(ctx context.Context, db *sql.DB, shard string) {
 		cancel()
 		l.mu.Lock()
 		if err != nil {
+			l.gaveUp[node] = l.gaveUp[node] || errors.Is(patient.Err(), context.DeadlineExceeded)
 			l.errors = append(l.errors, fmt.Errorf("%s, %s: %w", time.Now().Format("15:04:05.000"), shard, err))
 		} else {
-			l.acks[shard] = append(l.acks[shard], ack{key, time.Now()})
+			l.acks[shard] = append(l.acks[shard], ack{key, time.Now(), node})
 		}
 		l.mu.Unlock()
 	}
@@ -125,10 +178,14 @@ func (l *load) awaitWrites(only ...string) {
 // longestPause is the longest time since a moment in which some shard acknowledged nothing.
 func (l *load) longestPause(since time.Time) (longest time.Duration) {
 	for _, shard := range shards {
-		last := since
-		for _, a := range l.acksSince(shard, since) {
-			longest, last = max(longest, a.at.Sub(last)), a.at
-		}
+		longest = max(longest, longestGap(since, l.acksSince(shard, since)))
+	}
+	return longest
+}
+
+func longestGap(since time.Time, acks []ack) (longest time.Duration) {
+	for _, a := range acks {
+		longest, since = max(longest, a.at.Sub(since)), a.at
 	}
 	return longest.Round(time.Millisecond)
 }

@@ -168,6 +168,7 @@ func TestTheBudgetHoldsANodeThatIsNeeded(t *testing.T) {
 func testUpgrades(t *testing.T, values ...string) {
 	f := newCluster(t).install("postgres", values...)
 	l, began := f.startLoad(f.service()), time.Now()
+	l.addClientsOnNodes()
 	first, next := f.pods("courier", "spec.containers[0].image")[0], "localhost/cellmend:next"
 	f.run("make image IMAGE=%s", next)
 	const replica, host, supervisor = "cellmend-postgres replica", "cellmend host --config", "tini -- cellmend-kube supervise host"

@@ -13,6 +13,8 @@ import (
 const (
 	// A host goes before its replicas, so a timer that is late by lateMs shows that the whole machine stood still.
 	lateMs = 50
+	// One that is late by feltMs shows that whatever wakes on the machine has to wait for its hypervisor.
+	feltMs = 10
 	// From pressedPercent of the time, the kernel's pressure shows that tasks queue.
 	pressedPercent = 50
 )
@@ -31,13 +33,18 @@ func overloaded(m *api.Machine) bool {
 // stops reports whether a machine's host runs late, though there are processors to spare.
 func stops(m *api.Machine) bool { return m.GetLoad().GetLateMs() >= lateMs && !fault.Busy(m) }
 
+// hurt reports whether some commits are slow, or the replicas show a shortage.
+func hurt(m *api.Machine) bool { return m.GetReplicas().GetSlowPrimaries() > 0 || suffers(m) }
+
 // robbed reports whether something outside a machine takes processors that it needs. A late timer by itself may be the host's alone.
 func robbed(m *api.Machine) bool {
-	hurt := m.GetReplicas().GetSlowPrimaries() > 0 || suffers(m)
-	// Only time that a machine wants can be stolen. One that loses so much holds up many commits, though too briefly for any to be called slow.
+	// Only time that a machine wants can be stolen. One that loses so much may hold up many commits, though too briefly for any to be called slow.
 	plundered := m.GetLoad().GetStolenPercent() >= 2*fault.StolenPercent
-	return plundered || fault.Stolen(m) && (hurt || fault.Busy(m)) || stops(m) && hurt
+	return plundered || fault.Stolen(m) && (hurt(m) || fault.Busy(m)) || stops(m) && hurt(m)
 }
+
+// feels reports whether work waits on a machine. One with little to do can lose much of its time in waits that are too short to matter.
+func feels(m *api.Machine) bool { return hurt(m) || fault.Busy(m) || m.GetLoad().GetLateMs() >= feltMs }
 
 // diskAils reports whether most of a machine's replicas wait long for its disk, and neither their load nor a want of processors explains it.
 func diskAils(m *api.Machine) bool {
@@ -69,11 +76,12 @@ func normOf(fleet []*api.Machine) norm {
 }
 
 // ails reports whether a machine has a trouble that its primaries would leave behind, since most machines have far less of it.
-func (n norm) ails(m *api.Machine, t timing.Policy) bool {
+// A theft is one only if it has lately been felt.
+func (n norm) ails(m *api.Machine, felt bool, t timing.Policy) bool {
 	load, sync := m.GetLoad(), m.GetReplicas().GetSyncMicros()
 	robbedMost := fault.Stolen(m) && load.GetStolenPercent() > 2*n.stolenPercent || stops(m) && load.GetLateMs() > 4*n.lateMs
 	slowest := sync/4 > n.syncMicros && time.Duration(sync)*time.Microsecond > t.Guard(0).SlowCommit()
-	return robbed(m) && robbedMost || diskAils(m) && slowest
+	return robbed(m) && robbedMost && felt || diskAils(m) && slowest
 }
 
 // spell is a time through which something held, but for short breaks.
@@ -102,7 +110,7 @@ func (s *spell) lasted(d time.Duration, now time.Time) bool {
 // past is what the judge remembers of one machine.
 type past struct {
 	// These are of what was measured.
-	busy, overloaded, ailing spell
+	busy, overloaded, felt, ailing spell
 	// crowded is the time for which it has been full with the same hot replica.
 	crowded spell
 	hot     string
@@ -113,7 +121,8 @@ type past struct {
 // judge adds the verdict to the evidence on a machine whose host answers.
 func (p *past) judge(m *api.Machine, fleet norm, t timing.Policy, now time.Time) {
 	p.busy.note(fault.Busy(m), now, 3*t.Machine().Look())
-	p.ailing.note(fleet.ails(m, t), now, 3*t.Machine().Look())
+	p.felt.note(feels(m), now, t.Machine().FullLingers())
+	p.ailing.note(fleet.ails(m, p.felt.within(t.Machine().FullLingers(), now), t), now, 3*t.Machine().Look())
 	p.overloaded.note(overloaded(m), now, 3*t.Machine().Look())
 	p.sick.note(p.ailing.lasted(t.Machine().SickAfter(), now), now, t.Machine().SickLingers())
 	// If most machines cope with as much, load is not the cause. It may be the network, which each shard's own test finds.

@@ -36,6 +36,8 @@ func TestVerdicts(t *testing.T) {
 		"robbed":                             {robbed, calm, starved, sick},
 		"robbed little more than the rest":   {robbed, measured(&load{StolenPercent: 25}, &tally{}), starved, starved},
 		"robbed of what it does not need":    {measured(&load{IdlePercent: 50, StolenPercent: 25}, &tally{}), calm, well, well},
+		"robbed of much, in short waits":     {measured(&load{IdlePercent: 40, StolenPercent: 45, LateMs: 2}, &tally{}), calm, starved, starved},
+		"robbed of much, in long waits":      {measured(&load{IdlePercent: 40, StolenPercent: 45, LateMs: 20}, &tally{}), calm, starved, sick},
 		"stopping":                           {measured(&load{IdlePercent: 50, LateMs: 100}, &tally{SlowPrimaries: 1}), calm, starved, sick},
 		"only its host is late":              {measured(&load{IdlePercent: 50, LateMs: 100}, &tally{}), calm, well, well},
 		"a slow disk":                        {syncs(300, &load{IdlePercent: 50}, 0), calm, well, sick},

@@ -99,9 +99,6 @@ func (ms *Machines) Of(host string) *api.Machine {
 	return nil
 }
 
-// LastStarved is when a machine of the agent's cell was last found starved, or zero.
-func (ms *Machines) LastStarved(host string) time.Time { return ms.machine(host).past.starved.last }
-
 // Own lists the verdicts on the machines of the agent's cell.
 func (ms *Machines) Own() []*api.Machine { return ms.own }
 

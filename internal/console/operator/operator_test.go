@@ -79,8 +79,8 @@ func TestAFleetIsTooOldIfAnyPartThatAnswersIs(t *testing.T) {
 	}{
 		"an agent":              {&api.BuildLine{Build: "0.2", Agents: 1}, true},
 		"a replica":             {&api.BuildLine{Build: "0.1", Replicas: 1}, true},
-		"a host":                {&api.BuildLine{Build: "0.2", Hosts: 1}, true},
-		"the last release":      {&api.BuildLine{Build: "0.3", Agents: 1, Replicas: 1}, false},
+		"a host":                {&api.BuildLine{Build: "0.3", Hosts: 1}, true},
+		"the last release":      {&api.BuildLine{Build: "0.4", Agents: 1, Replicas: 1}, false},
 		"parts that are silent": {&api.BuildLine{Build: "unknown", Agents: 1, Replicas: 1}, false},
 	} {
 		if err := operator.TooOld(&api.Overview{Builds: []*api.BuildLine{{Build: version.Release, Agents: 2}, c.line}}); isTooOld(err) != c.refused {

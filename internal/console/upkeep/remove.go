@@ -33,7 +33,7 @@ func (j *Job) RetireHost(ctx context.Context, fleet *api.Placement, host *api.Pl
 	if !atOnce {
 		return j.removeHost(ctx, fleet, host, func() error { return j.Client.RetireHost(ctx, host.GetCell(), host.GetName(), false) })
 	}
-	if fleet, err = j.awaitStop(ctx, host.GetName()); err != nil {
+	if fleet, err = j.awaitStop(ctx, host); err != nil {
 		return nil, err
 	}
 	lost := host.CloneVT()
@@ -50,13 +50,21 @@ func (j *Job) Reserve(ctx context.Context, host *api.PlacedHost) error {
 	return j.drain(ctx, host, &api.HoldRequest{Reason: removalReason, MachinesStay: true})
 }
 
-func (j *Job) awaitStop(ctx context.Context, host string) (*api.Placement, error) {
+func (j *Job) awaitStop(ctx context.Context, host *api.PlacedHost) (*api.Placement, error) {
 	return j.awaitFleet(ctx, func(fleet *api.Placement) error {
-		if FindHost(fleet, host).GetAlive() {
-			return waitFor("%s to be stopped", host)
+		if FindHost(fleet, host.GetName()).GetAlive() {
+			return waitFor("%s to be stopped", host.GetName())
 		}
-		return nil
+		return listsCellOf(fleet, host)
 	})
+}
+
+// listsCellOf is pending while a placement leaves a host's cell out, since it then says nothing of the host.
+func listsCellOf(fleet *api.Placement, host *api.PlacedHost) error {
+	if slices.Contains(fleet.GetStaleCells(), host.GetCell()) {
+		return waitFor("an agent of cell %s to have a current view: see `cellmend status`", host.GetCell())
+	}
+	return nil
 }
 
 // removeHost calls dismiss, if that is given, once the host is empty. Otherwise it asks the operator to stop the host.
@@ -72,7 +80,7 @@ func (j *Job) removeHost(ctx context.Context, fleet *api.Placement, host *api.Pl
 		if err := j.awaitDrain(ctx, name); err != nil {
 			return nil, err
 		}
-		if fleet, err = j.Client.Placement(ctx); err != nil {
+		if fleet, err = j.awaitFleet(ctx, func(fleet *api.Placement) error { return listsCellOf(fleet, host) }); err != nil {
 			return nil, err
 		}
 	}
@@ -102,6 +110,9 @@ func (j *Job) removeHost(ctx context.Context, fleet *api.Placement, host *api.Pl
 			}
 			// Only agents can tell which lost replicas outside the cohort are still wanted: observers, and those that were waived.
 			fleet, _ := j.Client.Placement(ctx) // with no report, the next try decides
+			if err := listsCellOf(fleet, host); err != nil {
+				return err
+			}
 			if err := moveOff(fleet, (*api.PlacedReplica).GetAwaitsReplacement); err != nil {
 				return err
 			}
@@ -114,7 +125,7 @@ func (j *Job) removeHost(ctx context.Context, fleet *api.Placement, host *api.Pl
 		j.say("%s is empty. Stop it now: systemctl disable --now cellmend-host@%[1]s", name)
 	}
 	if err == nil {
-		_, err = j.awaitStop(ctx, name)
+		_, err = j.awaitStop(ctx, host)
 	}
 	if err == nil {
 		err = onceUnneeded(func() error { return j.Client.RemoveHost(ctx, host.GetCell(), name) })

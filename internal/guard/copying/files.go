@@ -22,7 +22,7 @@ const (
 	encoders = 4
 )
 
-// outgoingFiles is a copy that is given as a list of files.
+// outgoingFiles makes the pages of a copy's list of files, and reads their blocks.
 type outgoingFiles struct {
 	sched  sched.Scheduler
 	engine engine.Engine
@@ -38,7 +38,7 @@ type outgoingFiles struct {
 	encoder *zstd.Encoder
 }
 
-func openFiles(s sched.Scheduler, e engine.Engine, key []byte, usualWrite time.Duration) (pieces, error) {
+func openFiles(s sched.Scheduler, e engine.Engine, key []byte, usualWrite time.Duration) (*outgoingFiles, error) {
 	h, err := newHasher(key)
 	if err != nil {
 		return nil, api.Refuse(api.Code_CODE_INVALID, "the copy's key: %v", err)
@@ -50,6 +50,7 @@ func openFiles(s sched.Scheduler, e engine.Engine, key []byte, usualWrite time.D
 	return &outgoingFiles{sched: s, engine: e, source: source, hasher: h, usualWrite: usualWrite}, nil
 }
 
+// advance makes the next page of the list, and reports whether that is the last. It may yield.
 func (f *outgoingFiles) advance(request *api.CopyRequest) (last bool, err error) {
 	want, state := request.GetList(), f.engine.State()
 	if f.page.GetBarrier() && want.GetStored() != f.layout.end {
@@ -82,10 +83,7 @@ func (f *outgoingFiles) fillPage(room int, memory int64) error {
 	return nil
 }
 
-func (f *outgoingFiles) present(*api.Want) (piece *api.Piece, delivered bool) {
-	return &api.Piece{Page: f.page}, false
-}
-
+// close may yield, and may be called again.
 func (f *outgoingFiles) close() {
 	if source := f.source; source != nil {
 		f.source, f.layout.files, f.idle = nil, nil, nil

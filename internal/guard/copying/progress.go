@@ -35,9 +35,7 @@ func (t *Taking) Progress() *api.CopyProgress {
 		Source: t.Source.GetId(), TotalBytes: counted.listed, DoneBytes: counted.done, ReusedBytes: counted.reused,
 		ReceivedBytes: counted.received, LimitBytesPerSecond: uint64(t.limit.rate), Yielding: t.yielder.rate > 0,
 	}
-	if t.stream != nil {
-		p.TotalBytes = 0 // a source of 0.3 does not say
-	} else if !t.listed {
+	if !t.listed {
 		p.TotalBytes = max(counted.listed, counted.expected)
 	}
 	if elapsed := t.Sched.Now().Sub(counted.older.at); counted.done > 0 && elapsed > 0 {

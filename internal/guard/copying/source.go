@@ -8,6 +8,7 @@ import (
 	"cellmend/internal/engine"
 	"cellmend/internal/guard/env"
 	"cellmend/internal/sched"
+	"cellmend/internal/version"
 )
 
 const (
@@ -33,27 +34,17 @@ type Source struct {
 	copies []*outgoing
 }
 
-// pieces makes the numbered pieces of one copy: the pages of its list, or its bytes for a replica of 0.3.
-type pieces interface {
-	// advance moves on to the next piece, and reports whether that is the last. It may yield.
-	advance(*api.CopyRequest) (last bool, err error)
-	// present returns the piece, or the part of it that is wanted, and reports whether the asker needs nothing after that.
-	present(*api.Want) (piece *api.Piece, delivered bool)
-	// close may yield, and may be called again.
-	close()
-}
-
 // outgoing is a whole copy at its source.
 type outgoing struct {
 	id uint64
 	// busy is held while a piece is made.
-	busy   *sched.Limiter
-	pieces pieces // nil until the copy has been opened
+	busy  *sched.Limiter
+	files *outgoingFiles // nil until the copy has been opened
 	// next is the number of the piece after the one that is kept for a repeat.
-	next            uint64
-	last, delivered bool
-	err             error
-	used            time.Time
+	next uint64
+	last bool
+	err  error
+	used time.Time
 }
 
 // ServePiece returns the piece that a request asks for. The latest piece may be asked for again.
@@ -79,30 +70,27 @@ func (s *Source) ServePiece(request *api.CopyRequest) (*api.Piece, error) {
 	case request.GetPiece()+1 != c.next:
 		return nil, api.Refuse(api.Code_CODE_INVALID, "piece %d is out of turn: the next is %d", request.GetPiece(), c.next)
 	}
-	var piece *api.Piece
-	piece, c.delivered = c.pieces.present(request.GetWant())
-	piece.Last, piece.HeldMicros = c.last, s.HeldSince(arrived)
-	return piece, nil
+	return &api.Piece{Page: c.files.page, Last: c.last, HeldMicros: s.HeldSince(arrived)}, nil
 }
 
 func (s *Source) advance(c *outgoing, request *api.CopyRequest) (err error) {
 	if c.next == 0 {
-		if c.pieces, err = s.open(request); err != nil {
+		if c.files, err = s.open(request); err != nil {
 			return err
 		}
 	}
-	c.last, err = c.pieces.advance(request)
+	c.last, err = c.files.advance(request)
 	c.next++
 	return err
 }
 
-func (s *Source) open(request *api.CopyRequest) (pieces, error) {
+func (s *Source) open(request *api.CopyRequest) (*outgoingFiles, error) {
 	e, err := s.Giver.EngineToCopy(request)
 	switch {
 	case err != nil:
 		return nil, err
 	case request.GetList() == nil:
-		return openStream(e)
+		return nil, api.Refuse(api.Code_CODE_INVALID, "%s gives no copy to cellmend 0.3 or older: %s", s.ID(), version.Remedy)
 	}
 	return openFiles(s.Sched, e, request.GetList().GetKey(), s.Giver.WriteTime())
 }
@@ -117,8 +105,8 @@ func (s *Source) ServeBlocks(request *api.BlocksRequest) (*api.Blocks, error) {
 	if c.used = arrived; c.err != nil {
 		return nil, c.err
 	}
-	files, listed := c.pieces.(*outgoingFiles)
-	if !listed {
+	files := c.files
+	if files == nil {
 		return nil, api.Refuse(api.Code_CODE_INVALID, "the copy has no list of files")
 	}
 	answer, err := files.read(request)
@@ -158,7 +146,7 @@ func (s *Source) find(id uint64) (*outgoing, error) {
 
 func (s *Source) add(id uint64) (*outgoing, error) {
 	if len(s.copies) >= maxCopies {
-		s.closeSome(func(c *outgoing) bool { return c.err != nil || c.delivered })
+		s.closeSome(func(c *outgoing) bool { return c.err != nil })
 		s.CloseIdle(s.Sched.Now(), crowdedIdleLimit)
 	}
 	if len(s.copies) >= maxCopies {
@@ -170,7 +158,7 @@ func (s *Source) add(id uint64) (*outgoing, error) {
 }
 
 func (c *outgoing) close() {
-	if c.pieces != nil {
-		c.pieces.close()
+	if c.files != nil {
+		c.files.close()
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"cellmend/internal/guard/transfer"
 	"cellmend/internal/sched"
 	"cellmend/internal/transport"
+	"cellmend/internal/version"
 )
 
 // Order is what a copy is taken with.
@@ -40,9 +41,8 @@ type Taking struct {
 	key    []byte
 	hasher hasher
 
-	// installer is nil until the source has first answered. Then either stream or staging is set, by the form of that answer.
+	// installer and staging are nil until the source has first answered.
 	installer engine.Installer
-	stream    engine.CopyWriter
 	staging   *staging
 
 	// piece is the number of the next piece to ask for, and intake paces those.
@@ -108,8 +108,6 @@ func (t *Taking) Run() error {
 		switch {
 		case t.err != nil:
 			return t.err
-		case t.listed && t.stream != nil:
-			return nil
 		case t.listed && t.backlog.empty():
 			return t.staging.conclude(t.Advanced)
 		case t.wantsPiece():
@@ -178,7 +176,7 @@ func (t *Taking) wantsPiece() bool {
 	return t.backlog.empty() || !t.barrier && blocksIn(t.backlog.waiting) < t.ahead()
 }
 
-// takePiece takes the next page of the list, or from a replica of 0.3 the next bytes of its stream.
+// takePiece takes the next page of the list.
 func (t *Taking) takePiece() error {
 	request := func(want *api.Want) transport.Message {
 		r := &api.CopyRequest{Target: t.IdentityOf(t.Source), CopyId: t.id, Piece: t.piece, Source: t.Fenced, Want: want}
@@ -192,20 +190,17 @@ func (t *Taking) takePiece() error {
 		return err
 	}
 	onLink := t.Sched.Now().Sub(made.Began) - env.FromMicros(piece.GetHeldMicros())
-	data, whole, err := t.Receiver.Accept(&t.intake, made, piece.GetData(), piece.GetPart(), piece.GetHeldMicros())
-	if err != nil {
-		return err
+	t.Receiver.NotePage(&t.intake, made, piece.GetHeldMicros())
+	if piece.GetPage() == nil {
+		return t.blameSource(fmt.Errorf("it sends no list of files, so it runs cellmend 0.3 or older: %s", version.Remedy))
 	}
 	err = t.write(func() error {
-		if err := t.open(piece, max(onLink, 0)); err != nil {
+		if err := t.open(max(onLink, 0)); err != nil {
 			return err
-		}
-		if t.stream != nil {
-			return t.takeBytes(data)
 		}
 		return t.takePage(piece.GetPage())
 	})
-	if err == nil && whole {
+	if err == nil {
 		t.piece, t.listed = t.piece+1, piece.GetLast()
 	}
 	return err
@@ -221,16 +216,9 @@ func (t *Taking) stillWanted() error {
 }
 
 // open has the engine begin to receive, unless it has.
-func (t *Taking) open(first *api.Piece, roundTrip time.Duration) error {
+func (t *Taking) open(roundTrip time.Duration) error {
 	if t.installer != nil {
 		return nil
-	}
-	if streamer := t.engine.Features().Streamer; first.GetPage() == nil && streamer != nil {
-		stream, err := streamer.Restore()
-		if err == nil {
-			t.stream, t.installer = stream, stream
-		}
-		return err
 	}
 	target, err := t.engine.TakeCopy()
 	if err == nil {
@@ -238,21 +226,6 @@ func (t *Taking) open(first *api.Piece, roundTrip time.Duration) error {
 		t.staging = &staging{incoming: target.Incoming, present: target.Present, listed: map[string]int64{}}
 	}
 	return err
-}
-
-func (t *Taking) takeBytes(data []byte) error {
-	t.Advanced()
-	if len(data) == 0 {
-		return nil
-	}
-	now := t.Sched.Now()
-	t.startClocks()
-	t.tally.listed += uint64(len(data))
-	t.tally.note(now, len(data), 0, len(data))
-	if t.limit.spend(now, len(data)); t.limit.wait(now) > 0 {
-		t.Sched.Sleep(t.limit.wait(now))
-	}
-	return t.stream.Write(data)
 }
 
 // startClocks begins the measuring of rates, which leaves out the time that the source took to get ready.
@@ -281,7 +254,7 @@ func (t *Taking) takePage(page *api.ListPage) error {
 		t.layout.add(file)
 		t.tally.listed, t.logIndex = t.tally.listed+listed.GetSize(), page.GetLogIndex()
 	}
-	if page == nil || page.GetEnd() != t.layout.end {
+	if page.GetEnd() != t.layout.end {
 		return t.blameSource(fmt.Errorf("its list has %d blocks so far, and %d have been listed here", page.GetEnd(), t.layout.end))
 	}
 	t.backlog.add(run{first, t.layout.end})

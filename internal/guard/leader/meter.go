@@ -16,8 +16,8 @@ type meter struct {
 	// timed is the index being timed, which arrived at timedSince. That is zero if none waits.
 	timed      uint64
 	timedSince time.Time
-	// endSince is when the last entry arrived.
-	endSince time.Time
+	// endSince is when the last entry arrived, and steadySince when the first did after the last gap.
+	endSince, steadySince time.Time
 	// moves counts what has brought the oldest waiting write or read nearer its answer.
 	moves uint64
 	stall health.Stall
@@ -39,7 +39,11 @@ func (m *meter) moved() {
 }
 
 func (m *meter) entryArrived() {
-	m.endSince = m.Sched.Now()
+	now := m.Sched.Now()
+	if now.Sub(m.endSince) > m.Timing.WriteGap() {
+		m.steadySince = now
+	}
+	m.endSince = now
 	// The term's first entry waits for followers to be attached, which is no slowness.
 	if m.timedSince.IsZero() && m.Serving() {
 		m.timed, m.timedSince = m.end, m.endSince

@@ -75,6 +75,12 @@ func (l *Leader) CommitTime() time.Duration {
 	return max(l.meter.latency.Steadily(l.Timing), l.meter.loss.wait, l.Waited(l.meter.timedSince))
 }
 
+// Idle reports whether it lacks a steady load of writes. The few that set a shard up, or that test it, are none.
+func (l *Leader) Idle() bool {
+	m := &l.meter
+	return l.Sched.Now().Sub(m.endSince) > l.Timing.WriteGap() || m.endSince.Sub(m.steadySince) < l.Timing.Steady()
+}
+
 // StillFor is how long its commits, or its write quorum, have stood still.
 func (l *Leader) StillFor() time.Duration {
 	longest := l.Waited(l.meter.stall.Since())

@@ -55,10 +55,21 @@ func (r *Receiver) awaitSource(more int) {
 	r.Flow.Rejudge()
 }
 
-// Accept takes the data of an answer that has just come. It returns the whole of the data once this is its last part.
-func (r *Receiver) Accept(in *Intake, made Request, data []byte, part *api.Part, heldMicros uint32) (all []byte, whole bool, err error) {
-	r.noteAnswer(in, made, len(data), heldMicros)
-	return in.join(data, part)
+// Awaiting counts the time of a call to a copy's source as a wait for data.
+func (r *Receiver) Awaiting(call func()) {
+	r.awaitSource(1)
+	defer r.awaitSource(-1)
+	call()
+}
+
+// NoteReceived counts bytes of a copy that have just come.
+func (r *Receiver) NoteReceived(bytes int) {
+	r.received, r.receivedAt = r.received+uint64(bytes), r.Sched.Now()
+}
+
+// NotePage tells an intake that a page of a copy's list has come. A page has no data, so it counts as no bytes.
+func (r *Receiver) NotePage(in *Intake, made Request, heldMicros uint32) {
+	r.noteAnswer(in, made, 0, heldMicros)
 }
 
 func (r *Receiver) noteAnswer(in *Intake, made Request, bytes int, heldMicros uint32) {

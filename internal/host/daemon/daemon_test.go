@@ -91,7 +91,7 @@ func newMachine(t *testing.T, packed bool) *machine {
 	cfg := plan.Arrange("f", []plan.CellMachines{{Name: "a", Machines: []string{addr}}})
 	cfg.Engines = map[string]config.Engine{"simdb": {Command: []string{must(os.Executable())}}, "broken": {Command: []string{"false"}}}
 	cfg.Engines["lister"] = config.Engine{Command: []string{"sh", "-c", `test -e "$(dirname "$1")/lock" && echo it has a lock file`}}
-	for _, build := range []string{"0.2", "0.3"} {
+	for _, build := range []string{"0.3", "0.4"} {
 		cfg.Engines["stand-in-"+build[2:]] = config.Engine{Command: []string{must(os.Executable()), "--stand-in", build}}
 	}
 	if err := plan.Init(cfg, filepath.Join(dir, "cellmend.yaml")); err != nil {

@@ -3,6 +3,7 @@ package daemon
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"cellmend/internal/cpu"
@@ -18,28 +19,42 @@ const (
 	guardTimeout = 8 * time.Second
 )
 
+// firstLook is a node's counts just after one of its runs was first told to end.
+type firstLook struct {
+	at     time.Time
+	counts cpu.Counts
+	// run is that run's Seat.Began.
+	run time.Duration
+}
+
+// unended has a firstLook for each launch file whose last kill found its node short of processors. The next kill goes on from
+// there, since a busy node may never get its time within one.
+var unended sync.Map
+
 // killInNode ends one replica of a node. It reports false if only the end of the whole node can do that: the node is stopped, or
 // has had its time. It spares a node that waits for a disk, since no signal would end that wait, and its other replicas could not
 // start again until then. docs/protocol.md has the argument.
-func killInNode(layout host.Layout, id string, seat node.Seat, gone func() bool) (ended bool, err error) {
+func killInNode(layout host.Layout, id string, seat node.Seat, gone func() bool, countsOf func(...int) cpu.Counts) (ended bool, err error) {
+	earlier, _ := unended.LoadAndDelete(layout.LaunchFile(id))
 	if cpu.State(seat.PID) == "T" {
 		return false, nil
 	}
 	began, told := time.Now(), false
-	var first cpu.Counts
+	first, _ := earlier.(firstLook)
 	var waiting cpu.Stuck
-	var looked, firstAt time.Time
 	for !gone() {
 		told = told || seat.Kill(layout.LaunchFile(id)) == nil
 		// Most replicas end before the kernel's counts are worth reading.
 		if poll(guardLook, gone) {
 			break
 		}
-		counts := cpu.Of(seat.PID)
-		if looked = time.Now(); firstAt.IsZero() {
-			first, firstAt = counts, looked
+		counts, looked := countsOf(seat.PID), time.Now()
+		if first.at.IsZero() || first.run != seat.Began {
+			first = firstLook{looked, counts, seat.Began}
 		}
-		stuck, overdue := waiting.Look(seat.PID), counts.Had(looked.Sub(firstAt), first) >= guardPatience
+		// Each kill looks for long enough to see a wait for a disk, whatever time the node has had before it.
+		overdue := looked.Sub(began) > guardPatience && counts.Had(looked.Sub(first.at), first.counts) >= guardPatience
+		stuck := waiting.Look(seat.PID)
 		switch {
 		case counts.Stopped:
 			return false, nil
@@ -55,6 +70,7 @@ func killInNode(layout host.Layout, id string, seat node.Seat, gone func() bool)
 			}
 			return false, nil
 		case time.Since(began) > guardTimeout:
+			unended.Store(layout.LaunchFile(id), first)
 			return false, fmt.Errorf("%s has been told to end, but its node is short of processors", id)
 		}
 	}

@@ -30,7 +30,7 @@ func standIn(build string, launch replica.Launch) {
 }
 
 func TestAHostDoesNotStartOverAReplicaThatIsTooOld(t *testing.T) {
-	for build, refused := range map[string]bool{"0.2": true, "0.3": false} {
+	for build, refused := range map[string]bool{"0.3": true, "0.4": false} {
 		m := newMachine(t, false)
 		r := m.place("s0001-a1", "stand-in-"+build[2:])
 		must(0, m.call(&api.StartRequest{Change: m.change(r)}, new(api.Process)))

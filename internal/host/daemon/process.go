@@ -199,7 +199,7 @@ func end(layout host.Layout, id string, patience time.Duration) error {
 		return nil
 	}
 	if seat := node.ReadSeat(layout.WitnessPath(id)); patience == 0 && seat.In(owner) {
-		if ended, err := killInNode(layout, id, seat, gone); ended || err != nil {
+		if ended, err := killInNode(layout, id, seat, gone, cpu.Of); ended || err != nil {
 			return err
 		}
 	}

@@ -212,7 +212,7 @@ func (j *judge) event(from *source, e history.Event) {
 			j.schedule.try(e.At, e.Revision.Shard, e.Revision.Reserved)
 		}
 		if holder := j.terms.shard(e.Revision.Shard).holder; j.terms.revision(e.At, e.Revision) {
-			j.schedule.commit(e.At, e.Revision.Shard, holder, e.Revision.Record)
+			j.schedule.commit(e.At, e.Revision.Shard, holder, e.Revision.Record, e.Revision.Rolled)
 		}
 	case e.Store != nil:
 		j.terms.store(e.At, e.Store.State)

@@ -62,6 +62,8 @@ type commit struct {
 	holder string
 	// began is when the attempt that made it did, and promoted when its primary was, or 0.
 	began, promoted int64
+	// rolled says that the roll before the drill made it, so it is no failover of the drill's.
+	rolled bool
 }
 
 func newSchedule(s *Summary, c clock) *schedule {
@@ -206,8 +208,8 @@ func (s *schedule) store(at int64, state history.StoreState) {
 	}
 }
 
-func (s *schedule) commit(at int64, shard, holder string, record *history.Record) {
-	s.waiting = append(s.waiting, commit{at: at, shard: shard, holder: holder, record: record})
+func (s *schedule) commit(at int64, shard, holder string, record *history.Record, rolled bool) {
+	s.waiting = append(s.waiting, commit{at: at, shard: shard, holder: holder, record: record, rolled: rolled})
 }
 
 func (s *schedule) advance(now int64) {
@@ -226,7 +228,7 @@ func (s *schedule) judgeCommitsBefore(limit int64) {
 		next.promoted = s.promotions[shardTerm{next.shard, next.record.Term}]
 		delete(s.promotions, shardTerm{next.shard, next.record.Term})
 		tries := s.takeTries(next)
-		if s.current[next.shard] = next; !known {
+		if s.current[next.shard] = next; !known || next.rolled {
 			continue
 		}
 		text := fmt.Sprintf("%s went from term %d under %s to term %d under %s (%s)", next.shard,

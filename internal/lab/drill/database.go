@@ -18,9 +18,9 @@ func openDatabase(l *lab.Lab, fleet *roster, connections load.Connections) (load
 		}
 		return load.Simdb{ConfigPath: l.ConfigPath(), Password: l.Password(), TLS: creds.ClientTLS(transport.RoleHost), Source: l.ClientIP}, nil
 	case lab.Postgres:
-		return prepare(load.Postgres(sqlServers(l, fleet, connections)), fleet)
+		return load.Postgres(sqlServers(l, fleet, connections)), nil
 	case lab.MySQL:
-		return prepare(load.MySQL(sqlServers(l, fleet, connections)), fleet)
+		return load.MySQL(sqlServers(l, fleet, connections)), nil
 	default:
 		return nil, fmt.Errorf("a drill has no client for the engine %s", engine)
 	}

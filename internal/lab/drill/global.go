@@ -40,6 +40,8 @@ type global struct {
 	rewinding atomic.Bool
 	// epoch is the highest that has been recorded. Only the watch uses it.
 	epoch uint64
+	// rolledThrough is the revision at which a lab that was first rolled came up, or 0.
+	rolledThrough int64
 
 	// watching is held by whoever starts or stops the watch.
 	watching sync.Mutex
@@ -140,6 +142,7 @@ func (g *global) record(events []store.Event) {
 			continue
 		}
 		g.epoch = max(g.epoch, epoch)
+		r.Rolled = r.Number <= g.rolledThrough && g.epoch == 0
 		g.history.Add(history.Event{Revision: r})
 	}
 }

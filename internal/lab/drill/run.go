@@ -28,9 +28,9 @@ import (
 type Options struct {
 	// Out gets the history, and Work the lab. Both must exist.
 	Out, Work string
-	// Programs, From and Isolated are as for a lab.
-	Programs, From string
-	Isolated       bool
+	// Programs, From, MadeBy and Isolated are as for a lab.
+	Programs, From, MadeBy string
+	Isolated               bool
 	// Prepared is a directory that Prepare wrote, and Machine this one's index.
 	Prepared string
 	Machine  int
@@ -135,7 +135,7 @@ func (r *run) perform(ctx context.Context) (err error) {
 	r.earlySteal = gatherSteal(ctx, filepath.Dir(r.Work))
 	defer r.earlySteal()
 	r.lab, err = lab.Up(ctx, lab.Options{
-		Dir: r.Work, DataDir: r.dataDir(), Topology: r.Topology, Isolated: r.Isolated, Programs: r.Programs, From: r.From,
+		Dir: r.Work, DataDir: r.dataDir(), Topology: r.Topology, Isolated: r.Isolated, Programs: r.Programs, From: r.From, MadeBy: r.MadeBy,
 		Prepared: r.Prepared, Machine: r.Machine, Progress: r.Progress, SparedCores: r.clientCores(),
 	})
 	if err != nil {
@@ -270,10 +270,22 @@ func (r *run) startLoad(ctx context.Context) (err error) {
 	return r.load.Gather(ctx)
 }
 
+// awaitFleet returns once every machine is up, and every shard that needs a table has one.
+func (r *run) awaitFleet(ctx context.Context) error {
+	database, needsTables := r.database.(sqlDatabase)
+	if err := r.awaitAll(ctx, "up"); err != nil || !needsTables {
+		return err
+	}
+	if err := makeTables(ctx, database, r.roster, r.Machine); err != nil {
+		return err
+	}
+	return r.awaitAll(ctx, "tables")
+}
+
 // record is the whole of a history, from the load's start to the last reading.
 func (r *run) record(ctx context.Context) (err error) {
 	if r.rejoined.IsZero() {
-		if err := r.awaitAll(ctx, "up"); err != nil {
+		if err := r.awaitFleet(ctx); err != nil {
 			return err
 		}
 	}
@@ -310,6 +322,11 @@ func (r *run) record(ctx context.Context) (err error) {
 	r.history.Flush()
 
 	r.global.history, r.global.life = r.history, r.life
+	if r.MadeBy != "" {
+		if r.global.rolledThrough, err = r.global.revision(ctx); err != nil {
+			return err
+		}
+	}
 	r.global.start(0)
 	defer r.global.close()
 	defer end()

@@ -37,20 +37,21 @@ type sqlDatabase interface {
 	Prepare(ctx context.Context, shard string) error
 }
 
-func prepare(database sqlDatabase, fleet *roster) (load.Database, error) {
-	// Each machine makes the tables of the shards whose first replica it has, before the machines meet.
+// makeTables makes a machine's share of the tables. The share does not go by where the replicas are, since the
+// machines list those at different times, and one may have been replaced in between.
+func makeTables(ctx context.Context, database sqlDatabase, fleet *roster, machine int) error {
 	errs := make([]error, len(fleet.shards))
 	eachUpTo(runtime.NumCPU(), fleet.shards, func(i int, shard lab.Shard) {
-		if replicas := fleet.byShard[shard.Name]; len(replicas) > 0 && !replicas[0].Local {
+		if i%fleet.machines != machine {
 			return
 		}
-		ctx, cancel := context.WithTimeout(context.Background(), prepareTimeout)
+		ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
 		defer cancel()
 		if err := database.Prepare(ctx, shard.Name); err != nil {
 			errs[i] = fmt.Errorf("making the table on %s: %w", shard.Name, err)
 		}
 	})
-	return database, cmp.Or(errs...)
+	return cmp.Or(errs...)
 }
 
 // gatewaysOf lists the addresses that a cell's clients on this machine use: those of the cell's gateways here, or else of all the cell's.

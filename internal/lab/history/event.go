@@ -223,6 +223,8 @@ type Revision struct {
 	Unlocked bool    `json:"unlocked,omitempty"`
 	Reserved uint64  `json:"reserved,omitempty"`
 	Record   *Record `json:"record,omitempty"`
+	// Rolled says that it came before the drill, in a lab that was first rolled from still older programs.
+	Rolled bool `json:"rolled,omitempty"`
 }
 
 // Record is as much of a shard's record as the checker needs.

@@ -117,3 +117,33 @@ func TestHostThatIsLostWhileProcessorsAreShortIsReplacedInTime(t *testing.T) {
 		s.expect(took > 12*time.Second, "after %v, the shortage cannot have been noticed", took)
 	})
 }
+
+// Such a machine is called starved, but had answered in a few milliseconds until it fell silent.
+func TestBusyHostThatIsLostHasAllItsReplicasReplacedWithoutDelay(t *testing.T) {
+	shape := withSpares("abc")
+	shape.OtherShards = 5
+	tell(t, shape, func(s story) {
+		s.addHost("b1", "b-host3")
+		m := s.replica("b1").machine
+		undo := s.press(RobMachine, 2*time.Millisecond, m)
+		s.run(3 * time.Second)
+		s.expect(s.verdictOn(m).GetStarved(), "the verdict is %v", s.verdictOn(m))
+		undo()
+		s.hit(PowerOff, "b1", 0)
+		took := s.until(25*time.Second, "all are replaced", func() bool { return s.membersOn(m) == 0 })
+		s.expect(took < 12*time.Second, "they were replaced only after %v", took)
+	})
+}
+
+// Its kernel answers, so a want of processors can't be what keeps it silent.
+func TestStarvedHostWhosePortsCloseIsReplacedWithoutDelay(t *testing.T) {
+	tell(t, withSpares("abc"), func(s story) {
+		for range 30 {
+			s.starve("b1", 295*time.Millisecond)
+			s.run(300 * time.Millisecond)
+		}
+		s.hit(KillHost, "b1", 0)
+		s.hit(Kill, "b1", 0)
+		s.until(10*time.Second, "b1 is replaced", s.replaced("b1"))
+	})
+}

@@ -210,3 +210,25 @@ func TestNobodyCanVouchForADiskThatIsEmptyOrKnownToBeOld(t *testing.T) {
 		})
 	}
 }
+
+// The change reaches the global store alone, and no agent's watch brings it.
+func TestTermChangeFindsThatRebootsAreNoLongerTrustedAsItTakesItsLock(t *testing.T) {
+	tell(t, trusting("abc"), func(s story) {
+		s.run(2 * time.Second)
+		s.global.watchesLag = true
+		for _, c := range s.cells {
+			c.store.Partition(operatorName, true)
+			defer c.store.Partition(operatorName, false)
+		}
+		spec := s.spec.CloneVT()
+		spec.Revision, spec.TrustReboots = spec.Revision+1, false
+		s.applySpec(spec)
+		s.run(6 * time.Second)
+		for _, id := range []string{"a1", "b1", "c1"} {
+			s.hitFor(PowerOff, id, 0, map[bool]time.Duration{true: time.Minute, false: time.Second}[id == "a1"])
+		}
+		s.run(15 * time.Second)
+		s.expect(s.term() == 1, "it went on by a word that had been withdrawn")
+		s.global.watchesLag = false
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/agent"
 	"cellmend/internal/engine"
 )
 
@@ -69,5 +70,25 @@ func TestAFollowerThatASickMachineHoldsBackLeavesWithinP1(t *testing.T) {
 		s.until(28*time.Second, "it is replaced", func() bool { return !s.member("a1") })
 		s.run(time.Second)
 		s.expect(s.membersOn(m) == 5, "%d members are left", s.membersOn(m))
+	})
+}
+
+// A robbed machine has often been emptied, and would otherwise be the lightest.
+func TestLostHostsReplicasGoToAnOverloadedMachineBeforeARobbedOne(t *testing.T) {
+	t.Parallel()
+	tell(t, sickFleet(), func(s story) {
+		lost := s.replica("b1").machine
+		overloaded := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.cell == lost.cell && m != lost })]
+		s.cells[1].agents[0].command(func(a *agent.Agent) (*api.Repair, error) { return a.Replace("s2-b1", operatorName) })
+		s.until(10*time.Second, "the spare has a member", func() bool { return s.membersOn(overloaded) == 1 })
+		s.addHost("b1", "b-host3")
+		robbed := s.machines[len(s.machines)-1]
+		s.loadEveryShard()
+		s.press(FillMachine, 30*time.Millisecond, overloaded)
+		s.press(RobMachine, 5*time.Millisecond, robbed)
+		s.until(5*time.Second, "both are starved", func() bool { return s.verdictOn(overloaded).GetStarved() && s.verdictOn(robbed).GetStarved() })
+		s.hit(PowerOff, "b1", 0)
+		s.until(30*time.Second, "all are replaced", func() bool { return s.membersOn(lost) == 0 })
+		s.expect(s.membersOn(robbed) == 0, "the robbed machine took %d", s.membersOn(robbed))
 	})
 }

@@ -12,10 +12,13 @@ func TestAFailoverOutlastsThePrimarysLeaseUnlessItIsKnownToHaveStopped(t *testin
 	for name, c := range map[string]struct {
 		faults []Action
 		waits  bool
+		// loadTime is how long the primary's next run takes to store its boot id.
+		loadTime time.Duration
 	}{
-		"its ports refuse":      {[]Action{KillHost, Kill}, true},
-		"its host saw it exit":  {[]Action{Kill}, false},
-		"it answered the fence": {[]Action{Switchover}, false},
+		"its ports refuse":      {[]Action{KillHost, Kill}, true, 0},
+		"its host saw it exit":  {[]Action{Kill}, false, 0},
+		"its next run loads":    {[]Action{Kill}, false, 2 * time.Second},
+		"it answered the fence": {[]Action{Switchover}, false, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, spread("abc"), func(s story) {
@@ -28,6 +31,7 @@ func TestAFailoverOutlastsThePrimarysLeaseUnlessItIsKnownToHaveStopped(t *testin
 					s.expect(primary.guard.ConfirmRead(time.Second) == nil, "the term was not confirmed")
 					end += primary.guard.Lease()
 				})
+				primary.loadTime = c.loadTime
 				for _, fault := range c.faults {
 					s.hit(fault, map[bool]string{false: "a1", true: "b1"}[fault == Switchover], 0)
 				}

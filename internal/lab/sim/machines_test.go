@@ -198,7 +198,7 @@ func TestCellDrainsOneMachineAtATimeWithinEachDestinationsBudget(t *testing.T) {
 			to := sh.replicas[slices.IndexFunc(sh.replicas, func(r *replica) bool { return r.machine == s.machines[i%2] })]
 			s.agents[0].command(func(a *agent.Agent) (*api.Repair, error) { return a.Switchover(sh.name, to.id(), operatorName, 0) })
 		}
-		s.run(3 * time.Second)
+		s.loadEveryShard()
 		s.expect(s.primariesOn(first) == shards/2 && s.primariesOn(second) == shards/2, "the primaries are not shared out")
 		// Only one destination has room, and it has little.
 		refuge := s.machines[2]
@@ -221,6 +221,7 @@ func TestOrdersStopTheDrainOfASickMachine(t *testing.T) {
 	t.Parallel()
 	for _, order := range []Action{Hold, ChangeMode} {
 		tell(t, spread("abc"), func(s story) {
+			s.loadEveryShard()
 			s.hit(order, "a1", 0)
 			s.hit(RobMachine, "a1", 0)
 			s.run(15 * time.Second)
@@ -364,5 +365,23 @@ func TestTwoAgentsThatAskAtOnceAreBothToldThatADiskIsSlow(t *testing.T) {
 		}
 		s.until(time.Second, "both are told", func() bool { return slow == 2 })
 		undo()
+	})
+}
+
+func TestRobbedMachineKeepsItsPrimariesUntilTheyHaveWork(t *testing.T) {
+	t.Parallel()
+	tell(t, manyShards("abc", 4), func(s story) {
+		m := s.primary().machine
+		for _, sh := range s.shards {
+			sh.load.start(7 * time.Second)
+		}
+		defer s.press(RobMachine, 30*time.Millisecond, m)()
+		s.run(30 * time.Second)
+		s.expectVerdict(m, api.MachineState_MACHINE_SICK)
+		s.expectNoTermChange()
+		s.shards[0].load.start(requestEvery)
+		s.until(10*time.Second, "the one with work leaves", func() bool { return s.primariesOn(m) < len(s.shards) })
+		s.run(10 * time.Second)
+		s.expect(s.primariesOn(m) == len(s.shards)-1, "%d primaries are left", s.primariesOn(m))
 	})
 }

@@ -159,6 +159,26 @@ func TestSwitchoverGivesUpAtOnceIfItsTargetRestarts(t *testing.T) {
 	})
 }
 
+func TestSwitchoverFencesNobodyOnceTheGlobalStoreIsLost(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.hitFor(StallDisk, "b1", 0, 700*time.Millisecond)
+		s.mustWrite()
+		var outcome error
+		s.cells[2].agents[0].command(func(a *agent.Agent) (entry *api.Repair, err error) {
+			entry, outcome = a.Switchover(firstShard, "b1", operatorName, 0)
+			return entry, outcome
+		})
+		s.until(time.Second, "a term is reserved", func() bool { return s.judge.lock != 0 })
+		s.run(100 * time.Millisecond) // the agent now has its lock, and waits for b1 to catch up
+		s.hit(GlobalOutage, "a1", down)
+		s.until(10*time.Second, "the switchover ends", func() bool { return outcome != nil })
+		s.mustWrite()
+		s.calm()
+		s.run(10 * time.Second)
+		s.expect(s.term() == 1, "term %d was committed", s.term())
+	})
+}
+
 func TestSwitchoverWaitsForATargetThatIsSetNotToApply(t *testing.T) {
 	tell(t, spread("abc"), func(s story) {
 		s.load.start(requestEvery)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"cellmend/internal/fault"
+	"cellmend/internal/transport"
 )
 
 // starve keeps a replica's machine from running its replicas. Its host goes first, and still answers.
@@ -210,4 +211,65 @@ func TestFailoverPassesOverAFollowerThatIsShortOfProcessors(t *testing.T) {
 			s.run(10 * time.Second)
 		})
 	}
+}
+
+// Their replicas still answer promptly, so either would serve where the primary can't.
+func TestStarvedPrimaryIsWaitedForNoLongerThoughTheOtherMachinesAreFull(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.load.start(requestEvery)
+		defer s.press(FillMachine, 2*time.Millisecond, s.replica("b1").machine, s.replica("c1").machine)()
+		s.run(2 * time.Second)
+		s.starve("a1", 20*time.Second)
+		s.run(5 * time.Second)
+		s.expectNoTermChange()
+		s.until(3*time.Second, "it is replaced", s.servesAfter(1))
+		s.run(20 * time.Second)
+	})
+}
+
+// The agent whose turn is first has its answer by the time that it needs one. The others must not act for want of theirs.
+func TestStarvedPrimaryStaysThoughItsHostAnswersLate(t *testing.T) {
+	shape := spread("abc")
+	shape.Agents = 2
+	tell(t, shape, func(s story) {
+		s.load.start(requestEvery)
+		s.run(2 * time.Second)
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			return []time.Duration{150 * time.Millisecond}, p.Back && p.Method == "ProcessRequest"
+		})
+		s.starve("a1", 4*time.Second)
+		s.run(6 * time.Second)
+		s.expectNoTermChange()
+	})
+}
+
+// Each follower is broken again just after its cell has put it right, so nearly every look finds neither at work.
+func TestTermIsNotRenewedForFollowersThatTheirCellsKeepRepairing(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.load.start(requestEvery)
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			return []time.Duration{1500 * time.Millisecond}, !p.Back && p.Method == "MendRequest"
+		})
+		for end := s.world.Elapsed() + 30*time.Second; s.world.Elapsed() < end; s.run(30 * time.Millisecond) {
+			for _, r := range s.followers() {
+				if r.status().GetStreaming() && r.status().GetPosition().GetIndex() >= s.primary().status().GetPosition().GetIndex() {
+					s.hit(Misconfigure, r.id(), fetchOff)
+				}
+			}
+		}
+		s.expectNoTermChange()
+	})
+}
+
+func TestSilencesOfAStarvedPrimaryAreNotAddedUp(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.load.start(requestEvery)
+		s.run(2 * time.Second)
+		for range 8 {
+			s.starve("a1", 2500*time.Millisecond)
+			s.run(2700 * time.Millisecond)
+		}
+		s.expectNoTermChange()
+		s.run(30 * time.Second)
+	})
 }

@@ -142,25 +142,41 @@ func (k backupKeeper) Install(term uint64, request *api.InstallRequest) error {
 		return err
 	}
 	defer source.Close()
-	target, err := k.Restore()
+	if err := k.DiscardCopy(); err != nil {
+		return err
+	}
+	target, err := k.TakeCopy()
 	if err != nil {
 		return err
 	}
 	defer target.Abort()
-	for err == nil {
-		var piece []byte
-		if piece, err = source.Next(1 << 20); err == nil {
-			err = target.Write(piece)
-		}
-	}
-	if !errors.Is(err, io.EOF) {
+	if err := fillCopy(target.Incoming, source); err != nil {
 		return err
 	}
-	return watchedCopy{target, k.watchedEngine}.Finish()
+	if _, err := target.Seal(); err != nil {
+		return err
+	}
+	return target.Finish()
+}
+
+// fillCopy writes each file of a source.
+func fillCopy(into engine.Tree, source engine.CopySource) error {
+	for {
+		file, err := source.Next()
+		if errors.Is(err, engine.ErrEnd) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		content, err := io.ReadAll(io.NewSectionReader(file.Content, 0, file.Size))
+		if err := cmp.Or(err, into.WriteAt(file.Name, content, 0)); err != nil {
+			return err
+		}
+	}
 }
 
 // logOf makes a log that has only one term, and returns a copy of it.
-func (k backupKeeper) logOf(end shard.Position) (engine.CopyReader, error) {
+func (k backupKeeper) logOf(end shard.Position) (engine.CopySource, error) {
 	p, scratch := k.replica.process, disk.NewMemory()
 	scratch.SyncTime = 0
 	db, err := simdb.Open(p, scratch.Mount(p), "/restored", noGuard{}, simdb.Tiny())
@@ -170,5 +186,5 @@ func (k backupKeeper) logOf(end shard.Position) (engine.CopyReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return db.OpenCopy()
+	return db.GiveCopy()
 }

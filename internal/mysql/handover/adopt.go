@@ -102,7 +102,7 @@ func (a Adoption) fit(ctx context.Context, process *server.Process, had options,
 	if obstacles = append(obstacles, lost...); doubt != "" {
 		obstacles = append(obstacles, doubt)
 	}
-	patterns, err := session.FitGrants(ctx, canonical(had["partial_revokes"].value) == "1")
+	patterns, err := session.FitGrants(ctx, server.Canonical(had["partial_revokes"].value) == "1")
 	if err != nil {
 		return nil, err
 	}

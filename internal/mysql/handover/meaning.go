@@ -63,16 +63,6 @@ func thoseThatMatter(settings []string) []string {
 	return slices.DeleteFunc(slices.Clone(settings), func(setting string) bool { return !matters(server.NameOf(setting)) })
 }
 
-func canonical(value string) string {
-	switch value = strings.ToLower(value); value {
-	case "on", "true":
-		return "1"
-	case "off", "false":
-		return "0"
-	}
-	return value
-}
-
 // kept returns the settings that the shard is to keep, but for the zone.
 func (o options) kept() (settings []string) {
 	for _, name := range slices.Sorted(maps.Keys(o)) {
@@ -94,7 +84,7 @@ func (o options) obstacles(ctx context.Context, session *server.Session) (obstac
 		if err != nil && server.Refusal(err) == 0 {
 			return nil, err
 		}
-		if err == nil && canonical(has) == canonical(had.value) {
+		if err == nil && server.Canonical(has) == server.Canonical(had.value) {
 			continue
 		}
 		// The value is left out, since it may be a secret.

@@ -48,7 +48,7 @@ func (o options) set(setting string, from origin) {
 	// Some variables have such a name themselves, as skip_grant_tables does. They are in no list under either.
 	case (prefix == "skip" || prefix == "disable") && !matters(rest):
 		name = rest
-	case (prefix == "skip" || prefix == "disable") && listed(rest, meaningful) && canonical(value) == "1":
+	case (prefix == "skip" || prefix == "disable") && listed(rest, meaningful) && server.Canonical(value) == "1":
 		name, value = rest, "0"
 	}
 	// Each of these two decides the other, and a start fails unless they agree.
@@ -95,7 +95,7 @@ func (m Mover) options(ctx context.Context, a Adoption) (options, error) {
 			return nil, err
 		}
 	}
-	if load, given := o["persisted_globals_load"]; given && canonical(load.value) == "0" {
+	if load, given := o["persisted_globals_load"]; given && server.Canonical(load.value) == "0" {
 		persisted = nil
 	}
 	for _, p := range persisted {

@@ -1,16 +1,14 @@
 package pages
 
 import (
-	"encoding/binary"
 	"errors"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"cellmend/internal/inotify"
 	"cellmend/internal/mysql/redo"
 	"cellmend/internal/sched"
 )
@@ -18,13 +16,11 @@ import (
 // watch hears when a tablespace's file comes, goes, or is closed by a writer. It does not hear writes, so a busy server costs it nothing.
 type watch struct {
 	data      string
-	events    *os.File
-	raw       syscall.RawConn
+	events    *inotify.Instance
 	listening sync.WaitGroup
 
-	mu     sync.Mutex
-	buffer []byte
-	dirs   map[int]string
+	mu   sync.Mutex
+	dirs map[int]string
 	// making has the files that may still be open for their making, after which the server closes them once.
 	making map[string]bool
 	// undoLogs has the files that the server keeps while it makes an undo file, which it meanwhile closes several times.
@@ -44,36 +40,34 @@ func noNews() news { return news{closed: map[string]bool{}, renamed: map[string]
 
 // newWatch takes one inotify instance, and signals wake after each event that matters.
 func newWatch(data string, wake chan struct{}) (*watch, error) {
-	events, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	events, err := inotify.Open()
 	if err != nil {
-		return nil, os.NewSyscallError("inotify_init1", err)
+		return nil, err
 	}
-	w := &watch{data: data, events: os.NewFile(uintptr(events), "inotify"), buffer: make([]byte, 4<<10)}
+	w := &watch{data: data, events: events}
 	w.dirs, w.making, w.undoLogs, w.heard = map[int]string{}, map[string]bool{}, map[string]bool{}, noNews()
-	w.raw, _ = w.events.SyscallConn() // It is open.
-	w.addDirs(events)
+	w.addDirs()
 	clear(w.making)
 	w.listening.Go(func() {
-		_ = w.raw.Read(func(uintptr) bool { // It ends at close.
-			if w.drain(events) {
+		events.Listen(func() {
+			if w.drain() {
 				sched.Nudge(wake)
 			}
-			return false
 		})
 	})
 	return w, nil
 }
 
 func (w *watch) close() {
-	_ = w.events.Close() // It is only read.
+	w.events.Close()
 	w.listening.Wait()
 }
 
 // addDirs watches the data directory, that of the redo log, and those of the databases. The caller holds mu.
-func (w *watch) addDirs(events int) {
+func (w *watch) addDirs() {
 	const mask = unix.IN_CLOSE_WRITE | unix.IN_CREATE | unix.IN_DELETE | unix.IN_MOVE | unix.IN_ONLYDIR | unix.IN_EXCL_UNLINK
 	for _, dir := range append([]string{".", redo.Dir}, glob(w.data, "[^#]*")...) {
-		switch number, err := unix.InotifyAddWatch(events, filepath.Join(w.data, dir), mask); {
+		switch number, err := w.events.Add(filepath.Join(w.data, dir), mask); {
 		case errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ENOENT):
 		case err != nil:
 			w.heard.partial = true
@@ -87,28 +81,21 @@ func (w *watch) addDirs(events int) {
 }
 
 // drain reports whether there is news.
-func (w *watch) drain(events int) bool {
+func (w *watch) drain() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for {
-		n, err := unix.Read(events, w.buffer)
-		if err != nil {
-			return w.heard.partial || w.heard.recycled || len(w.heard.closed)+len(w.heard.renamed) > 0
+	_ = w.events.Drain(func(e inotify.Event) { // One that is closed has no more.
+		switch {
+		case e.Mask&unix.IN_IGNORED != 0:
+			delete(w.dirs, e.Watch)
+		case e.Mask&(unix.IN_Q_OVERFLOW|unix.IN_ISDIR) != 0:
+			w.addDirs()
+			w.heard.partial = true
+		default:
+			w.note(filepath.Join(w.dirs[e.Watch], e.Name), e.Mask)
 		}
-		for rest, native := w.buffer[:n], binary.NativeEndian; len(rest) >= unix.SizeofInotifyEvent; {
-			number, mask, end := int(int32(native.Uint32(rest))), native.Uint32(rest[4:]), unix.SizeofInotifyEvent+native.Uint32(rest[12:])
-			name := filepath.Join(w.dirs[number], strings.TrimRight(string(rest[unix.SizeofInotifyEvent:end]), "\x00"))
-			switch rest = rest[end:]; {
-			case mask&unix.IN_IGNORED != 0:
-				delete(w.dirs, number)
-			case mask&(unix.IN_Q_OVERFLOW|unix.IN_ISDIR) != 0:
-				w.addDirs(events)
-				w.heard.partial = true
-			default:
-				w.note(name, mask)
-			}
-		}
-	}
+	})
+	return w.heard.partial || w.heard.recycled || len(w.heard.closed)+len(w.heard.renamed) > 0
 }
 
 func (w *watch) note(name string, mask uint32) {
@@ -142,7 +129,7 @@ func (w *watch) consult(use func(*news)) {
 		use(&news{partial: true})
 		return
 	}
-	_ = w.raw.Control(func(events uintptr) { w.drain(int(events)) }) // One that is closed has no more.
+	w.drain()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	use(&w.heard)

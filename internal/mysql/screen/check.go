@@ -34,7 +34,7 @@ func (s *Screen) Check(ctx context.Context, transaction *binlog.Transaction) (*b
 		return nil, unchecked(err)
 	}
 	// The server logs this only if the text has a TIMESTAMP column, but reads it for those that the table already has too.
-	if explicit, err := strconv.ParseBool(canonical(client.Own["explicit_defaults_for_timestamp"])); err == nil && !transaction.ChangesRows() {
+	if explicit, err := strconv.ParseBool(server.Canonical(client.Own["explicit_defaults_for_timestamp"])); err == nil && !transaction.ChangesRows() {
 		transaction = transaction.WithExplicitDefaults(explicit)
 	}
 	return transaction, s.checkBuild(ctx, logged, client)

@@ -106,7 +106,7 @@ func judgeRewritten(definition string, client server.Client) error {
 	switch {
 	case slices.Contains(strings.Split(strings.ToUpper(client.Own["sql_mode"]), ","), "ANSI"):
 		return errors.New("under the sql_mode ANSI, followers would get the new table without its options: " + createFirst)
-	case canonical(client.Own["sql_quote_show_create"]) != "1":
+	case server.Canonical(client.Own["sql_quote_show_create"]) != "1":
 		return errors.New("with sql_quote_show_create off, followers could misread the names in the new table: " + createFirst)
 	case !speaksUTF8(client) && strings.ContainsFunc(definition, func(r rune) bool { return r > unicode.MaxASCII }):
 		return errors.New("followers would read the new table's definition in the wrong character set: run SET NAMES utf8mb4, or " + createFirst)

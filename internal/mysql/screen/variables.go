@@ -46,29 +46,19 @@ func unusual(client server.Client) (names []string) {
 		switch {
 		case name == "insert_id":
 			global = "0" // No other variable that only sessions have is read by DDL.
-		case name == "innodb_strict_mode" && canonical(value) == "1":
+		case name == "innodb_strict_mode" && server.Canonical(value) == "1":
 			continue // What a strict session accepts, any applier does.
 		case name == "lc_time_names" && value == settingNamed(name).first().usual:
 			continue // An applier has that for a statement which names no other, whatever is declared.
 		case !shared, name == zoneVariable && (client.Zoneless || !strings.EqualFold(value, hostZone)):
 			continue
 		}
-		if canonical(value) != canonical(global) && !listed(name, carriedVariables+" "+idleVariables) {
+		if server.Canonical(value) != server.Canonical(global) && !listed(name, carriedVariables+" "+idleVariables) {
 			names = append(names, name)
 		}
 	}
 	slices.Sort(names)
 	return names
-}
-
-func canonical(value string) string {
-	switch value = strings.ToLower(value); value {
-	case "on", "true":
-		return "1"
-	case "off", "false":
-		return "0"
-	}
-	return value
 }
 
 func dialectOf(client server.Client) syntax.Dialect {

@@ -230,6 +230,17 @@ func NameOf(setting string) string {
 	return name
 }
 
+// Canonical spells a variable's value so that equal values compare equal: in lower case, and a switch as 1 or 0.
+func Canonical(value string) string {
+	switch value = strings.ToLower(value); value {
+	case "on", "true":
+		return "1"
+	case "off", "false":
+		return "0"
+	}
+	return value
+}
+
 // Show returns a global variable's value.
 func (s *Session) Show(ctx context.Context, name string) (string, error) {
 	row, err := s.row(ctx, "select @@global."+name)

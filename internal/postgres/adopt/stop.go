@@ -67,10 +67,6 @@ func (a *Adoption) Stop(ctx context.Context, request Request) error {
 		if _, err := server.Row(ctx, conn, secret.RoleStatements(s.GuardRole)); err != nil {
 			return err
 		}
-		// Their workers start with the first promotion, before the guard can reach them.
-		if _, err := server.Row(ctx, conn, server.SynchronousSubscriptions); err != nil {
-			return err
-		}
 	}
 	if err := a.record(ctx, conn, s, secret); err != nil {
 		return err

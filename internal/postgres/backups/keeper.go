@@ -74,7 +74,7 @@ type Options struct {
 type Keeper struct {
 	opts     Options
 	progress pgbackrest.Progress
-	terms    chan context.Context
+	terms    chan leadership
 	stirred  chan struct{}
 	status   atomic.Pointer[api.Backups]
 
@@ -83,8 +83,16 @@ type Keeper struct {
 	term *term
 }
 
+// leadership is what Lead was given.
+type leadership struct {
+	ctx          context.Context
+	checkpointed <-chan struct{}
+}
+
 // term is what a primary knows of its backups.
 type term struct {
+	// checkpointed is closed once the checkpoint that follows the promotion has ended.
+	checkpointed <-chan struct{}
 	// listed says that contents has been read.
 	listed   bool
 	contents pgbackrest.Contents
@@ -103,7 +111,7 @@ type request struct {
 
 // New returns a Keeper, which must be Run.
 func New(opts Options) *Keeper {
-	return &Keeper{opts: opts, terms: make(chan context.Context), stirred: make(chan struct{}, 1)}
+	return &Keeper{opts: opts, terms: make(chan leadership), stirred: make(chan struct{}, 1)}
 }
 
 // Run does the work of each term in turn, until ctx and the last term have ended.
@@ -114,8 +122,8 @@ func (k *Keeper) Run(ctx context.Context) {
 			return
 		case leading := <-k.terms:
 			both, end := context.WithCancel(ctx)
-			stop := context.AfterFunc(leading, end)
-			k.lead(both)
+			stop := context.AfterFunc(leading.ctx, end)
+			k.lead(both, &term{checkpointed: leading.checkpointed})
 			stop()
 			end()
 		}
@@ -123,9 +131,10 @@ func (k *Keeper) Run(ctx context.Context) {
 }
 
 // Lead says that the replica leads until ctx ends. Run does the work, so that the end of a term waits for no repository that hangs.
-func (k *Keeper) Lead(ctx context.Context) {
+// The caller closes checkpointed once the checkpoint that follows the promotion has ended.
+func (k *Keeper) Lead(ctx context.Context, checkpointed <-chan struct{}) {
 	select {
-	case k.terms <- ctx:
+	case k.terms <- leadership{ctx, checkpointed}:
 	case <-ctx.Done():
 	}
 }

@@ -25,8 +25,7 @@ const (
 )
 
 // lead takes backups until ctx ends.
-func (k *Keeper) lead(ctx context.Context) {
-	t := new(term)
+func (k *Keeper) lead(ctx context.Context, t *term) {
 	k.locked(func() { k.term = t })
 	defer k.status.Store(nil)
 	defer k.locked(func() { k.term = nil })

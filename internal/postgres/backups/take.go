@@ -19,6 +19,13 @@ const attemptNote = "cellmend-attempt-1"
 
 // take takes a backup, approves it if the files were sound, and then deletes what is no longer kept.
 func (r *round) take(ctx context.Context, full bool, notes map[string]string) error {
+	// Until that checkpoint has ended, the control file names the old timeline, and pgBackRest would fail the backup.
+	r.progress.Begin("waiting for the checkpoint that follows its promotion")
+	select {
+	case <-r.term.checkpointed:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 	release, err := pgbackrest.Turn(ctx, r.opts.TurnFile, r.plan.PerHost, &r.progress)
 	if err != nil {
 		return err

@@ -52,7 +52,7 @@
 // on the server's wait. Rows, errors, notifications, sequences' values and prepared transactions leave by the port, and
 // postgres_fdw, dblink and subscriptions by the filtered system calls, and all pass Release. Decoding, backups and the archive
 // read only what is flushed, and wait for its quorum. A transaction that builds on such a commit has a later record, so it can't
-// outlast that commit. A session that sets synchronous_commit = on also waits in the server, as workers do.
+// outlast that commit. A session that sets synchronous_commit = on also waits in the server.
 // What passes neither way, such as a file that a function writes, can show a commit that is then lost. That is why this is a choice.
 //
 // # What is assumed of the server
@@ -69,6 +69,7 @@
 //
 //   - A commit's record is made before any other session sees the commit, and is flushed first unless the commit is asynchronous.
 //   - A backend stops waiting for its standby only if it is cancelled or terminated, or if the postmaster dies.
+//   - A subscription's apply worker confirms a transaction to its publisher only once that commit is flushed (publishers.go).
 //   - A sequence's record, and a stride's, is made before any of its values is given. Package sequences has the exception.
 //   - A session reads pg_sequence before its first draw from each sequence (package sequences).
 //   - Its WAL has the format that package wal reads, and its slots' files the one that package slots reads.
@@ -80,11 +81,12 @@
 //
 // Its memory, which the guard reads through /proc/PID/mem:
 //
+//   - The checkpointer is a fork that has all of the shared memory, and is not replaced while the server runs.
 //   - XLogCtlData leads to the WAL buffers and to the position of the next record (package wal). The list of running
 //     transactions and the next transaction ID are where pg_shmem_allocations says (transactions.go). These are compared
 //     with SQL's answers at each promotion. If they differ, the gate flushes before each answer instead (memory.go here).
 //   - The eight locks for inserting WAL follow the array of the buffers' addresses, and the position up to which WAL has been
-//     written lies three words before the pointer to the buffers. These are checked at each promotion too.
+//     written lies three words before the pointer to the buffers, and the flushed one two. These are checked at each promotion too.
 //   - Backends are forks, so each has the text of its statement at the address that the program exports.
 //
 // Its system calls, at which a seccomp filter stops the calling process until the guard lets it go on (syscallgate.go):

@@ -45,6 +45,32 @@ func (g *Gate) AwaitFlushed(ctx context.Context) error {
 	return g.awaitCommit(ctx, goal)
 }
 
+// AwaitConfirmation waits until a subscription may report to its publisher, which it does after nearly every transaction. As a rule that
+// needs no query. It waits for all that is flushed, and for the clients' commits that show, since the worker skips a change whose row
+// a client has deleted. It does not wait for a subscription's own commits before their flush, which the server puts off.
+func (g *Gate) AwaitConfirmation(ctx context.Context) error {
+	if err := g.coverWAL(ctx, Answer{confirms: true}); err != nil {
+		return err
+	}
+	log, seen := g.now()
+	flushed := everything
+	if seen.finished != nil {
+		if at, err := seen.finished.Flushed(); err == nil {
+			flushed = at
+		}
+	}
+	if flushed > log.Received {
+		if _, err := g.Drain(ctx); err != nil {
+			return err
+		}
+		log, _ = g.now()
+	}
+	if !log.Leading {
+		return errors.New("the term has ended")
+	}
+	return g.awaitCommit(ctx, log.Durable)
+}
+
 // bringIn waits until the log reaches goal, or has all that the server had made before the call.
 func (g *Gate) bringIn(ctx context.Context, goal wal.LSN) (failed error) {
 	var needed uint64

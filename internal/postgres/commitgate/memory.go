@@ -97,10 +97,7 @@ func (g *Gate) offerMemory(ctx context.Context, process *server.Process, files w
 	if err != nil {
 		return err
 	}
-	finished, unfound := wal.OpenFinished(buffers, func() (written wal.LSN, err error) {
-		err = g.opts.Session.Numbers(ctx, "select pg_current_wal_lsn() - '0/0'", &written)
-		return written, err
-	})
+	finished, unfound := g.openFinished(ctx, buffers)
 	if unfound != nil && !errors.Is(unfound, wal.ErrLayout) {
 		return unfound
 	}
@@ -122,4 +119,21 @@ func (g *Gate) offerMemory(ctx context.Context, process *server.Process, files w
 	}
 	<-ctx.Done()
 	return ctx.Err()
+}
+
+func (g *Gate) openFinished(ctx context.Context, buffers *wal.Buffers) (*wal.Finished, error) {
+	ask := func(function string) func() (wal.LSN, error) {
+		return func() (at wal.LSN, err error) {
+			err = g.opts.Session.Numbers(ctx, "select "+function+"() - '0/0'", &at)
+			return at, err
+		}
+	}
+	finished, err := wal.OpenFinished(buffers, ask("pg_current_wal_lsn"))
+	if err == nil {
+		err = finished.CheckFlushed(ask("pg_current_wal_flush_lsn"))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return finished, nil
 }

@@ -18,6 +18,8 @@ type Answer struct {
 	// Ticket is that of the request which it answers, and Need what it needs of the term.
 	Ticket readgate.Ticket
 	Need   readgate.Need
+	// confirms says that it is a subscription's, which tells of no subscription's commit that is yet to be flushed.
+	confirms bool
 }
 
 // usualLead is more WAL than is on its way to the followers at one time, unless some is of a bulk load.
@@ -76,7 +78,7 @@ func (g *Gate) coverWAL(ctx context.Context, answer Answer) error {
 			return err
 		}
 	}
-	if err := g.coverShown(ctx, unlogged); err != nil || !answer.Values {
+	if err := g.coverShown(ctx, unlogged, answer.confirms); err != nil || !answer.Values {
 		return err
 	}
 	if drawn > unsure {
@@ -127,14 +129,14 @@ func (g *Gate) bringToQuorum(ctx context.Context, goal wal.LSN) error {
 // coverShown waits for each commit that the server shows without a write quorum, whatever let it do that: a session's
 // synchronous_commit, a wait that was given up, or another's acknowledgement. Even an answer with no value can
 // tell of one, as "DELETE 0" does. The session that made the commit is no exception.
-func (g *Gate) coverShown(ctx context.Context, unlogged wal.Commits) error {
+func (g *Gate) coverShown(ctx context.Context, unlogged wal.Commits, skipApplied bool) error {
 	log, seen := g.now()
 	logged, unlogged := log.Commits.After(log.Commit), unlogged.After(log.Commit)
 	if len(logged)+len(unlogged) == 0 {
 		return nil
 	}
 	running := seen.transactions.Running()
-	shown := max(logged.LastShown(running), unlogged.LastShown(running))
+	shown := max(logged.LastShown(running, skipApplied), unlogged.LastShown(running, skipApplied))
 	if shown == 0 {
 		return nil
 	}

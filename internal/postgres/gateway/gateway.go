@@ -105,6 +105,7 @@ type gateway struct {
 	warming *rate.Limiter
 	shelf   markShelf
 	strays  stray.Expected
+	waste   waste
 }
 
 // Serve takes clients until stopping ends. It then drains, and closes the listeners and every session that is left.
@@ -214,6 +215,9 @@ func (g *gateway) cancel(ctx context.Context, key string, packet []byte) {
 	g.mu.Unlock()
 	if s == nil {
 		return // a server gives no answer to a wrong key either
+	}
+	if own, unpooled := s.(*session); unpooled {
+		own.trial.cancel()
 	}
 	now := s.cancelTarget()
 	if now.member == nil {

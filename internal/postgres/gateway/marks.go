@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"sync"
 
 	"cellmend/internal/postgres/sessionstate"
@@ -13,6 +14,8 @@ const maxMarked = 1 << 14
 type markShelf struct {
 	mu    sync.Mutex
 	marks map[markKey]stampedMarks
+	// readings has a context for each login whose marks a session is reading, which ends with that reading.
+	readings map[markKey]context.Context
 }
 
 type markKey struct{ shard, login string }
@@ -37,6 +40,31 @@ func (s *session) MayHaveMarks() bool { return s.shelved().replica == s.place.Me
 func (s *session) MarksAt(stamp sessionstate.Stamp) (sessionstate.Marks, bool) {
 	shelved := s.shelved()
 	return shelved.marks, shelved.stamp == stamp && stamp != sessionstate.Stamp{}
+}
+
+// ClaimMarks implements mover.
+func (s *session) ClaimMarks(reading context.Context) (other <-chan struct{}) {
+	return s.shelf.claim(reading, markKey{s.to.shard, s.login})
+}
+
+func (m *markShelf) claim(reading context.Context, key markKey) (other <-chan struct{}) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if earlier := m.readings[key]; earlier != nil && earlier.Err() == nil {
+		return earlier.Done()
+	}
+	if m.readings == nil {
+		m.readings = map[markKey]context.Context{}
+	}
+	m.readings[key] = reading
+	context.AfterFunc(reading, func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if m.readings[key] == reading {
+			delete(m.readings, key)
+		}
+	})
+	return nil
 }
 
 // ShareMarks implements mover.

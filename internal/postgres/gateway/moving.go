@@ -24,15 +24,19 @@ type mover interface {
 	// MaySurvey reports whether the state of a session that has merely been idle for some time may be read now. It must not wait.
 	MaySurvey(idleFor time.Duration) bool
 	// MayHaveMarks reports whether the session's stamp is worth waiting for, and MarksAt gives the marks that another session of its
-	// login has shared under a stamp. None of the three may wait.
+	// login has shared under a stamp. ClaimMarks says that this session reads them until its context ends, unless another of its
+	// login already does. It then returns what is closed once that one has finished. None of the four may wait.
 	MayHaveMarks() bool
 	MarksAt(sessionstate.Stamp) (sessionstate.Marks, bool)
 	ShareMarks(sessionstate.Stamp, sessionstate.Marks)
+	ClaimMarks(reading context.Context) (other <-chan struct{})
 	// Move logs in at the shard's primary with a ticket, and gives the new backend a state. It may wait for that primary.
 	// In a planned move, planned is closed once the next primary is known. Otherwise it is nil.
 	Move(ctx context.Context, ticket []byte, state *sessionstate.State, planned <-chan struct{}) (newPlace, error)
 	// Stays is told why a session that has lost its primary between transactions ends. It must not wait.
 	Stays(why error)
+	// Progress is told how many answers the client has had, and whether it is owed any. It must not wait.
+	Progress(answers int, owed bool)
 }
 
 // newPlace is a session's new place.
@@ -82,6 +86,9 @@ type movingSession struct {
 	// stamp is that of its login. stampDue says that the port is about to give it.
 	stamp    sessionstate.Stamp
 	stampDue bool
+	// marksDue says that it waits for the marks that another session is reading. endClaim is set once it has claimed them, or tried to.
+	marksDue bool
+	endClaim context.CancelFunc
 	// library is nil once the port has said, during the latest survey, that the backend has none which keeps the session from moving.
 	library error
 	// arrived says that the session has moved, and missesDraw that it has since asked for a draw which stayed behind.
@@ -209,6 +216,27 @@ func (s *movingSession) beginSurvey() error {
 	return errors.Join(s.pump.ToServer(pgwire.Aside(pgwire.LibraryAside)), s.pump.ToServer(questions))
 }
 
+// awaitsMarks has a session wait, once, for another that is reading the marks of its login. That reading costs a new backend as much as
+// its login did, and after a failover a whole pool arrives together. The other began sooner, so the wait is shorter than a reading.
+func (s *movingSession) awaitsMarks() bool {
+	if s.endClaim != nil {
+		return false
+	}
+	var reading context.Context
+	reading, s.endClaim = context.WithTimeout(s.pump.Context(), idleAfter)
+	other := s.mover.ClaimMarks(reading)
+	if s.marksDue = other != nil; s.marksDue {
+		s.pump.Go(func() {
+			select {
+			case <-other:
+			case <-reading.Done():
+			}
+			s.pump.Step(func() error { s.marksDue = false; return nil })
+		})
+	}
+	return s.marksDue
+}
+
 func (s *movingSession) beginMarking() error {
 	var questions []byte
 	s.survey, questions = s.tracker.Mark()
@@ -229,6 +257,7 @@ func (s *movingSession) takeFinding(kind byte, body []byte) error {
 		if marks, shared := s.survey.SharedMarks(s.stamp); shared {
 			s.mover.ShareMarks(s.stamp, marks)
 		}
+		s.endClaim()
 		s.survey, s.marking = nil, false
 	} else if done {
 		s.state, s.stays = s.survey.Result()
@@ -282,21 +311,26 @@ func (s *movingSession) Stepped() (err error) {
 	if s.closing {
 		s.waiting = nil
 	}
+	s.mover.Progress(s.answers.Readies, len(s.waiting) > 0 || !s.requests.Answered(s.answers.Readies))
 	// A client may send a request and leave. A mere survey must not lose that.
-	briefly := (s.survey != nil || s.stampDue) && s.hold == nil
+	briefly := (s.survey != nil || s.stampDue || s.marksDue) && s.hold == nil
 	s.pump.PauseRequests(len(s.waiting) >= pgwire.MaxWaiting || briefly && len(s.waiting) > 0)
 	return err
 }
 
 // goOn gives the server what it may have, and then sees to a session that is between transactions.
 func (s *movingSession) goOn() error {
-	if !s.marked && s.stampDue {
+	if !s.marked && (s.stampDue || s.marksDue) {
 		return nil
 	}
 	if !s.marked {
 		// A client that has sent requests along with its login gets no marks, and never moves.
 		if s.marked = true; s.requests.Asked == 0 && pgwire.BetweenTransactions(&s.requests, &s.answers) {
 			marks, shared := s.mover.MarksAt(s.stamp)
+			if !shared && s.awaitsMarks() {
+				s.marked = false
+				return nil
+			}
 			if !shared {
 				return s.beginMarking()
 			}

@@ -48,6 +48,8 @@ type session struct {
 	backend backend
 	// reported has the settings that its present server reported at the login.
 	reported map[string]string
+	// trial is set before it has a key.
+	trial *trial
 	// ticket is set once it is pooled, or has had to move.
 	ticket []byte
 	// watch returns what ends when the link's replica loses its role or falls silent, and unwatch ends the latest such watch.
@@ -135,6 +137,9 @@ func (s *session) carry(ctx context.Context) *pgwire.PooledState {
 		return superseded
 	}
 	var superseded context.Context
+	host, _, _ := net.SplitHostPort(s.socket.RemoteAddr().String()) // those with no host count as one
+	s.trial = s.waste.await(ctx, caller{host, s.login, s.to.shard})
+	defer s.endTrial()
 	at, err := s.connect(ctx)
 	if s.places.placed(s.to.shard, err == nil); err == nil {
 		superseded, err = s.open(ctx, at, early)
@@ -165,6 +170,7 @@ func (s *session) carry(ctx context.Context) *pgwire.PooledState {
 	if !keep() || err != nil {
 		return nil
 	}
+	s.trial.begin()
 	if s.meters.logins.Inc(); pooled != nil {
 		return pooled
 	}
@@ -174,6 +180,15 @@ func (s *session) carry(ctx context.Context) *pgwire.PooledState {
 	}
 	return nil
 }
+
+func (s *session) endTrial() {
+	if s.trial.end() {
+		s.log.Warn("this client's logins will wait, since it gives each session up just after its first request: bound its queue of requests, or send fewer")
+	}
+}
+
+// Progress implements mover.
+func (s *session) Progress(answers int, owed bool) { s.trial.progress(answers, owed) }
 
 // begin reads what the client asks for, and takes a place for it.
 func (s *session) begin() error {

@@ -127,6 +127,8 @@ type Checker struct {
 	rounds *child.Rounds
 	// scrubber is that of the server that runs, or nil.
 	scrubber *scrubber
+	// earlier is for the next promotion.
+	earlier earlierReading
 	// forgiven is where the log ended when damage was last accepted, until the extents have stored that.
 	forgiven wal.LSN
 	// steps rises while the files are measured, and measurements counts the times that they have been.

@@ -62,6 +62,7 @@ func (c *Checker) VerifyForPromotion(ctx context.Context) error {
 	if s := c.running(); s != nil {
 		unasked := s.askServer(ctx) != nil || !c.opts.Replica.Snapshot().measurable()
 		c.locked(func() { c.unasked = unasked })
+		defer s.borrowReadings(ctx)()
 		unread = s.readForPromotion(ctx, glance)
 	}
 	return cmp.Or(c.conclude(ctx), unread, context.Cause(ctx))

@@ -59,6 +59,8 @@ type reading struct {
 	last, empty bool
 }
 
+func (r reading) writtenBefore() wal.LSN { return max(r.settled, r.written) }
+
 // stands reports whether a part is as it was read. A change since the checkpoint is only in a buffer, for as long as the file's date stays.
 func (r reading) stands(now partState) bool {
 	if r.repeated {
@@ -168,6 +170,9 @@ func (s *scrubber) overdue(p part) bool {
 	case !last.when.IsZero() && time.Since(last.when) >= scrubEvery:
 		return true
 	}
+	if s.gainsWitness(p) {
+		return true
+	}
 	// A reading that could not be kept says nothing of its file's date.
 	redated := last.when.IsZero() || !last.state.touched.IsZero() && !p.state.touched.IsZero() && !last.state.touched.Equal(p.state.touched)
 	return redated && p.IsRelation() && !s.mayHaveWritten(p.Segment(), last.settled)
@@ -183,6 +188,10 @@ func (s *scrubber) noteRead(p part, v view, judged, flawed bool) {
 	repeated := last.state.touched.Equal(p.state.touched) && time.Since(last.when) > LookEvery
 	if !flawed {
 		last.checked = p.surveyed
+	}
+	if voucher, watched := s.vouchers[p.Segment()]; watched {
+		voucher.written = v.written(p.File)
+		s.vouchers[p.Segment()] = voucher
 	}
 	s.read[p.Page] = reading{time.Now(), p.state, p.settled, v.written(p.File), judged && flawed, repeated, last.checked, p.last, p.empty}
 }

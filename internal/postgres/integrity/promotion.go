@@ -22,13 +22,18 @@ import (
 //   - the files that the server has had cause to write, smallest first, up to busyPages.
 //
 // Of the other busy files, it spares what is proved to have been neither opened (server/leases.go) nor cut (server/uncut.go) by a stranger.
-// Those are then as sure as a file that has not changed. It reads the rest for up to busyTime, and unchanged files for a glance.
+// Only a disk can have harmed those, so it still reads what has left the page cache of the first askedParts, unless that is over tooManyParts.
+// It reads the rest for up to busyTime, and unchanged files for a glance.
 // What is left is read first of all once the term is open. See journal/postgres-promotion.md.
 
 const (
 	// busyPages are 32 MiB.
 	busyPages = 4096
 	partMiB   = partPages * server.PageSize >> 20
+	// tooManyParts are 1 GiB. Of more than that, a promotion could read only a sample, which would most likely miss the harm.
+	tooManyParts = 32
+	// askedParts are 3 GiB, which take about 30 ms to look for in the page cache. A limit of time would let one wait for a processor end that search.
+	askedParts = 96
 	// busyTime leaves time for another promotion within the promise of a repair.
 	busyTime = 5 * time.Second
 	// The routine readings begin again clientsFirst after a promotion that has left some busy file unread, and else othersFirst after.
@@ -48,7 +53,8 @@ func (s *scrubber) readForPromotion(ctx context.Context, others time.Duration) e
 		return unchecked(err)
 	}
 	changed := s.changedFiles()
-	busy, unread := s.onlyBusySegments(changed), 0
+	busy, uncut := s.onlyBusySegments(changed)
+	unread := 0
 	defer func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -63,18 +69,19 @@ func (s *scrubber) readForPromotion(ctx context.Context, others time.Duration) e
 		}
 	}
 	due, _ := s.divide(s.surveyInSteps(ctx, changed), 0)
-	var first, last []part
+	var first, last, spared []part
 	for _, p := range due {
-		switch spared, only := busy[p.Segment()]; {
-		case !only:
+		switch {
+		case !busy[p.Segment()]:
 			first = append(first, p)
-		case p.Block >= spared:
+		case !uncut[p.Page]:
 			last = append(last, p)
 		default:
-			unread++
+			spared = append(spared, p)
 		}
 	}
-	if unread > 0 {
+	evicted := s.evictedOf(spared)
+	if last, unread = append(last, evicted...), len(spared)-len(evicted); unread > 0 {
 		s.c.opts.Log.Info("files that only the server has written will be read only after the promotion", "mib", unread*partMiB)
 	}
 	began := time.Now()
@@ -88,9 +95,27 @@ func (s *scrubber) readForPromotion(ctx context.Context, others time.Duration) e
 	}
 	if err == nil && others > 0 {
 		// A disk can change a page and leave no trace.
-		_, err = s.inspect(ctx, s.readBefore(began), inspection{readers: pressedReaders, until: time.Now().Add(others), unsurveyed: true})
+		unchanged := s.readBefore(began)
+		if len(spared) > tooManyParts {
+			unchanged = slices.DeleteFunc(unchanged, func(p part) bool { return uncut[p.Page] })
+		}
+		_, err = s.inspect(ctx, unchanged, inspection{readers: pressedReaders, until: time.Now().Add(others), unsurveyed: true})
 	}
 	return unchecked(cmp.Or(err, ctx.Err()))
+}
+
+// evictedOf returns those of some parts that have left the page cache, and so would show the server what a disk has done to them.
+// It looks only at the first ones, which have gone longest unread, and returns none if they are too many to read.
+func (s *scrubber) evictedOf(parts []part) (evicted []part) {
+	for _, p := range parts[:min(len(parts), askedParts)] {
+		if s.files.Evicted(p.Page, partPages) {
+			evicted = append(evicted, p)
+		}
+		if len(evicted) > tooManyParts {
+			return nil
+		}
+	}
+	return evicted
 }
 
 // notReadSince takes the others out of some parts.
@@ -141,12 +166,11 @@ func (s *scrubber) changedFiles() []wal.File {
 }
 
 // onlyBusySegments returns those of some changed files' segments that a promotion may leave unread, if it runs out of time.
-// Each has the block before which its parts need no reading at all.
-func (s *scrubber) onlyBusySegments(changed []wal.File) map[wal.Page]uint32 {
+// It also returns those of their parts that no stranger can have changed.
+func (s *scrubber) onlyBusySegments(changed []wal.File) (segments, uncut map[wal.Page]bool) {
 	type busyFile struct {
-		pages uint32
-		// segments has what onlyBusy gave for each.
-		segments map[wal.Page]wal.LSN
+		pages    uint32
+		segments []wal.Page
 	}
 	var busy []busyFile
 	vouched := s.takeDoubts()
@@ -158,13 +182,10 @@ func (s *scrubber) onlyBusySegments(changed []wal.File) map[wal.Page]uint32 {
 		if err != nil || pages < s.leastPages(file) {
 			continue
 		}
-		b := busyFile{pages: pages, segments: map[wal.Page]wal.LSN{}}
+		b := busyFile{pages: pages}
 		for at := (wal.Page{File: file}); at.Block < pages; at.Block += wal.SegmentPages {
-			if _, known := vouched[at]; !known {
-				continue
-			}
-			if written, only := s.onlyBusy(at, pages); only {
-				b.segments[at] = written
+			if _, known := vouched[at]; known && s.onlyBusy(at, pages) {
+				b.segments = append(b.segments, at)
 			}
 		}
 		if len(b.segments) > 0 {
@@ -172,17 +193,28 @@ func (s *scrubber) onlyBusySegments(changed []wal.File) map[wal.Page]uint32 {
 		}
 	}
 	slices.SortFunc(busy, func(a, b busyFile) int { return cmp.Compare(a.pages, b.pages) })
-	segments, taken := map[wal.Page]uint32{}, uint64(0)
+	segments, uncut = map[wal.Page]bool{}, map[wal.Page]bool{}
+	var taken uint64
 	for _, b := range busy {
 		if taken += uint64(b.pages); taken > busyPages {
-			for segment, written := range b.segments {
-				if segments[segment] = 0; vouched[segment].Complete {
-					segments[segment] = s.files.Uncut(segment, b.pages, partPages, written)
+			for _, segment := range b.segments {
+				if segments[segment] = true; !vouched[segment].Complete {
+					continue
+				}
+				for _, at := range s.files.Uncut(segment, b.pages, partPages, s.writtenBefore) {
+					uncut[at] = true
 				}
 			}
 		}
 	}
-	return segments
+	return segments, uncut
+}
+
+// writtenBefore returns how far the server had written a file's changes before one of its parts was last read, or 0 if that never was.
+func (s *scrubber) writtenBefore(part wal.Page) wal.LSN {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.read[part].writtenBefore()
 }
 
 // leastPages is how many a file must have, unless a record has cut it short.
@@ -196,28 +228,22 @@ func (s *scrubber) leastPages(file wal.File) uint32 {
 }
 
 // onlyBusy reports whether nothing calls for a reading of a segment, but that the server may have written it. Its file has so many pages.
-// It also returns how far the server had written the file's changes, before all of the segment's last readings.
-func (s *scrubber) onlyBusy(segment wal.Page, pages uint32) (written wal.LSN, only bool) {
+func (s *scrubber) onlyBusy(segment wal.Page, pages uint32) bool {
 	var lastRead wal.LSN
-	written = math.MaxUint64
 	s.mu.Lock()
 	for at := segment; at.Block < pages && at.Block-segment.Block < wal.SegmentPages; at.Block += partPages {
 		last := s.read[at]
 		if last.reported || last.when.IsZero() && at.Block < s.inherited[at.File] {
 			s.mu.Unlock()
-			return 0, false
+			return false
 		}
 		// The parts are read in turn, so the oldest reading says how long the segment's date has gone unexplained.
 		if !last.when.IsZero() && (lastRead == 0 || last.settled < lastRead) {
 			lastRead = last.settled
 		}
-		// A part that has been added since those readings has only later changes.
-		if !last.when.IsZero() || at == segment {
-			written = min(written, max(last.settled, last.written))
-		}
 	}
 	s.mu.Unlock()
-	return written, s.mayHaveWritten(segment, lastRead)
+	return s.mayHaveWritten(segment, lastRead)
 }
 
 // mayHaveWritten reports whether the server has had cause to write a segment, since it had written all that came before settled.

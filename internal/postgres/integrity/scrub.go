@@ -23,6 +23,8 @@ const (
 	swampedPatience = 5 * time.Second
 	// A turn reads for shortestTurn, or for turnPerSurvey times as long as it took to find what is due.
 	shortestTurn, turnPerSurvey = 50 * time.Millisecond, 4
+	// pressedTurn is a turn, and the longest rest, while a promotion would have to read some of a standby's large files. That keeps up with a bulk load.
+	pressedTurn = 250 * time.Millisecond
 	// usualSurvey is about how long that takes for each part.
 	usualSurvey = 15 * time.Microsecond
 )
@@ -73,6 +75,14 @@ func (s *scrubber) run(ctx context.Context, process *server.Process) {
 	s.mu.Lock()
 	s.openers = openers
 	s.mu.Unlock()
+	// A stranger can be ruled out only while one process has a file open, as now. Otherwise that would wait for the first restartpoint.
+	var large []wal.File
+	for file, pages := range s.inherited {
+		if pages >= watchedPages {
+			large = append(large, file)
+		}
+	}
+	s.watchLarge(large)
 	if c.opts.Replica.Await(ctx, Snapshot.judgeable) != nil {
 		return
 	}
@@ -93,8 +103,10 @@ func (s *scrubber) run(ctx context.Context, process *server.Process) {
 			if dueSince = cmp.Or(dueSince, time.Now()); time.Since(dueSince) < swampedPatience && swamped() {
 				next.after = time.Now().Add(LookEvery)
 			} else {
-				next, err = s.takeTurn(ctx, list, next.glances)
-				dueSince = time.Time{}
+				// Pressed turns wait only once, or they would never catch up on a swamped machine.
+				if next, err = s.takeTurn(ctx, list, next.glances); !next.pressed {
+					dueSince = time.Time{}
+				}
 			}
 		}
 		if err != nil && ctx.Err() == nil {
@@ -123,6 +135,8 @@ func (s *scrubber) readAccused(ctx context.Context, accused map[wal.File]bool) e
 type turn struct {
 	// due says that there is something to read, and overdue that some of it should be hurried.
 	due, overdue bool
+	// pressed says that the last found much that a promotion would have to read.
+	pressed bool
 	// glances says that it goes on to parts that seem unchanged, since a disk can change a page and leave no trace.
 	glances bool
 	// after is when it may begin.
@@ -151,6 +165,9 @@ func (s *scrubber) takeTurn(ctx context.Context, list *shortlist, glances bool) 
 	}
 	due = slices.Concat(overdue, others)
 	until := time.Now().Add(readingAfter(time.Since(began)))
+	if next.pressed = s.presses(overdue); next.pressed {
+		until = time.Now().Add(pressedTurn)
+	}
 	left, err := s.inspect(ctx, due, inspection{readers: 1, until: until})
 	if glances && err == nil && left == 0 {
 		_, err = s.inspect(ctx, unchanged, inspection{readers: 1, until: until})
@@ -160,6 +177,9 @@ func (s *scrubber) takeTurn(ctx context.Context, list *shortlist, glances bool) 
 	}
 	took := time.Since(began)
 	rest := scrubRest * took
+	if next.pressed {
+		rest = min(rest, pressedTurn)
+	}
 	list.unfinished = s.unfinished(parts)
 	s.mu.Lock()
 	if s.backlog.files = list.unfinished; all && ctx.Err() == nil {

@@ -41,6 +41,8 @@ type Caller struct {
 	Host, User, Application string
 	// OfStandby is the replica's role. What a program did before a promotion is not held against it afterwards.
 	OfStandby bool
+	// Relayed says that it comes through a gateway.
+	Relayed bool
 }
 
 // Use is what a session was used for.

@@ -10,6 +10,8 @@ import (
 const (
 	// longestQueue is the most logins that wait for each that goes on, so that one replica's own crowd is not served one by one.
 	longestQueue = 12
+	// smallPool is how many sessions a caller may have before its logins through a gateway take turns.
+	smallPool = 8
 	// A turn ends after longestTurn, since a client can draw its login out.
 	longestTurn = time.Second
 	// Before a long rest, the machine must still be swamped secondLook later.
@@ -25,6 +27,9 @@ const (
 //
 // A primary takes its logins one at a time, a caller with no session first. A standby makes a caller rest that is back at once.
 // Neither holds one for longer than standbyRest. S tells sessions apart.
+//
+// A gateway's clients do not search, so their logins can't keep a storm going. A small pool's therefore take no turns, which would
+// only keep them until their clients gave up. See journal/mass-failovers.md.
 type Storm[S comparable] struct {
 	swamped func() bool
 
@@ -63,7 +68,7 @@ func (s *Storm[S]) Arrive(ctx context.Context, caller Caller, session S, searche
 		s.Ended(session)
 	})
 	return func(func(time.Time)) {
-		if s.swamped() {
+		if few := caller.Relayed && others < smallPool; !few && s.swamped() {
 			s.await(ctx, turn[S]{session, make(chan struct{})}, others == 0, latest)
 		}
 	}

@@ -52,6 +52,7 @@ func TestAStormsLoginsTakeTurns(t *testing.T) {
 	const ms = time.Millisecond
 	pool := arrival{caller: Caller{Host: "pool"}, takes: 100 * ms, lasts: time.Hour}
 	newcomer := arrival{caller: Caller{Host: "new"}, at: 50 * ms, takes: 100 * ms}
+	relayed := arrival{caller: Caller{Relayed: true}, takes: 100 * ms, lasts: time.Hour}
 	dawdler := arrival{caller: pool.caller, takes: time.Minute}
 	reader := func(at, lasts time.Duration) arrival {
 		return arrival{Caller{User: "searcher", OfStandby: true}, at, 10 * ms, lasts}
@@ -67,6 +68,7 @@ func TestAStormsLoginsTakeTurns(t *testing.T) {
 		"a calm machine":        {true, []arrival{pool, pool, reader(0, 0), reader(20*ms, 0)}, []time.Duration{0, 0, 0, 0}},
 		"a pool and a newcomer": {false, []arrival{pool, pool, pool, newcomer}, []time.Duration{0, 200 * ms, 300 * ms, 50 * ms}},
 		"logins that never end": {false, slices.Repeat([]arrival{dawdler}, 4), []time.Duration{0, longestTurn, 2 * longestTurn, standbyRest}},
+		"a pool at a gateway":   {false, slices.Repeat([]arrival{relayed}, smallPool+2), append(make([]time.Duration, smallPool+1), 100*ms)},
 		"a search of a standby": {false, []arrival{reader(0, 0), reader(20*ms, 0)}, []time.Duration{0, standbyRest}},
 		"a reader that polls":   {false, []arrival{poll(0), poll(20 * ms), poll(25 * ms)}, []time.Duration{0, 0, secondLook}},
 		"one that insists": {

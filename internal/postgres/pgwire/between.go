@@ -27,7 +27,7 @@ const (
 func Givable(p []byte, requests Pipeline, answers *Answers, within Reach) int {
 	const commands = "QFPBDEC"
 	for rest := p; len(rest) > 0; {
-		if requests.have == 0 && !requests.unsynced && !requests.awaitsData() {
+		if requests.have == 0 && !requests.unsynced && !requests.AwaitsData() {
 			answered := requests.Answered(answers.Readies)
 			command := strings.IndexByte(commands, rest[0]) >= 0
 			reached := within == OpenRequest || within == OpenTransaction && answers.Outside

@@ -200,8 +200,8 @@ func (q *Pipeline) DropUnanswered() {
 	q.running, q.reached, q.Asked = 'S', len(q.queue), q.readies+1
 }
 
-// awaitsData reports whether the server waits for a COPY's data, and has been sent nothing that ends the wait.
-func (q *Pipeline) awaitsData() bool { return q.copying && q.reached == len(q.queue) }
+// AwaitsData reports whether the server waits for a COPY's data, and has been sent nothing that ends the wait.
+func (q *Pipeline) AwaitsData() bool { return q.copying && q.reached == len(q.queue) }
 
 // Answered reports whether so many ReadyForQuery messages leave nothing that the client has sent unanswered.
 func (q *Pipeline) Answered(readies int) bool {

@@ -3,6 +3,7 @@ package pool
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"strings"
 
@@ -53,7 +54,7 @@ func (s *Session) Answer(p []byte) error {
 	}
 	if l := s.loan; l != nil {
 		if l.loading && l.pipeline.CaughtUp() {
-			l.loading, l.loaded, l.manner = false, true, inFull
+			l.loading, l.manner = false, inFull
 		}
 		if err := s.deliver(); err != nil {
 			return err
@@ -75,8 +76,8 @@ func (s *Session) deliver() error {
 func (l *loan) treat(kind byte) treatment {
 	switch why := l.step().purpose; {
 	case kind == 'A' && !l.resetting:
-		return passed
-	case strings.IndexByte("ZS13", kind) >= 0:
+		return gathered
+	case strings.IndexByte("ZS13", kind) >= 0, why == clientDescribe && kind != 'N':
 		return gathered
 	case !why.own():
 		if kind == 'C' || kind == 'E' && (why == clientParse || l.madeCode) {
@@ -99,6 +100,13 @@ func (s *Session) take(step step, message []byte, more bool) error {
 		l.pinned = l.pinned || hidesQuotes(l.reported)
 		l.heardSetting = l.heardSetting || name != applicationName
 		return nil
+	case 'A':
+		// A listener knows its own notifications by the process in its key, unless it has asked for the real one, which pins it.
+		if len(body) >= 4 && binary.BigEndian.Uint32(body) == l.pid && !l.pinned && !l.effect.has(pins) {
+			binary.BigEndian.PutUint32(body, s.client.Key.Process())
+		}
+		l.toClient = append(l.toClient, message...)
+		return nil
 	case 'Z':
 		l.readies++
 		return s.ready(step, body, more)
@@ -113,11 +121,14 @@ func (s *Session) take(step step, message []byte, more bool) error {
 	case '1':
 		s.parsed(step)
 	case '3':
-		if step.purpose == clientClose {
+		switch step.purpose {
+		case clientClose:
 			s.forget(step.statement.name)
-		}
-		if step.purpose == ownLastReset {
+		case ownClose:
+			delete(l.statements, step.statement.name)
+		case ownLastReset:
 			l.resetting, l.unproven, s.failedResets = false, nil, 0
+		default:
 		}
 	}
 	if !step.purpose.own() {
@@ -134,10 +145,8 @@ func (s *Session) parsed(step step) {
 		l.statements[""] = [sha256.Size]byte{1} // no other session gets it
 	case step.purpose == clientParse:
 		s.keep(st) // and again once it has been described, which may fail
-	case step.purpose == ownParse && s.state.statements[st.name] == st:
-		l.statements[st.name] = st.identity()
 	case step.purpose == ownParse:
-		l.statements[st.name] = [sha256.Size]byte{}
+		l.statements[st.name] = [sha256.Size]byte{} // it is a mere placeholder until it has been verified
 	}
 }
 
@@ -151,17 +160,22 @@ func (s *Session) failed(step step, message []byte) error {
 	case why == ownQuery:
 		l.queryFailed = true
 		return nil
-	case l.manner&atRisk != 0:
-		return s.end(errMixed)
-	case why == ownMismatch:
-		l.toClient = appendMismatch(l.toClient)
-		return nil
-	case l.manner&apart != 0 || why == ownRename:
-		return nil
+	case why == ownRefusal:
+		message = l.refusal
+		_ = refusal.Said.Decode(message[pgwire.HeaderBytes:]) // the port has encoded it
+	case why == ownRename:
+		// The client's own transaction has ended well, unless the server has only said so.
+		if l.failedQueries++; l.renamesIdle && refusal.Said.Code != internalError {
+			return nil
+		}
 	case why == clientParse && step.statement.name == "":
 		s.forget("")
 	}
 	l.followOwnCode("")
+	// A server would have run the Query's BEGIN, and failed that transaction. Here each request behind it would be committed by itself.
+	if l.queryLost = l.manner&forQuery != 0; l.queryLost && !l.aborted && l.code.effectOf(s.nextQuery()).has(begins) {
+		return s.end(refusal)
+	}
 	l.toClient = append(l.toClient, message...)
 	return nil
 }
@@ -179,13 +193,21 @@ func (s *Session) ready(step step, body []byte, more bool) error {
 		return s.finish(more)
 	case clientQuery:
 		s.forget("")
+	case ownRename:
+		if l.pipeline.Running() == step.number { // this answers a Sync amid the data of a COPY that has failed
+			l.kept = true
+			l.toClient = s.appendReady(l.toClient, body[0])
+			return nil
+		}
 	default:
 	}
 	// PostgreSQL 18 can leave such a transaction open at the next Sync, and yet say that it is idle.
 	l.pinned, l.aborted = l.pinned || l.mixed && body[0] != 'I', body[0] == 'E'
-	if l.renaming = step.purpose != ownRename && s.rename(body[0]); l.renaming {
+	l.unreported = false
+	if l.renaming = s.rename(body[0]); l.renaming {
 		return nil
 	}
+	l.reset = l.reset && !l.pipeline.Answered(l.readies)
 	if bytes.Equal(body, []byte("I")) && l.pipeline.Answered(l.readies) {
 		if l.pipeline.Doubtful == 0 {
 			return s.finish(more)

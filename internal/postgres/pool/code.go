@@ -23,7 +23,9 @@ const maxCode = 64 << 20
 //   - compiled is source in PL/pgSQL that goes by its caller's search path, and ambiguous is a name that types in several schemas have.
 //   - definer runs as its owner, checker is a function in a domain's constraint, an index or a partition key, and type is a domain or an enum.
 //   - cascade has a table whose rows a foreign key changes when this one's do.
-//   - uses has another name, which this one can reach: by a trigger, a view, a default, a policy, a cascade, a partition and so on.
+//   - uses has another name, which this one can reach: by a view, a policy, a constraint, a partition and so on.
+//     A stored expression has a literal as the numbers of its bytes.
+//   - fires has one that only a write can reach, by a trigger, a default or an identity column.
 const codeQuery = `with unsafe as (
 	select oid, proname, prosrc from pg_proc where oid < 16384 and provolatile = 'v' and not 'internal'::regtype = any (proargtypes)
 		and proname not in ('nextval', 'setval', 'random', 'random_normal', 'array_sample', 'array_shuffle', 'clock_timestamp', 'timeofday',
@@ -41,10 +43,11 @@ const codeQuery = `with unsafe as (
 	union all select tableoid, oid, adrelid, adbin::text from pg_attrdef
 	union all select tableoid, oid, conrelid, conbin::text from pg_constraint where conbin is not null and oid >= 16384
 	union all select 'pg_class'::regclass, indexrelid, indrelid, null from pg_index where indexprs is not null or indpred is not null
-), owner (class, id, name, tree) as (
-	select class, id, coalesce(relname, ''), tree from part left join pg_class c on c.oid = relation
-	union all select tableoid, oid, proname, concat(prosqlbody, proargdefaults) from pg_proc where oid >= 16384
-	union all select tableoid, oid, '', typdefaultbin::text from pg_type where typdefaultbin is not null and oid >= 16384
+), owner (class, id, name, tree, edge) as (
+	select class, id, coalesce(relname, ''), tree, case when class in ('pg_trigger'::regclass, 'pg_attrdef'::regclass) then 'fires' else 'uses' end
+		from part left join pg_class c on c.oid = relation
+	union all select tableoid, oid, proname, concat(prosqlbody, proargdefaults), 'uses' from pg_proc where oid >= 16384
+	union all select tableoid, oid, '', typdefaultbin::text, 'uses' from pg_type where typdefaultbin is not null and oid >= 16384
 )
 select 'builtin', proname::text, '' from unsafe
 union all select 'horizon', '', pg_snapshot_xmin(pg_current_snapshot())::xid::text
@@ -69,13 +72,16 @@ union all select case when lanname = 'plpgsql' and strpos(concat(proconfig), 'se
 union all select 'setting', proname, lower(split_part(given, '=', 1)) from pg_proc, unnest(proconfig) given where oid >= 16384
 union all select 'opaque', relname, '' from pg_class where relkind = 'f'
 union all select 'opaque', '', '' from pg_event_trigger where evtevent = 'login'
-union all select distinct 'uses', coalesce(name, ''), proname::text from pg_depend d join pg_proc p on p.oid = refobjid
+union all select distinct coalesce(edge, 'uses'), coalesce(name, ''), proname::text from pg_depend d join pg_proc p on p.oid = refobjid
 		left join owner on class = classid and id = objid
 	where refclassid = 'pg_proc'::regclass and objid >= 16384 and deptype = 'n' and classid <> 'pg_event_trigger'::regclass
-union all select distinct 'uses', name, relname::text from pg_depend d join pg_class c on c.oid = refobjid join owner on class = classid and id = objid
+union all select distinct edge, name, relname::text from pg_depend d join pg_class c on c.oid = refobjid join owner on class = classid and id = objid
 	where refclassid = 'pg_class'::regclass and relname <> name
-union all select distinct 'uses', name, proname::text from owner, regexp_matches(tree, ':funcid ([0-9]{1,4}) ', 'g') called, pg_proc p
+union all select 'fires', t.relname, s.relname::text from pg_depend join pg_class s on s.oid = objid join pg_class t on t.oid = refobjid
+	where classid = 'pg_class'::regclass and refclassid = classid and deptype = 'i' and s.relkind = 'S'
+union all select distinct edge, name, proname::text from owner, regexp_matches(tree, ':funcid ([0-9]{1,4}) ', 'g') called, pg_proc p
 	where p.oid = called[1]::oid and provolatile <> 'i'
+union all select edge, name, 'application_name' from owner where strpos(tree, ' 97 112 112 108 105 99 97 116 105 111 110 95 110 97 109 101 ') > 0
 union all select 'uses', '', proname from pg_proc
 	where oid < 16384 and provolatile <> 'i' and oid in (select oprcode from pg_operator where oid >= 16384 union all select castfunc from pg_cast where oid >= 16384
 		union all select unnest(array[aggtransfn, aggfinalfn, aggmtransfn, aggmfinalfn]) from pg_aggregate where aggfnoid::oid >= 16384)
@@ -93,6 +99,8 @@ type code struct {
 	shown             uint64
 	horizon, database uint32
 	names             map[string]effect
+	// active has the names that may have an effect even in a request which writes nothing.
+	active map[string]bool
 	// users has, for each name, those that can reach it.
 	users map[string][]string
 	// relations has the names that a request may have for those, by OID, and functions has theirs by wal.FunctionKey.
@@ -105,17 +113,25 @@ type code struct {
 
 // effectOf judges a client's request. The code may be nil, and then only the request's own commands count.
 func (c *code) effectOf(text string) (e effect) {
-	if c != nil {
-		e = c.everywhere
+	if c == nil {
+		c = &code{}
 	}
+	var reached effect
+	var reset, active bool
 	own := scan(text, false, func(name string) {
-		if t, known := builtinTraits(name); known {
-			e.traits |= t
+		t, _ := builtinTraits(name)
+		named := c.names[name]
+		if e.traits |= t; reset && (t | named.traits).has(readsName) {
+			e.traits |= readsResetName
 		}
-		if c != nil {
-			e.add(c.names[name])
-		}
+		reached.add(named)
+		reset, active = reset || name == nameReset, active || c.active[name]
 	})
+	e.add(c.everywhere)
+	// A plain read fires no trigger, and takes no default. To count those would cost most tables' readers a reset or a pin.
+	if active || (e.traits | own.traits).has(draws|runsCode|changes|spoils|pins|namesStatements) {
+		e.add(reached)
+	}
 	e.add(own)
 	e.bound = own.bound
 	return e
@@ -139,12 +155,14 @@ type codeReader struct {
 	outdated bool
 	// cascades has the tables whose rows change with each one.
 	cascades map[string][]string
+	// readers is users, without the routes that only a write can take.
+	readers map[string][]string
 }
 
 func newCodeReader(count uint64) *codeReader {
-	return &codeReader{moved: map[uint32]uint32{}, before: map[string]uint64{}, listed: map[string][]string{}, declares: map[string][]string{}, cascades: map[string][]string{}, code: code{
+	return &codeReader{moved: map[uint32]uint32{}, before: map[string]uint64{}, listed: map[string][]string{}, declares: map[string][]string{}, cascades: map[string][]string{}, readers: map[string][]string{}, code: code{
 		count: count, shown: count, names: map[string]effect{}, users: map[string][]string{}, relations: map[uint32]string{}, functions: map[uint32]string{},
-		copied: map[string]bool{},
+		copied: map[string]bool{}, active: map[string]bool{},
 	}}
 }
 
@@ -178,6 +196,9 @@ func (r *codeReader) row(kind, name, text string) {
 	uses := func(other string) {
 		if users := r.users[other]; len(users) == 0 || users[len(users)-1] != name {
 			r.users[other] = append(users, name)
+		}
+		if readers := r.readers[other]; kind != "fires" && kind != "cascade" && (len(readers) == 0 || readers[len(readers)-1] != name) {
+			r.readers[other] = append(readers, name)
 		}
 	}
 	if kind == "compiled" {
@@ -218,7 +239,10 @@ func (r *codeReader) row(kind, name, text string) {
 	case "immutable", "definer", "checker", "ambiguous", "type":
 		r.listed[kind] = append(r.listed[kind], name)
 	case "source":
-		r.worst.add(r.raise(name, scan(text, true, uses)))
+		e := scan(text, true, uses)
+		if r.worst.add(r.raise(name, e)); e.has(catchesNoDraw) {
+			scan(text, true, r.keepDraws)
+		}
 		for _, table := range copiedTables(text) {
 			r.copied[table] = true
 			r.worst.add(r.raise(name, effect{traits: copies}))
@@ -226,9 +250,9 @@ func (r *codeReader) row(kind, name, text string) {
 	case "cascade":
 		r.cascades[name] = append(r.cascades[name], strings.ToLower(text))
 		uses(strings.ToLower(text))
-	case "uses":
+	case "uses", "fires":
 		if uses(strings.ToLower(text)); text == "pg_settings" { // to update a view of it sets something
-			r.worst.add(r.raise(name, effect{traits: changes | varies | resets}))
+			r.worst.add(r.raise(name, effect{traits: changes | varies | resets | rezones}))
 		}
 	case "setting":
 		var s scanner
@@ -237,7 +261,7 @@ func (r *codeReader) row(kind, name, text string) {
 		} else if s.has(varies) {
 			r.listed["definer"] = append(r.listed["definer"], name) // what it calls is planned under that setting
 		}
-		r.worst.add(r.raise(name, effect{traits: s.traits &^ varies, custom: s.custom}))
+		r.worst.add(r.raise(name, effect{traits: s.traits &^ (varies | rezones), custom: s.custom}))
 	case "library":
 		if !sessionstate.Forgetful(text) {
 			r.worst.add(r.raise(name, effect{traits: pins}))
@@ -247,6 +271,22 @@ func (r *codeReader) row(kind, name, text string) {
 			r.raise(name, effect{traits: pins})
 		}
 	default:
+		r.worst.add(r.raise(name, effect{traits: pins}))
+	}
+}
+
+// keepDraws takes each name in a function that may catch the error of currval or lastval, and so go on as if a lost draw had never been.
+// It pins those who may make a draw that the function asks for.
+func (r *codeReader) keepDraws(name string) {
+	sequence, asks := strings.CutPrefix(name, askFor)
+	if !asks {
+		return
+	}
+	drawing := []string{sequence, drawFrom + sequence, drawFrom}
+	if inAnyRequest(sequence) {
+		drawing = []string{"nextval", "setval", "insert", "merge", "copy"}
+	}
+	for _, name := range drawing {
 		r.worst.add(r.raise(name, effect{traits: pins}))
 	}
 }
@@ -275,6 +315,11 @@ func (r *codeReader) finish() *code {
 			r.raise(name, effect{traits: t})
 		}
 	}
+	for work := slices.Collect(maps.Keys(r.names)); len(work) > 0; work = work[1:] {
+		if name := work[0]; !r.active[name] {
+			r.active[name], work = true, append(work, r.readers[name]...)
+		}
+	}
 	r.spread(slices.Collect(maps.Keys(r.names)))
 	r.judgeCaches()
 	for name, e := range r.names {
@@ -282,6 +327,7 @@ func (r *codeReader) finish() *code {
 			r.everywhere.add(e)
 		}
 	}
+	r.everywhere.traits &^= showsOthers | catchesNoDraw | readsName // these would refuse requests that have nothing to do with them
 	r.worst.add(r.everywhere)
 	return new(r.code)
 }

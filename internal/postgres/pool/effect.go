@@ -6,7 +6,7 @@ import (
 )
 
 // traits are what some SQL may do to its backend, beyond its transaction.
-type traits uint16
+type traits uint32
 
 const (
 	// changes says that it may leave something which a survey shows.
@@ -36,10 +36,26 @@ const (
 	resolves
 	// copies says that it may compile a function that takes a variable's type from a column, a domain or an enum. A backend keeps that when it is replaced.
 	copies
+	// readsName says that it may read application_name, and readsResetName that it may do so after a reset in the same text.
+	readsName
+	readsResetName
+	// showsOthers says that it reads counts to which a backend's earlier sessions have added.
+	showsOthers
+	// catchesNoDraw says that it asks for a draw which it has not made, and may catch the error if the backend has none.
+	catchesNoDraw
+	// freezes says that it has a literal such as 'now', which is read as it is prepared.
+	freezes
+	// dated says that it has a literal which may be a date, and rezones that it may change one of zoneSettings.
+	dated
+	rezones
 )
 
-// A scanner shows these to its visitor as names: for a command that may fire an event trigger, and for a function of the database's own.
-const anyDDL, ownSetConfig = "(ddl)", "(set_config)"
+// A scanner shows these to its visitor as names: for a command that may fire an event trigger, for a function of the database's own,
+// and for a command that resets application_name.
+const anyDDL, ownSetConfig, nameReset = "(ddl)", "(set_config)", "(reset)"
+
+// A scanner also shows these, before the name of a sequence that is drawn from, or whose earlier draw is asked for. With no name, that may be any.
+const drawFrom, askFor = "(draw)", "(ask)"
 
 const (
 	// maxCustom bounds the custom settings that a session may have and be pooled.
@@ -83,7 +99,11 @@ func builtinTraits(name string) (t traits, known bool) {
 		return changes, true
 	case "nextval", "setval", "insert", "update", "delete", "merge", "copy", "truncate":
 		return draws, true
-	case "current_setting", "show", "pg_settings", "pg_show_all_settings", "current_user", "current_role", "user",
+	case "pg_settings", "pg_show_all_settings":
+		return consults | readsName, true
+	case "pg_stat_activity", "pg_stat_get_activity", applicationName:
+		return readsName, true
+	case "current_setting", "show", "current_user", "current_role", "user",
 		"now", "current_date", "current_time", "current_timestamp", "localtime", "localtimestamp", "clock_timestamp", "statement_timestamp",
 		"transaction_timestamp", "random", "gen_random_uuid", "txid_current", "pg_current_xact_id":
 		return consults, true
@@ -92,6 +112,9 @@ func builtinTraits(name string) (t traits, known bool) {
 	case "pg_backend_pid", "set_config", "table_to_xml", "table_to_xml_and_xmlschema", "schema_to_xml", "schema_to_xml_and_xmlschema",
 		"database_to_xml", "database_to_xml_and_xmlschema":
 		return pins, true
+	}
+	if strings.HasPrefix(name, "pg_stat_xact_") || strings.HasPrefix(name, "pg_stat_get_xact_") {
+		return showsOthers, true
 	}
 	return 0, false
 }
@@ -114,10 +137,14 @@ func scan(text string, inCode bool, visit func(name string)) effect {
 
 func (s *scanner) read(l lexer, inCode bool, depth int) {
 	last := token{sign, ";"}
-	var updates, defines bool
-	for t := l.next(); t.kind != end; last, t = t, l.next() {
-		if inCode && t.kind == literal && slices.Contains([]string{"now", "today", "tomorrow", "yesterday"}, strings.ToLower(t.text)) {
-			s.traits |= folds // it is read as the plan is made
+	var updates, defines, drew, asked bool
+	var before token
+	for t := l.next(); t.kind != end; before, last, t = last, t, l.next() {
+		if t.kind == literal {
+			s.literal(t.text, inCode, before.is("set_config"))
+		}
+		if (t.kind == literal || t.kind == body) && !inCode && mayBeDate(t.text) {
+			s.traits |= dated
 		}
 		if t.kind != word {
 			continue
@@ -138,11 +165,33 @@ func (s *scanner) read(l lexer, inCode bool, depth int) {
 					s.setting(name, true)
 				}
 			}
+		case applicationName:
+			if slices.ContainsFunc([]string{"set", "reset", "local", "session"}, last.is) {
+				continue
+			}
+		case "all":
+			if last.is("show") {
+				s.visit(applicationName)
+			}
+		case "nextval", "setval":
+			drew = true
+			s.visit(drawFrom + l.sequence())
+		case "insert":
+			drew = true
+		case "currval", "lastval":
+			if !drew {
+				asked = true
+				s.visit(askFor + l.sequence())
+			}
+		case "others", "object_not_in_prerequisite_state", "sqlstate":
+			if asked && inCode && (last.is("when") || last.is("or")) && (!t.is("sqlstate") || strings.HasPrefix(l.peek().text, "55")) {
+				s.traits |= catchesNoDraw
+			}
 		case "update":
 			updates = true
 		case "pg_settings":
 			if updates {
-				s.traits |= changes | varies
+				s.traits |= changes | varies | rezones
 			}
 		case "into":
 			// It may make a temporary table. In PL/pgSQL it fills a variable.
@@ -174,6 +223,41 @@ func (s *scanner) read(l lexer, inCode bool, depth int) {
 	}
 }
 
+// sequence returns the name that is a call's first argument, without its schema, or "" if that is no plain literal.
+func (l lexer) sequence() (name string) {
+	if !l.next().is("(") || l.peek().kind != literal {
+		return ""
+	}
+	inner := lexer{rest: l.next().text}
+	for t := inner.next(); t.kind != end; t = inner.next() {
+		if name = t.text; t.kind != word && !t.is(".") {
+			return ""
+		}
+	}
+	after := l.next()
+	if after.is(":") && l.next().is(":") && l.next().kind == word {
+		after = l.next()
+	}
+	if !after.is(")") && !after.is(",") {
+		return ""
+	}
+	return name
+}
+
+// literal takes one that is in single quotes. isSet says that it names the setting of a set_config.
+func (s *scanner) literal(text string, inCode, isSet bool) {
+	is := func(other string) bool { return strings.EqualFold(text, other) }
+	switch {
+	case is(applicationName) && !isSet:
+		s.visit(applicationName)
+	case !is("now") && !is("today") && !is("tomorrow") && !is("yesterday"):
+	case inCode:
+		s.traits |= folds // it is read as the plan is made
+	default:
+		s.traits |= freezes
+	}
+}
+
 // namesTable reports whether a word after INTO shows that a temporary table may follow.
 func namesTable(t token) bool {
 	return slices.ContainsFunc([]string{"temp", "temporary", "local", "global", "table", "pg_temp"}, t.is)
@@ -187,12 +271,17 @@ func (s *scanner) command(first string, l lexer, inCode bool, depth int) {
 			s.traits |= begins
 		}
 	case "reset":
-		s.traits |= resets
+		if l.peek().is("all") || l.peek().is(applicationName) {
+			s.resetName()
+		}
 		s.set(l)
 	case "set":
 		s.set(l)
 	case "discard":
-		s.traits |= changes | varies | resets
+		if s.traits |= changes | varies; l.peek().is("all") {
+			s.traits |= rezones
+			s.resetName()
+		}
 	case "listen", "unlisten", "explain":
 		s.traits |= changes | varies
 	case "close":
@@ -222,6 +311,11 @@ func (s *scanner) command(first string, l lexer, inCode bool, depth int) {
 	case "do":
 		s.block(l, depth)
 	}
+}
+
+func (s *scanner) resetName() {
+	s.traits |= resets
+	s.visit(nameReset)
 }
 
 // makesCode reads what follows CREATE or ALTER.
@@ -299,8 +393,8 @@ func (s *scanner) set(l lexer) {
 		t = l.next()
 	}
 	name := l.dotted(t)
-	if l.next(); l.next().is("default") {
-		s.traits |= resets
+	if l.next(); l.next().is("default") && name == applicationName {
+		s.resetName()
 	}
 	if name != "transaction" && name != "constraints" {
 		s.setting(name, local)
@@ -353,6 +447,8 @@ func (s *scanner) setting(name string, local bool) {
 		s.traits |= becomes
 	case "session_authorization":
 		s.traits |= becomes | varies
+	case "time", "timezone", "datestyle", "intervalstyle", "all":
+		s.traits |= varies | rezones
 	case "statement_timeout", "lock_timeout", "idle_in_transaction_session_timeout", applicationName, "work_mem":
 	default:
 		switch {

@@ -21,8 +21,10 @@ type loan struct {
 	asked, flushed bool
 	// mixed says that a Query or a FunctionCall of this transaction has come before the last request's Sync.
 	mixed bool
-	// aborted says that the server was last ready within a transaction that has failed.
+	// aborted says that the server was last ready within a transaction that has failed, and has completed no command since.
 	aborted bool
+	// unreported says that a command has run since the server was last ready, and so last told of changed settings.
+	unreported bool
 	// parsedUnnamed says that the client's present request has its own unnamed statement, which is then unnamed.
 	parsedUnnamed bool
 	unnamed       *statement
@@ -34,9 +36,11 @@ type loan struct {
 	// and terminated says that those end a request.
 	resetting, terminated bool
 	unproven              []byte
-	// loading says that statements are being prepared again, and loaded that this has been done for the client's next message.
-	loading, loaded bool
-	manner          manner
+	// loading says that statements are being prepared again, and queryLost that the client's next Query has got an error of that.
+	loading, queryLost bool
+	manner             manner
+	// refusal is the error that stands for that of an ownRefusal.
+	refusal []byte
 
 	// effect is that of all that has run since the last survey, as judged by code. ran has those statements, unless they were too many.
 	effect   effect
@@ -58,8 +62,12 @@ type loan struct {
 	// outdated says that the code must be read in full.
 	outdated      bool
 	failedQueries int
+	// reset says that the client's present request may have reset application_name.
+	reset bool
 	// renaming says that the backend is being given the session's application_name again, and heardSetting that it has reported another setting.
 	renaming, heardSetting bool
+	// renamesIdle says that the renaming is outside any transaction of the client's.
+	renamesIdle bool
 
 	// pinned says that the session keeps the backend for good, and holding that it does so until a survey finds nothing there.
 	pinned, holding bool
@@ -86,13 +94,15 @@ const (
 	clientClose
 	clientQuery
 	clientExecute
-	// The rest are the port's own, whose answers the client does not get. An error is still the client's in the first four.
+	// clientDescribe is of the unnamed statement.
+	clientDescribe
+	// The rest are the port's own, whose answers the client does not get. An error is still the client's up to ownRename.
 	ownDescribe
 	ownParse
 	ownVerify
-	ownOther
-	ownMismatch
-	ownQuiet
+	ownClose
+	ownZone
+	ownRefusal
 	ownRename
 	ownReset
 	ownLastReset
@@ -121,6 +131,9 @@ func (l *loan) flush() {
 		l.toServer, l.flushed = appendMessage(l.toServer, 'H'), true
 	}
 }
+
+// awaitsReady reports whether the server has a whole request, and needs no more to answer it.
+func (l *loan) awaitsReady() bool { return l.readies < l.pipeline.Asked && !l.pipeline.AwaitsData() }
 
 // step returns the one that the server is answering.
 func (l *loan) step() step {

@@ -102,6 +102,14 @@ func (s *Session) next() (moved bool, _ error) {
 	if l.reader != nil || l.survey != nil || l.hearing || l.loading || l.renaming {
 		return false, nil
 	}
+	if l.queryLost {
+		s.endLostQuery(size)
+		return true, nil
+	}
+	// The session's name must be given again before its next request.
+	if l.effect.has(resets) && l.awaitsReady() && strings.IndexByte("dcfHS", kind) < 0 {
+		return false, nil
+	}
 	if l.resetting && (l.terminated || size > len(s.input) || len(l.unproven)+size > keptBuffer) {
 		if !l.terminated {
 			l.flush()
@@ -117,7 +125,7 @@ func (s *Session) next() (moved bool, _ error) {
 	if l.resetting {
 		l.unproven, l.terminated = append(l.unproven, s.input[:size]...), ends
 	}
-	s.passing, l.asked, l.loaded, l.flushed = size, true, false, false
+	s.passing, l.asked, l.flushed = size, true, false
 	l.parsedUnnamed, l.leaving = l.parsedUnnamed && !ends, l.leaving || kind == 'X'
 	if s.pass(); why != clientOther && s.passing == 0 {
 		l.expect(why, st)
@@ -149,7 +157,9 @@ func (s *Session) judge(kind byte, body []byte, whole bool) (why purpose, st *st
 			return clientOther, nil, true, nil
 		}
 		st = &statement{text: string(first)}
-		return clientQuery, st, s.provideNamedIn(st, true), nil
+		ready = s.allows(st, forQuery) && s.provideNamedIn(st, true)
+		l.reset = l.reset || ready && st.effect.has(resets)
+		return clientQuery, st, ready, nil
 	case 'P':
 		text, types, _ := bytes.Cut(rest, []byte{0})
 		st = &statement{name: cutName(string(first)), text: string(text), types: string(types)}
@@ -168,13 +178,20 @@ func (s *Session) judge(kind byte, body []byte, whole bool) (why purpose, st *st
 		if !found && !whole {
 			return why, nil, false, s.end(errLongName)
 		}
-		for _, st := range s.candidates(cutName(string(name))) {
-			if calls := st.effectUnder(l.code).bound; len(calls) > 0 {
+		candidates, resetsName := s.candidates(cutName(string(name))), false
+		for _, st := range candidates {
+			if !s.allows(st, inFull) {
+				return why, nil, false, nil
+			}
+			if calls := st.effect.bound; len(calls) > 0 {
 				l.effect.add(boundEffect(calls, body))
 			}
+			resetsName = resetsName || st.effect.has(resets)
 		}
-		l.notePortal(cutName(string(first)), s.candidates(cutName(string(name))))
-		return why, nil, s.bind(cutName(string(name))), nil
+		l.notePortal(cutName(string(first)), candidates)
+		ready = s.bind(cutName(string(name)))
+		l.reset = l.reset || ready && resetsName
+		return why, nil, ready, nil
 	case 'E':
 		if st = l.portals[cutName(string(first))]; st != nil {
 			return clientExecute, st, true, nil
@@ -187,7 +204,10 @@ func (s *Session) judge(kind byte, body []byte, whole bool) (why purpose, st *st
 		if kind == 'C' {
 			return clientClose, &statement{name: name}, true, nil
 		}
-		return why, nil, name == "" && l.parsedUnnamed || s.provide([]string{name}, inFull), nil
+		if name == "" {
+			why = clientDescribe
+		}
+		return why, nil, name == "" && l.parsedUnnamed || s.provide([]string{name}, describing), nil
 	case 'F':
 		if len(body) >= 4 {
 			l.effect.traits |= callTraits(binary.BigEndian.Uint32(body))

@@ -88,13 +88,18 @@ func (l *loan) set(set setting) {
 
 // execute adds one statement to a reset.
 func (l *loan) execute(sql string, parameters ...string) {
-	values := binary.BigEndian.AppendUint16(make([]byte, 0, 64), uint16(len(parameters)))
+	l.send(ownReset, nil, 'P', "\x00", sql, "\x00\x00\x00")
+	l.send(ownReset, nil, 'B', "\x00\x00", bindValues(parameters))
+	l.send(ownReset, nil, 'E', "\x00\x00\x00\x00\x00")
+}
+
+// bindValues returns what follows the names in a Bind that has only text.
+func bindValues(parameters []string) string {
+	values := binary.BigEndian.AppendUint16(make([]byte, 2, 64), uint16(len(parameters)))
 	for _, parameter := range parameters {
 		values = append(binary.BigEndian.AppendUint32(values, uint32(len(parameter))), parameter...)
 	}
-	l.send(ownReset, nil, 'P', "\x00", sql, "\x00\x00\x00")
-	l.send(ownReset, nil, 'B', "\x00\x00\x00\x00", string(values), "\x00\x00")
-	l.send(ownReset, nil, 'E', "\x00\x00\x00\x00\x00")
+	return string(append(values, 0, 0))
 }
 
 // resetFailed ends the backend, which has run nothing of the client's, and tries the request on another.
@@ -115,13 +120,13 @@ func (s *Session) resetFailed(said *Refusal) error {
 // gives is not that of the session's login. If that has happened, it begins to put that right, and reports so.
 func (s *Session) rename(status byte) bool {
 	l := s.loan
-	if !l.effect.has(resets) || status == 'E' || s.client.Application == "" || !l.pipeline.Answered(l.readies) || l.pipeline.Doubtful > 0 {
+	if !l.effect.has(resets) || status == 'E' || !l.pipeline.Answered(l.readies) || l.failedQueries >= maxTries {
 		return false
 	}
-	// After a Query amid a pipeline, a command of the port's own might fail, and take the client's work with it. It can wait.
-	if name, _ := valueOf(l.reported, applicationName); name != l.firstName || l.mixed && l.pinned {
+	if name, _ := valueOf(l.reported, applicationName); name != l.firstName || name == cmp.Or(s.client.Application, name) {
 		return false
 	}
+	l.renamesIdle = status == 'I'
 	delete(l.statements, "")
 	l.send(ownRename, nil, 'Q', "set application_name = ", quoteName(s.client.Application), "\x00")
 	return true

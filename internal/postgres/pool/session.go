@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -16,8 +17,10 @@ import (
 )
 
 const (
-	applicationName = "application_name"
-	queryCanceled   = "57014"
+	applicationName     = "application_name"
+	queryCanceled       = "57014"
+	featureNotSupported = "0A000"
+	internalError       = "XX000"
 	// keptBuffer is the most that a backend keeps allocated in each of its buffers.
 	keptBuffer = 64 << 10
 )
@@ -120,6 +123,15 @@ func (p *Pools) newSession(login Login, client Client) *Session {
 	s.kind.pool.stats.Sessions++
 	p.sessions[client.Key] = s
 	return s
+}
+
+// Prepared gives the name and the text of each of the session's prepared statements.
+func (s *Session) Prepared(yield func(name, text string) bool) {
+	for name, st := range s.state.statements {
+		if !yield(name, st.text) {
+			return
+		}
+	}
 }
 
 // Idle reports whether the session has no backend, and no request.
@@ -259,10 +271,17 @@ func (s *Session) refuse(why error) error {
 	if errors.Is(why, pgwire.ErrFull) {
 		failure.Code = pgwire.TooManyConnections
 	}
-	// A client that overlooked a failed BEGIN would go on outside its transaction, so its session ends.
+	// A client that overlooked a failed BEGIN or SET, or has sent its next request already, would go on without that, so its session ends.
 	// So does one whose message has not come whole, since nothing can answer that yet.
-	if messageSize(s.input) > len(s.input) || !errors.Is(why, errCanceled) && (failure.Code == queryCanceled || s.beginsBlock()) {
+	if messageSize(s.input) > len(s.input) || !errors.Is(why, errCanceled) && failure.Code == queryCanceled || s.leadsOn() {
+		if errors.Is(why, errCanceled) {
+			why = &Refusal{failure}
+		}
 		return s.end(why)
+	}
+	// As on a server, a Bind that is already on its way must not run the statement that this request would have replaced.
+	if kind := s.input[0]; kind == 'Q' || kind == 'P' && bytes.HasPrefix(s.input[pgwire.HeaderBytes:], []byte{0}) {
+		s.state.drop("")
 	}
 	answer, _ := failure.Encode(nil) // it is short
 	s.refusing, s.canceled, s.failedResets = true, false, 0
@@ -279,8 +298,8 @@ func (s *Session) end(why error) error {
 	return why
 }
 
-// beginsBlock reports whether the first message of the input may be part of a BEGIN.
-func (s *Session) beginsBlock() bool {
+// leadsOn reports whether the first message of the input may be part of a command on which later requests rely, such as BEGIN or SET.
+func (s *Session) leadsOn() bool {
 	body := string(s.input[pgwire.HeaderBytes:min(len(s.input), messageSize(s.input))])
 	first, rest, _ := strings.Cut(body, "\x00")
 	second, _, _ := strings.Cut(rest, "\x00")
@@ -290,11 +309,15 @@ func (s *Session) beginsBlock() bool {
 	case 'P':
 	case 'B':
 		st := s.state.statements[cutName(second)]
-		return st == nil || st.effectUnder(st.code).has(begins)
+		if st == nil {
+			return true
+		}
+		second = st.text
 	default:
 		return true
 	}
-	return (*code)(nil).effectOf(second).has(begins)
+	e := s.kind.pool.code.Load().effectOf(second)
+	return e.has(begins|changes|pins) || len(e.bound) > 0
 }
 
 // report tells the client of the settings that differ from what it last heard.
@@ -302,6 +325,7 @@ func (s *Session) report(out []byte, reported []setting) []byte {
 	if slices.Equal(reported, s.state.reported) {
 		return out
 	}
+	s.changeZone(zoneOf(s.state.reported), zoneOf(reported))
 	for _, set := range reported {
 		if value, found := valueOf(s.state.reported, set.name); !found || value != set.value {
 			out, s.state.outdated = appendMessage(out, 'S', set.name, "\x00", set.value, "\x00"), true

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -27,6 +28,8 @@ type statement struct {
 	types string
 	// shape is a digest of the columns that it returns, or "" if the server has not said. A client would misread any others.
 	shape string
+	// zone is that of zoneOf in which its dates were read, or "" if it has none, or if that is the one which the client last heard of.
+	zone string
 
 	// effect holds for the code that it was judged by, if judged is set.
 	effect effect
@@ -45,7 +48,7 @@ func (st *statement) effectUnder(c *code) effect {
 // identity is the same for two statements only if either can stand for the other.
 func (st *statement) identity() [sha256.Size]byte {
 	if st.digest == [sha256.Size]byte{} {
-		st.digest = sha256.Sum256(appendRecord(nil, preparedRecord, st.text, st.types, st.shape))
+		st.digest = sha256.Sum256(appendRecord(nil, preparedRecord, st.text, st.types, st.shape, st.zone))
 	}
 	return st.digest
 }
@@ -88,8 +91,15 @@ func appendRecord(out []byte, kind byte, fields ...string) []byte {
 	return out
 }
 
+// zoneMark comes between a record's shape and its zone, if it has one.
+const zoneMark = "\x00in zone\x00"
+
 func (st *statement) appendTo(out []byte) []byte {
-	return appendRecord(out, preparedRecord, st.name, st.text, st.types, st.shape)
+	shape := st.shape
+	if st.zone != "" {
+		shape += zoneMark + st.zone
+	}
+	return appendRecord(out, preparedRecord, st.name, st.text, st.types, shape)
 }
 
 var errUnknownState = errors.New("this replica can't read the session's state")
@@ -116,7 +126,8 @@ func (s *state) decode(p []byte) error {
 		case kind == reportedRecord && len(f) == 2:
 			s.reported = append(s.reported, setting{f[0], f[1]})
 		case kind == preparedRecord && len(f) == 4:
-			s.put(&statement{name: f[0], text: f[1], types: f[2], shape: f[3]})
+			shape, zone, _ := strings.Cut(f[3], zoneMark)
+			s.put(&statement{name: f[0], text: f[1], types: f[2], shape: shape, zone: zone})
 		case kind == closedRecord && len(f) == 1:
 			s.drop(f[0])
 		default:

@@ -3,7 +3,9 @@ package pool
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -21,14 +23,13 @@ type manner uint8
 const (
 	// placeholders have only the name, and so can't fail because a table has gone.
 	placeholders manner = 1 << iota
-	// apart ends with a Sync, since a Query follows, which the server would skip after an error.
+	// describing is for a Describe, and forQuery for a Query, which fails in the place of a statement that can't be prepared.
+	describing
+	forQuery
+	// apart ends with a Sync, so that the Query begins a transaction of its own.
 	apart
-	// atRisk is for a Query that can't be kept apart. An error ends the session.
-	atRisk
 	inFull manner = 0
 )
-
-var errMixed = fmt.Errorf("%w: a Query has come before the last request's Sync, and names a statement that can no longer be prepared", pgwire.ErrForbidden)
 
 // lacking returns those of the session's statements that the backend does not have, among some names.
 func (s *Session) lacking(names []string, how manner) (missing []*statement) {
@@ -45,35 +46,123 @@ func (s *Session) lacking(names []string, how manner) (missing []*statement) {
 func (s *Session) provide(names []string, how manner) (ready bool) {
 	l := s.loan
 	missing := s.lacking(names, how)
-	if len(missing) == 0 || l.loaded && how&apart != 0 || l.pipeline.Heedless() {
+	if len(missing) == 0 || l.pipeline.Heedless() {
 		return true
 	}
 	// An earlier message may yet close the statement, or fail.
-	if (l.asked || how&apart != 0) && !l.pipeline.CaughtUp() {
+	if (l.asked || how&forQuery != 0) && !l.pipeline.CaughtUp() {
 		l.flush()
 		return false
 	}
-	other, parse := ownOther, ownParse
-	if how&apart != 0 {
-		other = ownQuiet
+	if l.aborted && how&(forQuery|placeholders) == 0 && missing[0].needsOnlyPlaceholder(how) {
+		return s.provide(names, placeholders)
 	}
 	for _, st := range missing {
 		if _, has := l.statements[st.name]; has {
-			l.send(other, nil, 'C', "S", st.name, "\x00")
-			delete(l.statements, st.name)
+			l.send(ownClose, st, 'C', "S", st.name, "\x00")
 		}
 		if how&placeholders != 0 {
-			l.send(parse, &statement{name: st.name}, 'P', st.name, "\x00\x00\x00\x00")
-		} else if l.send(parse, st, 'P', st.name, "\x00", st.text, "\x00", st.types); how&apart == 0 {
-			l.send(ownVerify, st, 'D', "S", st.name, "\x00")
-		}
-		if how&apart != 0 {
-			l.send(ownSync, nil, 'S')
+			l.send(ownParse, st, 'P', st.name, "\x00\x00", st.allTypes())
+		} else {
+			s.prepareAgain(st)
 		}
 	}
+	if how&apart != 0 {
+		l.send(ownSync, nil, 'S')
+	}
+	l.load(how)
+	return false
+}
+
+// load has the client's next message wait for the answers to the port's own.
+func (l *loan) load(how manner) {
 	l.flush()
 	l.loading, l.manner = true, how
+}
+
+// needsOnlyPlaceholder reports whether a failed transaction, which can prepare little else, would answer for one as it does for the statement.
+// It checks a Bind's parameters before it refuses that, and it describes a statement that returns no rows.
+func (st *statement) needsOnlyPlaceholder(how manner) bool {
+	first, second := st.firstWords()
+	switch {
+	case slices.ContainsFunc([]string{"commit", "end", "rollback", "abort"}, first.is) && !second.is("prepared"), first.is("prepare") && second.is("transaction"):
+		return false
+	case how&describing == 0:
+		return true
+	case st.shape != "":
+		return strings.HasPrefix(st.shape, shapeOf('n', nil))
+	}
+	return st.allTypes() == st.types && !strings.Contains(strings.ToLower(st.text), "returning") &&
+		!slices.ContainsFunc([]string{"select", "values", "table", "with", "show", "fetch", "explain", "call", "execute", "("}, first.is)
+}
+
+func (st *statement) firstWords() (first, second token) {
+	l := lexer{rest: st.text}
+	first = l.next()
+	for first.is(";") {
+		first = l.next()
+	}
+	return first, l.next()
+}
+
+// allTypes is types with a zero for each parameter that only the text has, as it may be for a statement that was never described.
+func (st *statement) allTypes() string {
+	l, count := lexer{rest: st.text}, len(st.types)/4
+	for more := st.shape == "" && !l.peek().is("create") && !l.peek().is("prepare"); more; {
+		number := l.parameter()
+		count, more = max(count, min(number, math.MaxUint16)), number > 0 || l.next().kind != end
+	}
+	given := st.types[min(len(st.types), 2):]
+	return string(binary.BigEndian.AppendUint16(nil, uint16(count))) + given + strings.Repeat("\x00", max(0, 4*count-len(given)))
+}
+
+// allows reports whether a statement can get a right answer here. If not, it has begun to fail the client's next message.
+func (s *Session) allows(st *statement, how manner) bool {
+	l := s.loan
+	var why string
+	switch e := st.effectUnder(l.code); {
+	case e.has(showsOthers):
+		why = "the pg_stat_xact_ views would include other clients' transactions"
+	case e.has(readsResetName) || e.has(readsName) && l.reset:
+		if name := s.client.Application; name != "" && name != l.firstName {
+			why = "application_name can't be read in the request that resets it"
+		}
+	}
+	if st.effect.has(catchesNoDraw) && !l.pinned && !l.effect.has(draws) && !st.effect.has(draws) {
+		why = "code that catches the error of currval or lastval would miss the draws of earlier transactions"
+	}
+	if why == "" || l.pipeline.Heedless() {
+		return true
+	}
+	if !l.pipeline.CaughtUp() {
+		l.flush()
+		return false
+	}
+	l.fail(pgproto3.ErrorResponse{Code: featureNotSupported, Message: "in a pooled session, " + why})
+	l.load(how)
 	return false
+}
+
+// fail gives the client an error, by a message that is sure to put the backend in the same state.
+func (l *loan) fail(said pgproto3.ErrorResponse) {
+	said.Severity, said.SeverityUnlocalized = "ERROR", "ERROR"
+	l.refusal, _ = said.Encode(nil) // it is short
+	l.send(ownRefusal, nil, 'P', "cellmend\x00", "the pool refuses this\x00\x00\x00")
+}
+
+// nextQuery returns the text of the whole Query with which the input begins.
+func (s *Session) nextQuery() string {
+	text, _, _ := bytes.Cut(s.input[pgwire.HeaderBytes:], []byte{0})
+	return string(text)
+}
+
+// endLostQuery takes the place of a Query that has got the error of one of the port's own messages.
+func (s *Session) endLostQuery(size int) {
+	l := s.loan
+	l.send(ownSync, nil, 'S')
+	l.send(ownClose, &statement{}, 'C', "S\x00")
+	l.send(clientQuery, nil, 'S')
+	s.input, l.queryLost, l.asked, l.parsedUnnamed = s.input[size:], false, true, false
 }
 
 // provideNamedIn notes that a statement is to run, and is provide for the prepared statements that its text may name or list.
@@ -100,11 +189,9 @@ func (s *Session) provideNamedIn(st *statement, isQuery bool) (ready bool) {
 		how = inFull
 	}
 	if isQuery {
-		// A Sync of the port's own would end the client's request, if that has more than a Close. The Query is then lost if the statement fails.
-		if (!l.mixed || l.aborted) && (!l.pipeline.InBatch() || !l.asked || l.pipeline.HasOnlyClosed()) {
+		// A Sync of the port's own would end the client's request, if that has more than a Close.
+		if how |= forQuery; (!l.mixed || l.aborted) && (!l.pipeline.InBatch() || !l.asked || l.pipeline.HasOnlyClosed()) {
 			how |= apart
-		} else {
-			how |= atRisk
 		}
 	}
 	return s.provide(names, how)
@@ -136,10 +223,22 @@ func (s *Session) reading(st *statement) (unusual string) {
 	return unusual
 }
 
-// described takes part of the answer to one of the port's own Describe messages.
+// described takes part of the answer to a Describe of a statement.
 func (s *Session) described(step step, kind byte, body []byte) {
 	l, st := s.loan, step.statement
 	switch {
+	case step.purpose == clientDescribe:
+		// Many drivers bind it in a later request, with values and formats that suit only this description.
+		if st = s.state.statements[""]; st != nil {
+			described := *st // the gateway is told of each new one
+			if kind == 't' {
+				described.types = string(body)
+			} else {
+				described.shape = shapeOf(kind, body) + s.reading(st)
+			}
+			described.digest = [sha256.Size]byte{}
+			s.state.put(&described)
+		}
 	case kind == 't' && step.purpose == ownDescribe:
 		st.types = string(body)
 	case kind == 't':
@@ -147,21 +246,12 @@ func (s *Session) described(step step, kind byte, body []byte) {
 		st.shape, st.digest = shapeOf(kind, body)+s.reading(st), [sha256.Size]byte{}
 		s.keep(st)
 	case st.shape != "" && st.shape != shapeOf(kind, body)+s.reading(st):
-		// The client's own backend would have refused to run it. A message that is sure to fail puts this one in the same state.
-		delete(l.statements, st.name)
-		l.send(ownOther, nil, 'C', "S", st.name, "\x00")
-		l.send(ownMismatch, nil, 'P', "cellmend\x00", "a prepared statement would now return other columns", "\x00\x00\x00")
+		// The client's own backend would have refused to run it, with this error. Drivers know it, and prepare again.
+		l.fail(pgproto3.ErrorResponse{Code: featureNotSupported, Message: "cached plan must not change result type", File: "plancache.c", Routine: "RevalidateCachedQuery"})
 		l.flush()
+	default:
+		l.statements[st.name] = st.identity()
 	}
-}
-
-// appendMismatch appends the server's error for a prepared statement whose columns have changed. Drivers know it, and prepare again.
-func appendMismatch(out []byte) []byte {
-	out, _ = (&pgproto3.ErrorResponse{ // it is short
-		Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: "0A000",
-		Message: "cached plan must not change result type", File: "plancache.c", Routine: "RevalidateCachedQuery",
-	}).Encode(out)
-	return out
 }
 
 // keep notes that the session and its backend have a named statement.
@@ -173,6 +263,9 @@ func (s *Session) keep(st *statement) {
 	}
 	s.state.put(st)
 	s.loan.statements[st.name] = st.identity()
+	if l := s.loan; st.effectUnder(l.code).has(freezes) || l.unreported && l.effect.has(rezones) && st.hasDates(l.code) {
+		l.effect.traits |= pins // no other backend would read it as this one has
+	}
 }
 
 // charge counts the session's prepared statements towards maxPrepared, and reports whether they fit. If not, it must keep its backend,
@@ -200,7 +293,8 @@ func (s *Session) forget(name string) {
 // completed takes the tag of one of the client's commands.
 func (s *Session) completed(step step, tag []byte) {
 	l := s.loan
-	l.effect.traits |= tagTraits(string(tag))
+	l.effect.traits, l.aborted = l.effect.traits|tagTraits(string(tag)), false
+	l.unreported = l.unreported || string(tag) != "BEGIN\x00"
 	if l.effect.has(spoils) {
 		l.followOwnCode(strings.TrimSuffix(string(tag), "\x00"))
 	}

@@ -33,6 +33,9 @@ select kind, name, value from (
 		and refobjid = pg_catalog.pg_my_temp_schema()) then 'holds' else 'spoiled' end, '', '', 4 where pg_catalog.pg_my_temp_schema() <> 0
 ) found (kind, name, value, rank) order by rank, name`
 
+// maxTries bounds the failures of the port's own queries in one loan.
+const maxTries = 3
+
 // survey gathers the rows of surveyQuery.
 type survey struct {
 	settings   []setting
@@ -124,10 +127,7 @@ func (s *Session) ask() bool {
 	}
 	known := effect{custom: s.state.custom}
 	if unknown := known.add(effect{custom: l.effect.custom}); l.pinned || !unknown && !l.effect.has(changes) {
-		if !l.mixed {
-			l.effect = effect{}
-		}
-		l.ran, l.ranBytes, l.began = nil, 0, l.code
+		l.effect, l.ran, l.ranBytes, l.began = effect{}, nil, 0, l.code
 		l.judged, l.heard, l.settled, l.madeCode = false, false, false, false
 		return false
 	}
@@ -196,7 +196,6 @@ func hidesQuotes(reported []setting) bool {
 
 // endQuery acts on the answer to the port's own query.
 func (s *Session) endQuery() {
-	const maxTries = 3
 	l, reader, found := s.loan, s.loan.reader, s.loan.survey
 	failed := l.queryFailed
 	switch l.reader, l.survey, l.queryFailed = nil, nil, false; {

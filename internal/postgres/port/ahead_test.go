@@ -144,3 +144,20 @@ func TestAnOverduePipelineOfReadsLeavesNoCommitInDoubt(t *testing.T) {
 }
 
 func (*bouncer) Account(context.Context, Client) (*Account, error) { return nil, nil }
+
+// A gateway brings a pooled session to a port that has not seen it prepare anything.
+func TestStatementsFromBeforeAnAttachmentAreKnownForWhatTheyAre(t *testing.T) {
+	s := &portSession{reader: reader{bound: time.Second}}
+	held := &heldSession{portSession: s, ahead: readsAhead{window: 4}}
+	s.policy = held
+	for name, text := range map[string]string{"read": "select 1", "call": "call p()", "undo": "rollback and chain"} {
+		s.recall(name, text)
+	}
+	held.ahead.give(runPrepared("read"), true)
+	if held.ahead.givable(runPrepared("read"), 1) == 0 || held.ahead.givable(runPrepared("call"), 1) != 0 {
+		t.Error("it is not just the read that goes ahead of its turn")
+	}
+	if !s.reader.procedures.prepared || s.hints.ever&chainsTransaction == 0 {
+		t.Error("a transaction could begin on a standby with no check of its staleness")
+	}
+}

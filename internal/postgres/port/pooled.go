@@ -174,6 +174,30 @@ func (s *portSession) resume(attachment pgwire.Attachment) error {
 		return err
 	}
 	pooled, err := s.port.Pools.Resume(login, s.poolClient(client, pool.CancelKey(attachment.CancelKey)), attachment.State)
-	s.pump.Locked(func() { s.pooled = pooled })
-	return err
+	if err != nil {
+		return err
+	}
+	s.pump.Locked(func() {
+		s.pooled = pooled
+		for name, text := range pooled.Prepared {
+			s.recall(name, text)
+		}
+	})
+	return nil
+}
+
+// recall notes of a statement from before the session was attached what the port would have noted of its Parse.
+func (s *portSession) recall(name, text string) {
+	if beginsRead([]byte(text[:min(len(text), len(readFinder{}.head))])) {
+		return
+	}
+	if held, ok := s.policy.(*heldSession); ok && name != "" {
+		word, bit := held.ahead.given.bitOf([]byte(name))
+		*word |= bit
+	}
+	if s.reader.bound != 0 {
+		parse, _ := (&pgproto3.Parse{Name: name, Query: text}).Encode(nil) // it has come in a message
+		s.reader.procedures.take(parse)
+		s.hints.take(parse, func(phrases) {})
+	}
 }

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cellmend/internal/password"
 )
 
 // ErrWrongPassword means that a client has not proved the password.
@@ -58,8 +60,7 @@ func Challenge(client io.ReadWriter, verifier string) (Proof, Key, error) {
 	if err != nil {
 		return Proof{}, Key{}, ErrWrongPassword
 	}
-	serverKey, _ := base64.StdEncoding.DecodeString(parts[4]) // the client judges the signature
-	return proof, key, say(client, pgproto3.AuthTypeSASLFinal, "v="+base64.StdEncoding.EncodeToString(sign(serverKey, proof.Signed)))
+	return proof, key, say(client, pgproto3.AuthTypeSASLFinal, "v="+base64.StdEncoding.EncodeToString(password.Verifier(verifier).Countersign(proof.Signed)))
 }
 
 func say(client io.Writer, step uint32, data string) error {

@@ -7,10 +7,7 @@ package relogin
 
 import (
 	"bytes"
-	"crypto/hmac"
 	"crypto/rand"
-	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -19,6 +16,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cellmend/internal/password"
 )
 
 const (
@@ -69,17 +68,15 @@ func (r *Recorder) Proof() (Proof, error) {
 }
 
 // Key is what a client derives from its password.
-type Key [sha256.Size]byte
+type Key password.Key
 
 // Key returns the client's, given the role's verifier as pg_authid has it now.
-func (p Proof) Key(verifier string) (key Key, _ error) {
-	encoded, _, _ := strings.Cut(verifier[strings.LastIndex(verifier, "$")+1:], ":")
-	stored, _ := base64.StdEncoding.DecodeString(encoded) // anything else fails the comparison
-	subtle.XORBytes(key[:], p.Signature, sign(stored, p.Signed))
-	if sum := sha256.Sum256(key[:]); !hmac.Equal(sum[:], stored) {
+func (p Proof) Key(verifier string) (Key, error) {
+	key, right := password.Verifier(verifier).KeyOf(p.Signature, p.Signed)
+	if !right {
 		return Key{}, ErrChanged
 	}
-	return key, nil
+	return Key(key), nil
 }
 
 // LogIn answers the challenge of a server that has just been sent a startup packet. It leaves the server's AuthenticationOk unread.
@@ -95,18 +92,11 @@ func (k Key) LogIn(server io.ReadWriter) error {
 		return err
 	}
 	nonce, _, _ := strings.Cut(string(challenge), ",")
-	final, stored := "c=biws,"+nonce, sha256.Sum256(k[:])
-	signature := sign(stored[:], []byte(opening+","+string(challenge)+","+final))
-	subtle.XORBytes(signature, signature, k[:])
+	final := "c=biws," + nonce
+	signature := password.Key(k).Prove([]byte(opening + "," + string(challenge) + "," + final))
 	answer := &pgproto3.SASLResponse{Data: base64.StdEncoding.AppendEncode([]byte(final+",p="), signature)}
 	_, err = exchange(server, answer, pgproto3.AuthTypeSASLFinal)
 	return err
-}
-
-func sign(key, text []byte) []byte {
-	mac := hmac.New(sha256.New, key)
-	mac.Write(text)
-	return mac.Sum(nil)
 }
 
 func exchange(server io.ReadWriter, message pgproto3.FrontendMessage, step uint32) ([]byte, error) {

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"encoding/binary"
 	"errors"
 	"io/fs"
 	"maps"
@@ -10,14 +9,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"cellmend/internal/child"
+	"cellmend/internal/inotify"
 	"cellmend/internal/postgres/wal"
-	"cellmend/internal/sched"
 )
 
 const (
@@ -40,12 +38,10 @@ type Changes struct {
 	root, home string
 	owner      uint32
 	lull       *child.Lull
-	events     *os.File
-	raw        syscall.RawConn
+	events     *inotify.Instance
 	reading    sync.WaitGroup
 
-	mu     sync.Mutex
-	buffer []byte
+	mu sync.Mutex
 	// dirs has each watch's directory, and paged those of them whose files hold pages.
 	dirs  map[int]string
 	paged []string
@@ -79,21 +75,20 @@ type Heard struct {
 
 // WatchChanges takes one inotify instance.
 func (d *Dir) WatchChanges(data string) (*Changes, error) {
-	events, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	events, err := inotify.Open()
 	if err != nil {
 		return nil, err
 	}
 	c := &Changes{
-		root: d.Path(data), lull: &d.Lull, events: os.NewFile(uintptr(events), "inotify"),
-		buffer: make([]byte, 4<<10), removed: map[wal.File]string{}, rewritten: Rewritten{Files: map[wal.File]bool{}},
+		root: d.Path(data), lull: &d.Lull, events: events,
+		removed: map[wal.File]string{}, rewritten: Rewritten{Files: map[wal.File]bool{}},
 		maxWrites: leastWrites,
 	}
 	if root := new(unix.Stat_t); unix.Stat(c.root, root) == nil {
 		c.owner = root.Uid
 	}
 	c.home, _ = filepath.Rel(c.root, d.Name()) // both are absolute
-	c.raw, _ = c.events.SyscallConn()          // it is open
-	c.watchAll(events, nil)
+	c.watchAll(nil)
 	c.reading.Go(c.listen)
 	return c, nil
 }
@@ -101,40 +96,31 @@ func (d *Dir) WatchChanges(data string) (*Changes, error) {
 // listen returns at Close.
 func (c *Changes) listen() {
 	var last time.Time
-	_ = c.raw.Read(func(events uintptr) bool {
+	c.events.Listen(func() {
 		time.Sleep(gatherFor - time.Since(last))
 		last = time.Now()
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.drain(int(events))
-		return false
+		_ = c.drain() // It fails only once closed.
 	})
 }
 
 // drain needs mu.
-func (c *Changes) drain(events int) {
+func (c *Changes) drain() error {
 	var news child.News
-	for {
-		n, err := unix.Read(events, c.buffer)
-		if err != nil {
-			break // there are no more
-		}
-		for rest, native := c.buffer[:n], binary.NativeEndian; len(rest) >= unix.SizeofInotifyEvent; {
-			watch, mask := int(int32(native.Uint32(rest))), native.Uint32(rest[4:])
-			end := unix.SizeofInotifyEvent + int(native.Uint32(rest[12:]))
-			news |= c.note(c.dirs[watch], strings.TrimRight(string(rest[unix.SizeofInotifyEvent:end]), "\x00"), mask)
-			rest = rest[end:]
-		}
+	err := c.events.Drain(func(e inotify.Event) {
+		news |= c.note(c.dirs[e.Watch], e.Name, e.Mask)
 		if c.writes > c.maxWrites && !c.since.AnyWritten {
 			c.since.AnyWritten, c.stale, news = true, true, news|FilesWritten
 			for _, dir := range c.paged {
-				_, _ = unix.InotifyAddWatch(events, filepath.Join(c.root, dir), nameChanges|watchOptions) // it may have gone
+				_, _ = c.events.Add(filepath.Join(c.root, dir), nameChanges|watchOptions) // it may have gone
 			}
 		}
-	}
+	})
 	if news != 0 {
 		c.lull.Stir(news)
 	}
+	return err
 }
 
 // note takes one event, about a name in a directory.
@@ -164,6 +150,8 @@ func (c *Changes) note(dir, name string, mask uint32) (news child.News) {
 		news |= CatalogChanged // a shared catalog is being rewritten
 	}
 	switch {
+	case dir == "." && strings.HasPrefix(name, OverridesFile):
+		return news&StraySeen | SettingsChanged // each repair of a setting writes it, and no check of the data reads it
 	case dir == ".":
 		return news&StraySeen | SettingsChanged | FilesChanged
 	case dir == SlotsDir:
@@ -204,12 +192,12 @@ func (c *Changes) mayBeStray(name string) bool {
 
 // watchAll takes out of removed the files of each directory that has gone or been made anew. One that is missing shows by itself, and
 // replay removes one before it makes that database again. The watches tell, since the event that says so may have been dropped.
-func (c *Changes) watchAll(events int, removed map[wal.File]string) {
+func (c *Changes) watchAll(removed map[wal.File]string) {
 	old, hearing := c.dirs, true
 	c.dirs, c.rewritten.Any = map[int]string{}, true
 	watch := func(dir string, mask uint32) {
 		// The same directory gets the same watch, and one that has gone needs none.
-		switch watch, err := unix.InotifyAddWatch(events, filepath.Join(c.root, dir), mask|watchOptions); {
+		switch watch, err := c.events.Add(filepath.Join(c.root, dir), mask|watchOptions); {
 		case err == nil:
 			c.dirs[watch] = dir
 			c.since.AnyWritten = c.since.AnyWritten || old[watch] != dir && mask&unix.IN_MODIFY != 0
@@ -258,13 +246,12 @@ func (c *Changes) watchAll(events int, removed map[wal.File]string) {
 func (c *Changes) Take(removed map[wal.File]string) (heard Heard) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	_ = c.raw.Control(func(events uintptr) { // it is open
-		c.drain(int(events))
+	if c.drain() == nil {
 		maps.Copy(removed, c.removed)
 		if clear(c.removed); c.stale {
-			c.watchAll(int(events), removed)
+			c.watchAll(removed)
 		}
-	})
+	}
 	heard, c.since, c.writes = c.since, Heard{}, 0
 	heard.AnyWritten = heard.AnyWritten || heard.Dropped
 	return heard
@@ -278,7 +265,7 @@ func (c *Changes) TakeRewritten() (since Rewritten) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	closed := c.raw.Control(func(events uintptr) { c.drain(int(events)) })
+	closed := c.drain()
 	since, c.rewritten = c.rewritten, Rewritten{Files: map[wal.File]bool{}}
 	since.Any = since.Any || c.stale || closed != nil
 	return since
@@ -295,8 +282,8 @@ func (c *Changes) Expect(files int) {
 
 // Close ends the watch. It does not wait for the kernel to let go of each directory, since a fence would wait for that.
 func (c *Changes) Close() {
-	_ = c.events.SetReadDeadline(time.Unix(1, 0)) // it fails only once closed
+	c.events.Interrupt()
 	c.reading.Wait()
-	sched.CloseApart(c.events)
+	c.events.Close()
 	c.lull.SetHearing(false)
 }

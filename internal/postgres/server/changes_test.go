@@ -98,6 +98,8 @@ func TestEachChangeWakesTheChecksThatItConcerns(t *testing.T) {
 		news   child.News
 	}{
 		"an edit of the rules":       {write("data/" + RulesFile), SettingsChanged},
+		"an ALTER SYSTEM":            {write("data/" + OverridesFile), SettingsChanged},
+		"a spoiled cluster version":  {write("data/PG_VERSION"), FilesChanged},
 		"a spoiled version":          {write("data/base/5/PG_VERSION"), FilesChanged},
 		"a write to a table":         {write("data/base/5/1"), FilesWritten},
 		"a rewritten shared catalog": {write("data/global/20000"), CatalogChanged},

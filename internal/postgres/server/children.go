@@ -2,10 +2,7 @@ package server
 
 import (
 	"context"
-	"fmt"
-	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -33,11 +30,7 @@ func (c member) serves() bool {
 
 func (p *Process) childIDs() (pids []int) {
 	postmaster := p.cmd.Process.Pid
-	list, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", postmaster))
-	for field := range strings.FieldsSeq(string(list)) {
-		pid, _ := strconv.Atoi(field) // the kernel's
-		pids = append(pids, pid)
-	}
+	pids, err := cpu.ChildrenOfThread(postmaster, postmaster)
 	if err == nil {
 		return pids
 	}

@@ -59,7 +59,7 @@ func (l *Launcher) InitIn(ctx context.Context, data, locale, password string, gu
 
 // Prepare runs statements, one to a line, on a new cluster that has no server yet, with no sync.
 func (l *Launcher) Prepare(ctx context.Context, data, statements string) error {
-	alone := l.command(ctx, "postgres", "--single", "-F", "-D", l.Arg(data), "-c", "exit_on_error=on", UsualDatabase)
+	alone := l.commandIn(ctx, l.suit(ctx, data), "postgres", "--single", "-F", "-D", l.Arg(data), "-c", "exit_on_error=on", UsualDatabase)
 	alone.Stdin = strings.NewReader(statements + "\n")
 	return run(alone)
 }

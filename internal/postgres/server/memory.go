@@ -1,8 +1,11 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"regexp"
+	"slices"
 	"sync"
 
 	"github.com/prometheus/procfs"
@@ -17,7 +20,13 @@ type Memory struct {
 	Segment uint64
 }
 
-// OpenMemory needs the right to trace the postmaster, but does not stop it.
+// checkpointerTitle allows for a cluster_name.
+var checkpointerTitle = regexp.MustCompile(`^postgres: (.*: )?checkpointer\b`)
+
+// OpenMemory needs the right to trace the server's processes, but stops none.
+//
+// A read waits while the process that it goes through changes its mappings, and the whole guard waits with it. The postmaster does that
+// throughout each fork, which can take seconds on a full machine. The checkpointer has the same addresses, never forks, and lasts until the shutdown.
 func (p *Process) OpenMemory() (*Memory, error) {
 	postmaster, err := procfs.NewProc(p.cmd.Process.Pid)
 	if err != nil {
@@ -33,7 +42,12 @@ func (p *Process) OpenMemory() (*Memory, error) {
 			start, length = m.StartAddr, m.EndAddr-m.StartAddr
 		}
 	}
-	file, err := os.Open(fmt.Sprintf("/proc/%d/mem", postmaster.PID))
+	staff := p.staff()
+	oldest := slices.IndexFunc(staff, func(c member) bool { return checkpointerTitle.MatchString(c.title) })
+	if oldest < 0 {
+		return nil, errors.New("the server has no checkpointer")
+	}
+	file, err := os.Open(fmt.Sprintf("/proc/%d/mem", staff[oldest].PID))
 	if err != nil {
 		return nil, err
 	}

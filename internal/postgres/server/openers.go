@@ -2,17 +2,19 @@ package server
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"cellmend/internal/inotify"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 )
@@ -24,8 +26,8 @@ const (
 	maxHolders = 64
 	// Each asking earns a rest of askingRest times as long as it took, of which askingBurst may have been taken beforehand.
 	askingRest, askingBurst = 50, 5 * time.Second
-	// hearAfter is short, since a restartpoint with little to write has a file open for only a few milliseconds.
-	hearAfter = time.Millisecond
+	// hearEvery is short, since a login that writes a page out has its file open for only a few milliseconds.
+	hearEvery = time.Millisecond
 )
 
 // Openers tells whether anything but a server may have written some of its segments. The kernel does not say who writes a file, but it
@@ -36,13 +38,14 @@ type Openers struct {
 	process *Process
 	stop    context.CancelFunc
 	hearing sync.WaitGroup
+	// nextAsking is when the rest ends that the askings so far have earned. It is changed under mu.
+	nextAsking atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// events is nil until a segment is watched, and once deaf.
-	events *os.File
-	// deaf says that events were lost, or that the watch has been closed.
+	events *inotify.Instance
+	// deaf says that the events can't be read, or that the watch has been closed.
 	deaf     bool
-	buffer   []byte
 	segments map[wal.Page]bool
 	byName   map[string]*watchedFile
 	byWatch  map[int]*watchedFile
@@ -93,17 +96,23 @@ func (o *Openers) Watch(segments []wal.Page) {
 		return
 	}
 	if o.events == nil {
-		fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+		events, err := inotify.Open()
 		if err != nil {
 			return
 		}
 		ctx, stop := context.WithCancel(context.Background())
-		events := os.NewFile(uintptr(fd), "inotify")
-		o.events, o.stop, o.buffer = events, stop, make([]byte, 16<<10)
+		o.events, o.stop = events, stop
 		o.hearing.Go(func() { o.listen(ctx, events) })
+		o.tellGate(o)
 	}
 	for _, segment := range segments {
 		o.segments[segment] = true
+	}
+}
+
+func (o *Openers) tellGate(watch *Openers) {
+	if gate := o.process.gate; gate != nil {
+		gate.openers.Store(watch)
 	}
 }
 
@@ -168,15 +177,12 @@ func (o *Openers) watch(name string) (*watchedFile, error) {
 	} else if len(o.byWatch) >= maxWatched {
 		return nil, errNotWatchable
 	}
-	var watch int
-	err := o.control(func(events int) (err error) {
-		// The kernel merges equal events that follow each other. The directory's come between the file's, so that each can be counted.
-		const uses = unix.IN_OPEN | unix.IN_CLOSE | unix.IN_DONT_FOLLOW
-		if _, err = unix.InotifyAddWatch(events, filepath.Dir(path), uses); err == nil {
-			watch, err = unix.InotifyAddWatch(events, path, uses|unix.IN_ATTRIB|unix.IN_MOVE_SELF)
-		}
-		return err
-	})
+	// The kernel merges equal events that follow each other. The directory's come between the file's, so that each can be counted.
+	const uses = unix.IN_OPEN | unix.IN_CLOSE | unix.IN_DONT_FOLLOW
+	if _, err := o.events.Add(filepath.Dir(path), uses); err != nil {
+		return nil, errNotWatchable
+	}
+	watch, err := o.events.Add(path, uses|unix.IN_ATTRIB|unix.IN_MOVE_SELF)
 	if err != nil {
 		return nil, errNotWatchable
 	}
@@ -199,28 +205,21 @@ func (o *Openers) hasHole(name string, size int64) bool {
 	return err != nil || hole < size
 }
 
-func (o *Openers) control(use func(events int) error) (err error) {
-	raw, _ := o.events.SyscallConn() // it is not nil
-	closed := raw.Control(func(events uintptr) { err = use(int(events)) })
-	return errors.Join(closed, err)
-}
-
 // listen asks the server soon after each opening, while its process still has the file open.
-func (o *Openers) listen(ctx context.Context, events *os.File) {
-	var next time.Time
-	raw, _ := events.SyscallConn() // it is not nil
-	_ = raw.Read(func(uintptr) bool {
-		for sched.Rest(ctx, hearAfter) && o.hearsUnmatched() {
-			if began := time.Now(); began.After(next) {
-				if earliest := began.Add(-askingBurst); next.Before(earliest) {
-					next = earliest
-				}
-				next = next.Add(askingRest * o.matchOthers())
-				break
+func (o *Openers) listen(ctx context.Context, events *inotify.Instance) {
+	events.Listen(func() {
+		// An opening's event comes just before its descriptor, so the first asking may be too early.
+		for askings := 0; ; {
+			unmatched := askings < 2 && o.hearsUnmatched()
+			if unmatched && o.mayAsk() {
+				o.matchOthers()
+				askings++
+			}
+			if !sched.Rest(ctx, hearEvery) || !unmatched {
+				return
 			}
 		}
-		return false
-	}) // it fails once closed
+	})
 }
 
 func (o *Openers) hearsUnmatched() bool {
@@ -230,18 +229,54 @@ func (o *Openers) hearsUnmatched() bool {
 	return o.unmatched()
 }
 
-// matchOthers returns how long the asking took. None is needed if the opening was the guard's own.
-func (o *Openers) matchOthers() time.Duration {
+func (o *Openers) mayAsk() bool {
+	next := o.nextAsking.Load()
+	return next == nil || time.Now().After(*next)
+}
+
+// AwaitOpenings returns once the files that a standby's processes have open have been seen, unless that has been asked too often lately.
+// A login that has written a page out may end as soon as it is answered. It fails only if ctx has ended and it would have to wait.
+func (p *Process) AwaitOpenings(ctx context.Context) error {
+	o := p.gate.openers.Load()
+	if o == nil || !o.mayAsk() {
+		return nil
+	}
+	if ctx.Err() == nil {
+		o.matchOthers()
+		return nil
+	}
+	if !o.mu.TryLock() {
+		return ctx.Err()
+	}
+	defer o.mu.Unlock()
+	if o.events == nil {
+		return nil
+	}
+	if o.drain(); o.unmatched() {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// matchOthers asks the server what it has open. That is not needed if the opening was the guard's own.
+func (o *Openers) matchOthers() {
 	o.files.reading.Lock()
 	defer o.files.reading.Unlock()
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.events == nil {
+		return
+	}
 	if o.drain(); !o.unmatched() {
-		return 0
+		return
 	}
 	began := time.Now()
 	o.match()
-	return time.Since(began)
+	next := began.Add(-askingBurst)
+	if earned := o.nextAsking.Load(); earned != nil && earned.After(next) {
+		next = *earned
+	}
+	o.nextAsking.Store(new(next.Add(askingRest * time.Since(began))))
 }
 
 func (o *Openers) unmatched() bool {
@@ -255,25 +290,18 @@ func (o *Openers) unmatched() bool {
 
 // drain counts the events so far. It needs mu.
 func (o *Openers) drain() {
-	err := o.control(func(events int) error {
-		for {
-			n, err := unix.Read(events, o.buffer)
-			if err != nil {
-				return err
-			}
-			for rest, native := o.buffer[:n], binary.NativeEndian; len(rest) >= unix.SizeofInotifyEvent; {
-				o.note(int(int32(native.Uint32(rest))), native.Uint32(rest[4:]))
-				rest = rest[unix.SizeofInotifyEvent+int(native.Uint32(rest[12:])):]
-			}
-		}
-	})
-	o.deaf = o.deaf || !errors.Is(err, unix.EAGAIN)
+	if err := o.events.Drain(func(e inotify.Event) { o.note(e.Watch, e.Mask) }); err != nil {
+		o.deaf = true
+	}
 }
 
 func (o *Openers) note(watch int, mask uint32) {
 	switch w := o.byWatch[watch]; {
 	case mask&unix.IN_Q_OVERFLOW != 0:
-		o.deaf = true // a stranger may have opened any file, and keep it for good
+		// A stranger may have opened any file, and keep it for good. That is just as when the watch began.
+		for _, w := range o.byWatch {
+			*w = watchedFile{name: w.name, inode: w.inode, doubted: time.Now()}
+		}
 	case w == nil:
 	case mask&unix.IN_OPEN != 0:
 		w.open++
@@ -324,7 +352,8 @@ func (o *Openers) holders() map[inode]map[holder]bool {
 		holders[w.inode] = map[holder]bool{}
 	}
 	pids := o.process.childIDs()
-	for _, pid := range pids[:min(len(pids), maxHolders)] {
+	// The youngest is the most likely to be gone soon.
+	for _, pid := range slices.Backward(pids[:min(len(pids), maxHolders)]) {
 		dir, err := os.Open(fmt.Sprintf("/proc/%d/fd", pid))
 		if err != nil {
 			continue // it has ended, or else counts as a stranger
@@ -354,11 +383,12 @@ func (o *Openers) Close() {
 	if events == nil {
 		return
 	}
+	o.tellGate(nil)
 	o.stop()
-	_ = events.SetReadDeadline(time.Unix(1, 0)) // it fails only once closed
+	events.Interrupt()
 	o.hearing.Wait()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.events = nil
-	sched.CloseApart(events)
+	events.Close()
 }

@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -140,6 +142,29 @@ func TestTheGuardsParallelReadersRaiseNoDoubt(t *testing.T) {
 	readers.Wait()
 	if now, known := s.doubted(); !known || !now.Equal(first) {
 		t.Fatalf("the doubt went from %v to %v", first, now)
+	}
+}
+
+func TestAWatchThatHasLostEventsBeginsAgain(t *testing.T) {
+	s := newWatchedSegment(t)
+	first, _ := s.doubted()
+	limit, err := os.ReadFile("/proc/sys/fs/inotify/max_queued_events")
+	s.check(err)
+	queued, err := strconv.Atoi(strings.TrimSpace(string(limit)))
+	s.check(err)
+	s.openers.mu.Lock()
+	for range queued / 2 {
+		file, err := os.Open(s.path)
+		s.check(err, file.Close())
+	}
+	unheard := s.open(s.path)
+	s.openers.mu.Unlock()
+	if s.complete() {
+		t.Fatal("a stranger whose opening was lost is ruled out")
+	}
+	s.check(unheard.Close())
+	if now, _ := s.doubted(); !now.After(first) || !s.complete() {
+		t.Fatalf("once it had gone, the doubt went from %v to %v", first, s.openers.Doubts())
 	}
 }
 

@@ -103,17 +103,6 @@ func (s Secret) RoleStatements(exists bool) string {
 		"%s role %s superuser login valid until 'infinity' password '%s'; grant set on parameter log_statement to %[2]s", verb, GuardRole, s.Verifier())
 }
 
-// AsynchronousSubscriptions is SQL for those whose workers do not wait for the standby.
-const AsynchronousSubscriptions = `pg_subscription where lower(subsynccommit) not in ('on', 'remote_write', 'remote_apply')`
-
-// SynchronousSubscriptions has every subscription's workers wait for the standby, and returns the names of those that did not. It
-// changes the catalog itself, since ALTER SUBSCRIPTION would need a session in each one's database. Workers notice either way.
-// The lock keeps out a user's ALTER or DROP, which would fail if the row changed after it had read it.
-const SynchronousSubscriptions = `set transaction read write; set local synchronous_commit = local; ` + Briefly +
-	`lock table pg_subscription in share row exclusive mode; with changed as (
-	update pg_subscription set subsynccommit = 'on' where oid in (select oid from ` + AsynchronousSubscriptions + `) returning subname)
-	select string_agg(subname, ', ' order by subname) from changed`
-
 // RestoreRole makes GuardRole as it should be in the data of a primary that has been shut down.
 // In single-user mode it needs no login, and no role's or database's defaults apply.
 func (p *Process) RestoreRole(ctx context.Context, secret Secret) error {

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -25,6 +26,8 @@ const (
 	Backend Sender = iota
 	// Worker is a subscription's or an extension's. It chooses for itself whether its commits wait.
 	Worker
+	// Subscriber is a subscription's apply worker that tells its publisher how far it has got.
+	Subscriber
 )
 
 // Clearance waits until a sender may send, or says why it never may.
@@ -45,7 +48,7 @@ var errUnused = errors.New("no process has the filter any more")
 //   - starts archive_command, by the calls with which a C library's system() makes a process. An archive_library starts no
 //     process, so a server that has one is stopped whenever it opens a file only to read it;
 //   - puts a file in the archiver's queue (archivequeue.go);
-//   - lists a directory (decoding.go, entrance.go), creates a relation's file (initfork.go) or enters a database (entrance.go);
+//   - lists a directory (decoding.go, entrance.go, restartpoints.go), creates a relation's file (initfork.go) or enters a database (entrance.go);
 //   - connects to a network address (cron.go);
 //   - syncs a file system (latesync.go).
 type syscallGate struct {
@@ -55,6 +58,8 @@ type syscallGate struct {
 	receiver knownProcess
 	// replayer is the startup process, once it has created a file. It tries that for each relation that it replays a change to.
 	replayer knownProcess
+	// publishers belongs to serve.
+	publishers publishers
 
 	// The rest are nil in the process that takes the listener over once the server has ended (see Keep).
 
@@ -70,6 +75,8 @@ type syscallGate struct {
 	door *door
 	// late holds the first checkpoint back until the file system has been synced.
 	late *lateSync
+	// openers is set while a standby's large files are watched.
+	openers atomic.Pointer[Openers]
 }
 
 // notification, verdict and addedFile are the kernel's seccomp_notif, seccomp_notif_resp and seccomp_notif_addfd.
@@ -163,7 +170,7 @@ func openSyscallGate(reads bool) (*syscallGate, error) {
 // newSyscallGate takes over a filter's listener.
 func newSyscallGate(fd uintptr) (*syscallGate, error) {
 	err := unix.SetNonblock(int(fd), true)
-	g := &syscallGate{listener: os.NewFile(fd, "the server's system call gate")}
+	g := &syscallGate{listener: os.NewFile(fd, "the server's system call gate"), publishers: publishers{}}
 	if err == nil {
 		g.raw, err = g.listener.SyscallConn()
 	}
@@ -190,9 +197,7 @@ func (g *syscallGate) serve(ctx context.Context, cleared Clearance, archivable A
 		}
 		var clearance func() error
 		if n.number == unix.SYS_SENDTO {
-			if sender, needed := g.senderOf(n.pid); needed {
-				clearance = func() error { return cleared(ctx, sender) }
-			}
+			clearance = g.clearanceOfSend(ctx, n, cleared)
 		} else if n.number == unix.SYS_CONNECT {
 			waiting.Go(func() { g.answerConnect(ctx, n) })
 			continue
@@ -224,6 +229,10 @@ func (g *syscallGate) serve(ctx context.Context, cleared Clearance, archivable A
 			if slot := n.opens(slotPath); slot != "" && g.decodes != nil {
 				// A signal makes a process repeat its call. If the repeat went on first, the earlier verdict could cancel a later statement.
 				waiting.Go(decodings.next(n.pid, func() { g.decodes(n.pid, slot); g.answer(n, true) }))
+				continue
+			}
+			if openers := g.openers.Load(); openers != nil && n.opens(restartpointEndPath) != "" {
+				waiting.Go(func() { g.answerRestartpoint(n, openers) })
 				continue
 			}
 			if g.door != nil && n.opens(commitLogPath) != "" {
@@ -320,6 +329,21 @@ func (g *syscallGate) control(request uintptr, argument unsafe.Pointer) (result 
 	return result, errno
 }
 
+// clearanceOfSend returns nil for a send that needs none.
+func (g *syscallGate) clearanceOfSend(ctx context.Context, n notification, cleared Clearance) func() error {
+	sender, needed := g.senderOf(n.pid)
+	if !needed {
+		return nil
+	}
+	if sender == Subscriber {
+		if to := g.publishers.find(n.pid, n.args[0]); to != nil {
+			return func() error { return to.clear(ctx, cleared) }
+		}
+		sender = Worker
+	}
+	return func() error { return cleared(ctx, sender) }
+}
+
 // senderOf goes by a process's title. The postmaster, the commands that the server runs, its WAL receiver and the guard's
 // own sessions need no clearance: they read no table for anyone, and a write quorum may depend on them.
 func (g *syscallGate) senderOf(pid uint32) (sender Sender, needsClearance bool) {
@@ -337,6 +361,8 @@ func (g *syscallGate) senderOf(pid uint32) (sender Sender, needsClearance bool) 
 	case strings.Contains(title, ": walreceiver"):
 		g.receiver.remember(pid)
 		return Worker, false
+	case applyTitle.MatchString(title):
+		return Subscriber, true
 	default:
 		return Worker, true
 	}

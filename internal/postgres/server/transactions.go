@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"debug/elf"
 	"encoding/binary"
 	"fmt"
@@ -123,16 +124,32 @@ func addressOf(pid int, name string) (int64, error) {
 	}
 	defer program.Close()
 	// Whatever fails among these leaves nothing to be found.
-	symbols, _ := program.DynamicSymbols()
+	value, found := dynamicSymbol(program, name)
 	path, _ := process.Executable()
 	mappings, _ := process.ProcMaps()
-	symbol := slices.IndexFunc(symbols, func(s elf.Symbol) bool { return s.Name == name })
 	first := slices.IndexFunc(mappings, func(m *procfs.ProcMap) bool { return path != "" && m.Pathname == path && m.Offset == 0 })
 	switch {
-	case symbol < 0 || first < 0:
+	case !found || first < 0:
 		return 0, fmt.Errorf("the server's variable %s was not found", name)
 	case program.Type == elf.ET_DYN:
-		return int64(mappings[first].StartAddr) + int64(symbols[symbol].Value), nil
+		return int64(mappings[first].StartAddr) + value, nil
 	}
-	return int64(symbols[symbol].Value), nil
+	return value, nil
+}
+
+// dynamicSymbol searches the table as it is in the file. A promotion wants three of its 10,000 symbols, and the library would decode them all each time.
+func dynamicSymbol(program *elf.File, name string) (value int64, found bool) {
+	const valueAt = 8 // in Elf64_Sym, which begins with the offset of the name
+	table := program.SectionByType(elf.SHT_DYNSYM)
+	if table == nil || program.Class != elf.ELFCLASS64 || int(table.Link) >= len(program.Sections) {
+		return 0, false
+	}
+	symbols, _ := table.Data() // what can't be read has no symbol
+	names, _ := program.Sections[table.Link].Data()
+	for wanted := []byte(name + "\x00"); len(symbols) >= elf.Sym64Size; symbols = symbols[elf.Sym64Size:] {
+		if at := int(program.ByteOrder.Uint32(symbols)); at < len(names) && bytes.HasPrefix(names[at:], wanted) {
+			return int64(program.ByteOrder.Uint64(symbols[valueAt:])), true
+		}
+	}
+	return 0, false
 }

@@ -40,7 +40,8 @@ func inert(version int) []string {
 
 // RunInert runs a server that takes no clients and never vacuums, until it ends. The error has its last words. The caller syncs the data.
 func (l *Launcher) RunInert(ctx context.Context, data string, settings []string, line func(string)) error {
-	pinned := slices.Concat(inert(l.Version(data)), aside)
+	// With nothing to replay, it soon stops writing its files.
+	pinned := slices.Concat(inert(l.Version(data)), aside, []string{"bgwriter_lru_maxpages=0", "checkpoint_completion_target=0"})
 	if isBackup, _ := l.Exists(filepath.Join(data, labelFile)); isBackup { // the server says what can't be read
 		pinned = append(pinned, anyLimits...)
 	}
@@ -65,7 +66,7 @@ func (l *Launcher) TrySettings(ctx context.Context, data string, settings []stri
 	return errors.Join(run(l.enclose(l.commandIn(ctx, programs, "postgres", args...), false)), l.Remove(config))
 }
 
-// InitLike makes an empty cluster of a later version, which pg_upgrade will take for the like of the old one. It has the same first
+// InitLike makes an empty cluster of some version, which pg_upgrade will take for the like of the old one. It has the same first
 // superuser, checksums and size of segments. pg_upgrade itself gives each database its old encoding and locale.
 func (l *Launcher) InitLike(ctx context.Context, old, data string, version int, superuser string) error {
 	field, err := l.controlFields(ctx, old)

@@ -3,13 +3,11 @@ package supervisor
 import (
 	"context"
 	"errors"
-	"strconv"
 	"strings"
 	"time"
 
 	"cellmend/internal/cpu"
 	"cellmend/internal/postgres/server"
-	"cellmend/internal/postgres/subscriptions"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -20,7 +18,7 @@ const stateColumns = `pg_is_in_recovery(), case when pg_is_in_recovery() then pg
 		(select source = 'configuration file' from pg_show_all_settings() where name = 'default_transaction_read_only') end,
 	coalesce(pg_last_wal_replay_lsn(), '0/0'), (select redo_lsn from pg_control_checkpoint()),
 	case when pg_is_in_recovery() then '0/0' else pg_current_wal_flush_lsn() end,
-	(select concat(coalesce(min(flush_lsn), '0/0'), ' ', count(*) > 1) from pg_stat_get_wal_senders() where sync_priority > 0), ` + subscriptions.FileQuery
+	(select concat(coalesce(min(flush_lsn), '0/0'), ' ', count(*) > 1) from pg_stat_get_wal_senders() where sync_priority > 0)`
 
 // Reading is a server's answer to one probe.
 type Reading struct {
@@ -33,24 +31,22 @@ type Reading struct {
 	Replayed, Redo wal.LSN
 	// OtherStreams says that the guard's is not the only stream that commits wait for.
 	OtherStreams bool
-	// SubscriptionsFile is the file number of pg_subscription.
-	SubscriptionsFile uint32
 	// Yielding says that replay waits for a reader. It and the next are false unless the server was asked what it waits for.
 	Yielding                                     bool
 	receiverIdle, replayIdle, unasked, contended bool
 	// written is how much WAL a primary has synced, and acknowledged how much of that it knows to have a write quorum.
 	written, acknowledged wal.LSN
-	// cataloged says that the rest was read: the loginColumns, and whether a subscription commits asynchronously.
-	cataloged             bool
-	verifier              string
-	strayed, asynchronous bool
+	// cataloged says that the rest was read, which is the loginColumns.
+	cataloged bool
+	verifier  string
+	strayed   bool
 }
 
 // A probe is the stateColumns, with or without each of two more sets of columns.
 const (
 	noWaits        = ", false, false, false, false, false"
-	catalogColumns = ", " + loginColumns + ", exists (select from " + server.AsynchronousSubscriptions + ")"
-	noCatalog      = ", '', false, false"
+	catalogColumns = ", " + loginColumns
+	noCatalog      = ", '', false"
 )
 
 // probe reads the catalog only if that may have changed. waits is one of noWaits, standbyWaits and primaryWaits.
@@ -80,10 +76,9 @@ func probe(ctx context.Context, process *server.Process, session *server.Session
 	r.Replayed, r.Redo, r.written = position(text()), position(text()), position(text())
 	acknowledged, several, _ := strings.Cut(text(), " ")
 	r.acknowledged, r.OtherStreams = position(acknowledged), several == "t"
-	file, malformed := strconv.ParseUint(text(), 10, 32)
-	r.SubscriptionsFile, r.receiverIdle, r.replayIdle, r.unasked, r.Yielding, r.contended = uint32(file), flag(), flag(), flag(), flag(), flag()
-	r.verifier, r.strayed, r.asynchronous = text(), flag(), flag()
-	return r, errors.Join(err, malformed)
+	r.receiverIdle, r.replayIdle, r.unasked, r.Yielding, r.contended = flag(), flag(), flag(), flag(), flag()
+	r.verifier, r.strayed = text(), flag()
+	return r, err
 }
 
 // examine probes the server, now and then after a ping if its postmaster is not plainly listening.

@@ -11,7 +11,6 @@ import (
 
 	"cellmend/internal/child"
 	"cellmend/internal/postgres/server"
-	"cellmend/internal/postgres/subscriptions"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -133,7 +132,7 @@ func (w *watch) step(ctx context.Context) *ending {
 		w.Connector.DismissWaitingLogins()
 	}
 	if err == nil && r.cataloged {
-		w.uncataloged = r.strayed || r.verifier != now.Secret.Verifier() || r.Promoted && r.asynchronous
+		w.uncataloged = r.strayed || r.verifier != now.Secret.Verifier()
 	}
 	w.calm = err == nil && !w.uncataloged && !w.moving.busy && now.steady(r.Promoted)
 	if s.Up && !w.armed {
@@ -249,15 +248,10 @@ func (w *watch) arm(ctx context.Context) error {
 // correct puts right what needs no repair's order. It returns what is wrong with the guard's role, if that stays so.
 func (w *watch) correct(ctx context.Context, r Reading) error {
 	now := w.Replica.Snapshot()
-	var err error
-	switch {
-	case r.Promoted && now.Led && r.asynchronous:
-		err = subscriptions.MakeSynchronous(ctx, w.Session, w.Log)
-	case !r.Promoted && now.Leading && w.moving.slow(): // replay may be waiting for a reader
-		err = EndSessions(ctx, w.Session)
-	}
-	if err != nil && ctx.Err() == nil && !server.Blocked(err) {
-		w.Log.Warn("a correction to the server failed, and will be tried again", "error", err)
+	if !r.Promoted && now.Leading && w.moving.slow() { // replay may be waiting for a reader
+		if err := EndSessions(ctx, w.Session); err != nil && ctx.Err() == nil && !server.Blocked(err) {
+			w.Log.Warn("a correction to the server failed, and will be tried again", "error", err)
+		}
 	}
 	if !r.cataloged {
 		return nil

@@ -73,7 +73,6 @@ func (s *Server) Judge(consent Consent) Findings {
 
 	f.change(!s.Standby && !s.GuardRole, "the superuser %s is added for the guard at the cut-over", server.GuardRole)
 	f.change(len(s.WeakRoles) > 0, "these roles can't log in until they have a SCRAM password: %s", list(s.WeakRoles))
-	f.change(len(s.Subscriptions) > 0, "these subscriptions get synchronous_commit=on: %s", list(s.Subscriptions))
 	f.change(len(s.WeakCommits) > 0, "the commits of these roles will wait for a write quorum, whatever their synchronous_commit: %s", list(s.WeakCommits))
 	f.change(len(s.PhysicalSlots) > 0, "these physical slots are dropped, since nothing can stream from them: %s", list(s.PhysicalSlots))
 	f.block(len(s.StrandedSlots) > 0, "these logical slots are still on an earlier timeline, and a failover would lose them: "+

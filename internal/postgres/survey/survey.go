@@ -60,8 +60,8 @@ type Server struct {
 	PhysicalSlots []string
 	// LaggingSlots are the logical ones that need much WAL, and StrandedSlots those that need WAL of an earlier timeline.
 	LaggingSlots, StrandedSlots []string
-	// Subscriptions are those that commit asynchronously, and WeakCommits the roles' and databases' settings that do the same.
-	Subscriptions, WeakCommits []string
+	// WeakCommits are the roles' and databases' settings that commit asynchronously.
+	WeakCommits []string
 	// WeakRoles may log in, but have no SCRAM password.
 	WeakRoles []string
 	// GuardRole says that a role has the guard's name, and GuardRoleTaken that it is someone else's: neither a superuser nor one that a release has left.
@@ -140,7 +140,6 @@ const query = `with here as (select pg_is_in_recovery() as standby, current_sett
 	'LaggingSlots', array(select slot_name from pg_replication_slots where slot_type = 'logical' and not standby and lsn - restart_lsn > 128 << 20 order by 1),
 	'StrandedSlots', array(select slot_name from pg_replication_slots where slot_type = 'logical' and case when not standby then
 		(select max(name) from pg_ls_waldir() where substr(name, 9) = substr(pg_walfile_name(restart_lsn + 1), 9)) < pg_walfile_name(restart_lsn + 1) end order by 1),
-	'Subscriptions', array(select subname from ` + server.AsynchronousSubscriptions + ` order by 1),
 	'WeakCommits', array(select concat(coalesce(nullif(setrole, 0)::regrole::text, 'all'), ' in ', coalesce(datname, 'all'))
 		from pg_db_role_setting left join pg_database d on d.oid = setdatabase, unnest(setconfig) s where s ~* '^synchronous_commit=(off|local|false|no|0)$' order by 1),
 	'WeakRoles', array(select rolname from pg_authid where rolcanlogin and coalesce(rolpassword, '') !~ '^SCRAM-' order by 1),

@@ -27,13 +27,14 @@ type attempt struct {
 	from, to  int
 	rehearsal bool
 
-	// run fills in the next four, before the copy is staged.
+	// run fills in the next five, before the copy is staged.
 	home     *server.Home
 	progress *pgbackrest.Progress
 	// first is the log as it was at the start.
 	first archive.Log
 	// superuser is the role that the cluster was made with.
 	superuser string
+	originals originals
 
 	// files is held to use the attempt's files from another goroutine, and to delete them.
 	files sync.Mutex
@@ -56,6 +57,7 @@ type state struct {
 	result       *restore.Result
 	// oldLogins are those of the data that the result was made from.
 	oldLogins server.Logins
+	read      readBack
 	took      time.Duration
 	notes     []string
 }
@@ -171,6 +173,12 @@ func (a *attempt) upgrade(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Only the primary converts.
+	if a.first.Leading || a.rehearsal {
+		if a.originals, err = a.askOriginals(ctx); err != nil {
+			return err
+		}
+	}
 	var kept carried
 	var oldLogins server.Logins
 	var ordered time.Time
@@ -193,6 +201,7 @@ func (a *attempt) upgrade(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	replay.read.redate(replay.read.written(a.home, stagedData))
 	if a.look().order.Source {
 		err = a.convert(ctx, kept)
 	} else {
@@ -205,7 +214,7 @@ func (a *attempt) upgrade(ctx context.Context) error {
 	if a.update(func(s *state) { s.took = time.Since(ordered) }); err != nil || a.rehearsal {
 		return err
 	}
-	a.update(func(s *state) { s.result, s.oldLogins = result, oldLogins })
+	a.update(func(s *state) { s.result, s.oldLogins, s.read = result, oldLogins, replay.read })
 	<-ctx.Done()
 	return ctx.Err()
 }

@@ -32,7 +32,8 @@ const (
 	// pg_upgrade or a refresh of the collations rewrites, and the views that PostgreSQL's fix for CVE-2024-4317 replaces.
 	lateQuery = `select coalesce(json_agg(format('the %s of the %s %s', part, type, identity)), '[]') from (select * from $rows) late,
 		pg_identify_object(class, id, sub) where identity !~ 'pg_stats_ext'`
-	late = `written > (select min(xmin::text::bigint) from pg_extension)
+	initdbEnd = `(select min(xmin::text::bigint) from pg_extension where oid < 16384)`
+	late      = `written > coalesce(` + initdbEnd + `, %s)
 		and (id >= 16384 or sub <> 0 or part <> 'definition' or class not in ('pg_class'::regclass, 'pg_collation'::regclass))`
 )
 
@@ -56,12 +57,16 @@ func overRows(ctx context.Context, conn *pgconn.PgConn, query, condition string)
 	return strings.Replace(query, "$rows", "("+rows[0]+") rows (class, id, sub, part, written, content) where "+condition, 1), nil
 }
 
-func stampOf(ctx context.Context, conn *pgconn.PgConn) (string, error) {
-	query, err := overRows(ctx, conn, stampQuery, builtIn)
+func rowOver(ctx context.Context, conn *pgconn.PgConn, query, condition string) ([]string, error) {
+	query, err := overRows(ctx, conn, query, condition)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	row, err := server.Row(ctx, conn, query)
+	return server.Row(ctx, conn, query)
+}
+
+func stampOf(ctx context.Context, conn *pgconn.PgConn) (string, error) {
+	row, err := rowOver(ctx, conn, stampQuery, builtIn)
 	return strings.Join(row, ""), err
 }
 
@@ -97,9 +102,9 @@ func (a *attempt) inTemplate(ctx context.Context, session *server.Session, use f
 	})
 }
 
-// countTemplate adds whatever was done in template0, which the upgrade makes anew.
-func (c census) countTemplate(ctx context.Context, t *template) error {
-	query, err := overRows(ctx, t.conn, lateQuery, late)
+// countTemplate adds whatever was done in template0, which the upgrade makes anew. If PL/pgSQL was dropped there, the originals say when initdb ended.
+func (c census) countTemplate(ctx context.Context, t *template, o originals) error {
+	query, err := overRows(ctx, t.conn, lateQuery, fmt.Sprintf(late, o.initdbEnd))
 	if err != nil {
 		return err
 	}

@@ -93,9 +93,14 @@ func (c census) missingFrom(other census) error {
 	if len(missing) == 0 {
 		return nil
 	}
-	slices.Sort(missing)
-	if more := len(missing) - mostNamed; more > 0 {
-		missing = append(missing[:mostNamed], fmt.Sprintf("and %d more", more))
+	return errors.New("pg_upgrade does not carry these over, so drop, move or reset them first: " + firstOf(missing))
+}
+
+// firstOf lists the first few of some names.
+func firstOf(names []string) string {
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	if more := len(names) - mostNamed; more > 0 {
+		names = append(names[:mostNamed], fmt.Sprintf("and %d more", more))
 	}
-	return errors.New("pg_upgrade does not carry these over, so drop, move or reset them first: " + strings.Join(missing, "; "))
+	return strings.Join(names, "; ")
 }

@@ -71,7 +71,7 @@ func (a *attempt) readyOld(ctx context.Context, session *server.Session) (kept c
 				return err
 			}
 		}
-		return had.countTemplate(ctx, t)
+		return errors.Join(a.checkDrops(ctx, t), had.countTemplate(ctx, t, a.originals))
 	})
 	if err != nil {
 		return kept, err

@@ -124,6 +124,8 @@ type replay struct {
 	fed wal.LSN
 	// waits counts the times that the server has run out of WAL, and wanted is within the segment where it last did.
 	waits, wanted atomic.Uint64
+	// read is zero unless this is the primary.
+	read readBack
 }
 
 func (r *replay) hear(line string) {
@@ -164,6 +166,11 @@ func (r *replay) follow(ctx context.Context) error {
 			return err
 		}
 	}
+	if r.first.Leading && !r.rehearsal {
+		if err := r.catchUpAndRead(ctx); err != nil {
+			return err
+		}
+	}
 	r.progress.Begin("bringing the copy up to date")
 	goal := r.first.Size.Floor(r.opts.Replica.Log().End)
 	return until(ctx, func() (ordered bool, _ error) {
@@ -181,6 +188,27 @@ func (r *replay) follow(ctx context.Context) error {
 		r.update(func(s *state) { s.staged, ordered = s.staged || caughtUp, s.order != Order{} })
 		return ordered, nil
 	})
+}
+
+// catchUpAndRead leaves the server idle for the reading.
+func (r *replay) catchUpAndRead(ctx context.Context) error {
+	r.progress.Begin("bringing the copy up to date")
+	// The second round replays what has come during the first.
+	for range 2 {
+		log, err := r.log()
+		if err == nil {
+			err = r.feed(log, log.Size.Floor(log.End))
+		}
+		if err == nil {
+			err = until(ctx, func() (bool, error) { return r.waits.Load() > 0 && wal.LSN(r.wanted.Load()) >= r.fed, nil })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	var err error
+	r.read, err = r.readCopy(ctx)
+	return err
 }
 
 // finish has the server replay the rest of the log, and no more, and leave recovery.

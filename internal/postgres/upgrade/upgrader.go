@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,6 +52,8 @@ type Replica interface {
 	Mark() archive.Mark
 	// KeepLogins stores those of the present data with it, for the way back.
 	KeepLogins(logins server.Logins) error
+	// NoteRead gives the segments of the upgraded data that its promotion need not read.
+	NoteRead(segments []wal.Page)
 }
 
 // Options configure an Upgrader.
@@ -200,7 +204,12 @@ func (u *Upgrader) Take(term uint64, wanted *api.Prepared, use func(result *rest
 		if err := u.opts.Replica.KeepLogins(now.oldLogins); err != nil {
 			return err
 		}
-		return use(now.result, filepath.Join(homeDir, resultDir))
+		now.read.keep(now.read.written(a.home, resultData))
+		if err := use(now.result, filepath.Join(homeDir, resultDir)); err != nil {
+			return err
+		}
+		u.opts.Replica.NoteRead(slices.Collect(maps.Keys(now.read.dates)))
+		return nil
 	})
 }
 

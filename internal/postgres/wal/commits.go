@@ -17,8 +17,10 @@ const originManager = 19
 // Commit is the record that commits a transaction which may have changed something, or that prepares one, or moves an origin.
 type Commit struct {
 	// ID is the transaction's. It is zero if that is not known.
-	ID  uint32
-	End LSN
+	ID uint32
+	// Applied says that it moves an origin, as a subscription's does. Its worker would make it again if it were lost.
+	Applied bool
+	End     LSN
 }
 
 // Commits are in the order of the log. No element is ever changed, so a copy may be read while the original grows.
@@ -28,7 +30,7 @@ type Commits []Commit
 func (c Commits) With(later ...Commit) Commits {
 	if c = append(c, later...); len(c) > maxCommits {
 		c = slices.Clone(c[len(c)-maxCommits/2:])
-		c[0].ID = 0
+		c[0] = Commit{End: c[0].End}
 	}
 	return c
 }
@@ -43,9 +45,9 @@ func (c Commits) After(at LSN) Commits {
 
 // LastShown returns the end of the last commit that other sessions may see, or 0. A server shows
 // a commit once its transaction no longer runs. The running IDs are sorted, and none is zero.
-func (c Commits) LastShown(running []uint32) LSN {
+func (c Commits) LastShown(running []uint32, skipApplied bool) LSN {
 	for _, commit := range slices.Backward(c) {
-		if _, hidden := slices.BinarySearch(running, commit.ID); !hidden {
+		if _, hidden := slices.BinarySearch(running, commit.ID); !hidden && (!skipApplied || !commit.Applied) {
 			return commit.End
 		}
 	}
@@ -67,7 +69,8 @@ func (ch *changes) commit(r *record, c cursor) (Commit, bool) {
 	switch manager, operation := r.header[recordManagerAt], r.header[recordInfoAt]&xactOperation; {
 	case r.commits():
 		// A subtransaction's ID is above its parent's, so its changes count too.
-		return Commit{id, r.end}, !later || r.movesOrigin(c)
+		applied := r.movesOrigin(c)
+		return Commit{ID: id, Applied: applied, End: r.end}, !later || applied
 	case manager == originManager:
 		return Commit{End: r.end}, true
 	case manager == xactManager && (operation == commitPreparedInfo || operation == abortPreparedInfo):

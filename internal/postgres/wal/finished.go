@@ -10,7 +10,8 @@ import (
 // More of the layout of XLogCtlData and WALInsertLock, in xlog.c, and of LWLock, in lwlock.h.
 const (
 	// writtenBefore is how far the position up to which WAL has been written lies before the pointer to the pages.
-	writtenBefore               = 24
+	// The one up to which it has been flushed follows.
+	writtenBefore, flushedAfter = 24, 8
 	insertLocks, insertLockSize = 8, 128
 	lockStateAt, insertingAt    = 4, 16
 	// lockHolders leaves out a state's flags.
@@ -61,16 +62,35 @@ func OpenFinished(b *Buffers, written func() (LSN, error)) (*Finished, error) {
 	if !pointed || count != insertLocks {
 		return nil, fmt.Errorf("%w: its locks for inserting WAL were not found", ErrLayout)
 	}
-	before, unasked := written()
-	seen, unread := b.word(f.written)
-	after, err := written()
-	if err := errors.Join(unasked, unread, err); err != nil {
+	if err := f.check("written", f.written, written); err != nil {
 		return nil, err
 	}
-	if LSN(seen) < before || LSN(seen) > after {
-		return nil, fmt.Errorf("%w: it has the WAL written up to %s, not between %s and %s", ErrLayout, LSN(seen), before, after)
-	}
 	return f, nil
+}
+
+// check compares a position in memory with the server's own word on it.
+func (f *Finished) check(what string, address int64, ask func() (LSN, error)) error {
+	before, unasked := ask()
+	seen, unread := f.buffers.word(address)
+	after, err := ask()
+	if err := errors.Join(unasked, unread, err); err != nil {
+		return err
+	}
+	if LSN(seen) < before || LSN(seen) > after {
+		return fmt.Errorf("%w: it has the WAL %s up to %s, not between %s and %s", ErrLayout, what, LSN(seen), before, after)
+	}
+	return nil
+}
+
+// CheckFlushed must come before Flushed.
+func (f *Finished) CheckFlushed(flushed func() (LSN, error)) error {
+	return f.check("flushed", f.written+flushedAfter, flushed)
+}
+
+// Flushed returns how far the server has flushed. Unlike the other methods, it may be called at any time.
+func (f *Finished) Flushed() (LSN, error) {
+	flushed, err := f.buffers.word(f.written + flushedAfter)
+	return LSN(flushed), err
 }
 
 // end returns an address before which no backend will change any byte. That is 0 while one of them has not said where it writes.

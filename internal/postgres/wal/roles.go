@@ -38,7 +38,7 @@ func (s SegmentSize) RoleChanges(records []byte, at LSN, version func() int) ite
 	return func(yield func(Commit) bool) {
 		for r, c := range s.detailedCommits(records, at) {
 			if r.length() >= shortestInvalidating && invalidates(c.gather(nil, r.length())[recordHeader:], version, decidesLogins) &&
-				!yield(Commit{r.transaction(), r.end}) {
+				!yield(Commit{ID: r.transaction(), End: r.end}) {
 				return
 			}
 		}

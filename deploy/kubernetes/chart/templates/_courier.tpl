@@ -1,9 +1,13 @@
 {{- define "settings" -}}
-{{- $service := printf "%s.%s" .Release.Name .Release.Namespace -}}
+{{- $aliases := list -}}
+{{- range list .Release.Name (printf "%s-local" .Release.Name) -}}
+{{- $service := printf "%s.%s" . $.Release.Namespace -}}
+{{- $aliases = concat $aliases (list . $service (printf "%s.svc" $service) (printf "%s.svc.%s" $service $.Values.clusterDomain)) -}}
+{{- end -}}
 name: {{ .Release.Name | quote }}
 namespace: {{ .Release.Namespace | quote }}
 engine: {{ .Values.engine }}
-aliases: {{ concat (list .Release.Name $service (printf "%s.svc" $service) (printf "%s.svc.%s" $service .Values.clusterDomain)) .Values.gateway.aliases | toJson }}
+aliases: {{ concat $aliases .Values.gateway.aliases | toJson }}
 image: {{ include "image" . | quote }}
 revision: {{ include "revision" . | quote }}
 nodeSelector: {{ toJson .Values.nodes.selector }}

@@ -1,6 +1,3 @@
-{{- $postgres := eq .Values.engine "postgres" }}
-{{- $first := ternary 5432 3306 $postgres }}
-{{- $ports := ternary 1 (include "shardCount" . | int) $postgres }}
 apiVersion: v1
 kind: Service
 metadata:
@@ -10,9 +7,7 @@ spec:
   sessionAffinity: {{ .Values.gateway.sessionAffinity }}
   selector: {{ include "labels" (list . "gateway") | nindent 4 }}
   ports:
-  {{- range until $ports }}
-  - {name: {{ ternary "postgres" (printf "s%04d" (add1 .)) $postgres }}, port: {{ add $first . }}}
-  {{- end }}
+  {{- include "gatewayPorts" . | trim | nindent 2 }}
 ---
 apiVersion: apps/v1
 kind: Deployment
@@ -29,11 +24,7 @@ spec:
     metadata:
       labels: {{ include "labels" (list . "gateway") | nindent 8 }}
     spec:
-      {{- include "podSecurity" . | nindent 6 }}
-      automountServiceAccountToken: false
-      nodeSelector: {{ toJson .Values.gateway.nodeSelector }}
-      tolerations: {{ toJson .Values.gateway.tolerations }}
-      terminationGracePeriodSeconds: {{ add .Values.gateway.lingerSeconds 30 }}
+      {{- include "gatewayPod" . | trim | nindent 6 }}
       topologySpreadConstraints:
       - maxSkew: 1
         topologyKey: {{ .Values.nodes.zoneLabel }}
@@ -41,39 +32,6 @@ spec:
         matchLabelKeys: [pod-template-hash]
         labelSelector:
           matchLabels: {{ include "labels" (list . "gateway") | nindent 12 }}
-      volumes:
-      - {name: bundle, secret: {secretName: {{ .Release.Name }}-gateway, defaultMode: 0440}}
-      - {name: learned, emptyDir: {medium: Memory}}
-      containers:
-      - name: gateway
-        image: {{ include "image" . | quote }}
-        {{- include "containerSecurity" . | nindent 8 }}
-        {{- if $postgres }}
-        command: [cellmend-postgres, gateway, --name, gateway, --listen, ":5432", --http, ":7406"]
-        readinessProbe: {httpGet: {port: 7406, path: /healthz}, periodSeconds: 2}
-        {{- else }}
-        command:
-        - cellmend-mysql
-        - gateway
-        # A name that outlasts the pod, so that `cellmend status` does not count each one that has gone as down.
-        - --name=gateway
-        {{- range until $ports }}
-        - {{ printf "s%04d=:%d" (add1 .) (add $first .) }}
-        {{- end }}
-        readinessProbe: {tcpSocket: {port: {{ $first }}}, periodSeconds: 2}
-        {{- end }}
-        env:
-        - {name: CELLMEND_CONFIG, value: /etc/cellmend/cellmend.yaml}
-        lifecycle:
-          preStop:
-            exec:
-              command: [cellmend-kube, linger, --for, {{ printf "%ds" (int .Values.gateway.lingerSeconds) }}, --first-port, {{ quote $first }}, --last-port, {{ add $first $ports -1 | quote }}]
-        resources: {{ toJson .Values.gateway.resources }}
-        volumeMounts:
-        # The Secret has no folders. A new configuration comes by publication, and new certificates through the second mount.
-        - {name: bundle, mountPath: /etc/cellmend/cellmend.yaml, subPath: cellmend.yaml}
-        - {name: bundle, mountPath: /etc/cellmend/certs}
-        - {name: learned, mountPath: /etc/cellmend/certs/{{ ternary "gateway" "client" $postgres }}.d}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -84,3 +42,31 @@ spec:
   unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: {{ include "labels" (list . "gateway") | nindent 6 }}
+---
+# The Service above names a lost node's gateway until the API drops it. This one gives each client only the gateway of its own node,
+# so the two are lost together. No other client may use those gateways, since a drain does not stop them before the node is switched off.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}-local
+spec:
+  internalTrafficPolicy: Local
+  selector: {{ include "labels" (list . "local-gateway") | nindent 4 }}
+  ports:
+  {{- include "gatewayPorts" . | trim | nindent 2 }}
+---
+apiVersion: apps/v1
+kind: DaemonSet
+metadata:
+  name: {{ .Release.Name }}-local-gateway
+spec:
+  # A node's new gateway is ready before its old one begins to linger.
+  minReadySeconds: 5
+  updateStrategy: {rollingUpdate: {maxUnavailable: 0, maxSurge: 25%}}
+  selector:
+    matchLabels: {{ include "labels" (list . "local-gateway") | nindent 6 }}
+  template:
+    metadata:
+      labels: {{ include "labels" (list . "local-gateway") | nindent 8 }}
+    spec:
+      {{- include "gatewayPod" . | trim | nindent 6 }}
