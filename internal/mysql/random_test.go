@@ -43,6 +43,22 @@ const (
 		create function f() returns int begin {` + randomShift + `|do 1}; return 1; end;
 		create procedure p(x bool) begin if x then ` + randomShift + `; else do 1; end if; {` + randomComputing + `|do 1}; end`
 
+	// These are statements that may fail part way, after triggers and functions have done all that MySQL lets them.
+	randomAside = `{create temporary table if not exists s (id int primary key)|drop temporary table if exists s|savepoint a` +
+		`|begin savepoint a; insert into j values (); rollback to a; end|insert into j values ()|replace into k values (9)` +
+		`|begin declare continue handler for sqlexception do 0; insert into k values (8), (8); end|set @n = 1|do 0}`
+	randomPrograms = `drop database d; create database d; use d;
+		create table i (id int primary key); create table j (id int auto_increment primary key); create table k (id int primary key);
+		insert into i values (4); create view w as table i; create procedure aside() ` + randomAside + `;
+		create trigger r {before|after} {insert|insert|update|delete} on i for each row begin {call aside|` + randomAside + `};
+			if @refuse then signal sqlstate '45000'; end if; end;
+		create function f(x int) returns int begin insert into j values (); {call aside|` + randomAside + `}; insert into k values (x); return x; end;
+		create procedure p() begin {|declare {continue|exit} handler for sqlexception do 0;} ` + randomFailing + `; ` + randomFailing + `; end`
+	randomFailing = `{insert {||ignore} into {i|w} values (` + anyID + `), (` + anyID + `), (` + anyID + `)|replace into i values (f(` + anyID + `)), (f(1))` +
+		`|update {|ignore} i set id = id + 1|delete from i where f(id)|set @n = f(` + anyID + `) + f(` + anyID + `)}`
+	randomAttempt = `{` + randomFailing + `|begin; ` + randomFailing + `|begin; ` + randomFailing + `|call p|begin; call p|commit|commit` +
+		`|set @refuse = {0|0|1}|set autocommit = {0|1}|savepoint a|rollback to a|prepare x from "` + randomFailing + `"; execute x}`
+
 	// These are the routes by which a session's own setting could reach a computed value.
 	randomComputed   = `({v / 7|week(at)|hour(at)|monthname(at)|cast(at + interval 0.9 second as datetime)})`
 	randomAssignment = `{time_zone = {'+09:00'|'+00:00'}|time_zone = '-08:00'|div_precision_increment = {4|12}|lc_time_names = {de_DE|en_US}` +
@@ -74,11 +90,11 @@ const (
 
 func TestRandomStatementsLeaveReplicasAlike(t *testing.T) {
 	t.Parallel()
-	const rounds, statements = 30, 15
+	const rounds, failingRounds, statements = 30, 20, 15
 	for seed := range uint64(*randomSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			p, random := newPair(t, fourAppliers, claiming).burningNumbers(), rand.New(rand.NewPCG(seed, 0))
-			for round := range rounds {
+			for round := range rounds + failingRounds {
 				if round == rounds/2 {
 					p.failOver()
 				}
@@ -90,6 +106,15 @@ func TestRandomStatementsLeaveReplicasAlike(t *testing.T) {
 					}
 					if i == 0 {
 						statement = expand(random, randomTables)
+					}
+					switch {
+					case round < rounds:
+					case i == 0:
+						statement = expand(random, randomPrograms)
+					case i == statements-1:
+						statement = "commit"
+					default:
+						statement = expand(random, randomAttempt)
 					}
 					_, err := conn.ExecContext(t.Context(), statement)
 					if t.Log(statement, err); err != nil && (i == 0 || server.Refusal(err) == 0) {

@@ -163,6 +163,9 @@ func (t *Tracker) InTransaction() bool { return t.inTransaction && !t.failed && 
 // MayBeInTransaction reports whether one may be open. An error does not say.
 func (t *Tracker) MayBeInTransaction() bool { return t.inTransaction || t.failed || !t.Idle() }
 
+// MayHaveFailed reports whether the answer to the latest query or execution has come to an error, or can't be followed.
+func (t *Tracker) MayHaveFailed() bool { return t.stage == nothing && t.failed || t.stage == lost }
+
 // MayCommit reports whether the command that is being answered may commit a transaction. Outside one, even a SELECT may,
 // through a function that writes. And after an error there may be none, since that may have rolled it back.
 func (t *Tracker) MayCommit() bool {

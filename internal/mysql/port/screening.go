@@ -111,6 +111,9 @@ func (s *session) look(p []byte) bool {
 			return false
 		}
 		s.foresee(text)
+		if s.running = ""; command[0] == wire.ComQuery || command[0] == wire.ComExecute {
+			s.running = text
+		}
 	}
 	s.passing, s.number, s.long = wire.HeaderBytes+length, number, length == wire.MaxPacket
 	if begins && command[0] == wire.ComPrepare && s.tracker.Idle() {

@@ -20,6 +20,7 @@ type session struct {
 	service *Service
 	tracker *exchange.Tracker
 	screening
+	failing
 	reader
 	// id is its number in the server.
 	id uint32
@@ -75,7 +76,10 @@ func (s *session) Answer(p []byte) error {
 	}
 	need := s.tracker.Answer(p)
 	s.notePrepared(p)
-	p = s.explainSpill(p)
+	p, need, err := s.undoFailed(s.explainSpill(p), need)
+	if err != nil || len(p) == 0 {
+		return err
+	}
 	if s.service.gate != nil && bytes.HasPrefix(p[min(len(p), wire.HeaderBytes):], []byte(readOnlyRefusal)) {
 		s.service.backend.RefusedWrite()
 	}

@@ -100,11 +100,23 @@ func (a *atlas) sketch() bool {
 	if a.current.Load() != nil || !a.surveyed || slices.ContainsFunc(a.changes, func(c change) bool { return c.anything }) {
 		return false
 	}
+	a.current.Store(&chart{a.draw(), a.known.doubtfulAfter(a.changes)})
+	return true
+}
+
+// draw returns the reach of what is known so far. The caller holds mu.
+func (a *atlas) draw() *reach {
 	if a.drawn == nil {
 		a.drawn = a.known.reach()
 	}
-	a.current.Store(&chart{a.drawn, a.known.doubtfulAfter(a.changes)})
-	return true
+	return a.drawn
+}
+
+// hazards returns all that the server's programs are known or foreseen to have. It does not wait for the server.
+func (a *atlas) hazards() hazards {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.draw().any.hazards
 }
 
 // readsOf returns the settings that a table's own expressions may read. It does not wait for the server.
@@ -140,12 +152,9 @@ func (s *Screen) reachAfter(ctx context.Context, text string, statements [][]syn
 		}
 	}
 	a.mu.Lock()
-	if a.drawn == nil {
-		a.drawn = a.known.reach()
-	}
 	if !slices.ContainsFunc(statements, func(pieces []syntax.Phrase) bool { return len(a.known.foresee(pieces)) > 0 }) {
 		defer a.mu.Unlock()
-		return a.drawn, nil
+		return a.draw(), nil
 	}
 	later := maps.Clone(a.known)
 	a.mu.Unlock()
@@ -234,7 +243,7 @@ func ask(ctx context.Context, catalog *server.Catalog, names []string) (found []
 	parts, err := catalog.Parts(ctx, names)
 	tables := map[binlog.Table]table{}
 	for _, part := range parts {
-		if slices.Contains([]server.PartKind{server.Kept, server.Virtual, server.Temporal, server.Padded, server.Unsigned, server.Keyless}, part.Kind) {
+		if slices.Contains([]server.PartKind{server.Kept, server.Virtual, server.Temporal, server.Padded, server.Unsigned, server.Keyless, server.OwnDocumentIDs}, part.Kind) {
 			tables[part.Owner] = append(tables[part.Owner], part)
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"cellmend/internal/mysql/binlog"
+	"cellmend/internal/mysql/server"
 	"cellmend/internal/mysql/syntax"
 )
 
@@ -103,6 +104,28 @@ func (b build) code() string {
 		}
 	}
 	return code.String()
+}
+
+// namesDocumentID reports whether it gives a column the name by which InnoDB takes that for the ids of a FULLTEXT index.
+func (b build) namesDocumentID() bool {
+	clauses := b.definition.List()
+	if !b.alters {
+		clauses = b.definition.Bracketed().List()
+	}
+	isID := func(column syntax.Phrase) bool {
+		return column.At(0).IsName() && strings.EqualFold(column[0].Text, server.DocumentID)
+	}
+	return slices.ContainsFunc(clauses, func(clause syntax.Phrase) bool {
+		switch verb, rest := clause.At(0), clause.From(1).Skip("column"); {
+		case verb.Is("add"):
+			return isID(rest) || slices.ContainsFunc(rest.Bracketed().List(), isID)
+		case verb.Is("change"):
+			return isID(rest.From(1))
+		case verb.Is("rename"):
+			return clause.At(1).Is("column") && isID(rest.From(2))
+		}
+		return isID(clause)
+	})
 }
 
 // numbering is what an ALTER TABLE says of AUTO_INCREMENT.

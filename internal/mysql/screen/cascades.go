@@ -15,19 +15,18 @@ import (
 var errKeyChecks = errors.New("it may run a trigger or a function that sets foreign_key_checks, and change a row whose children cascade, " +
 	"so followers could keep other children: set that variable in a statement of its own, or in a procedure that you call")
 
-// cascadesAmid looks again at a statement whose words may do that. It leaves out those that only look like the verbs of a write.
-func (w *walk) cascadesAmid(statement syntax.Phrase, reach *reach, texts preparedTexts) bool {
+// writesIn returns a statement without the words that only look like the verbs of a write, or nil if it writes no row.
+func writesIn(statement syntax.Phrase) (meant syntax.Phrase) {
 	if b, _ := buildOf(statement); b.query == nil && defines(statement) || changesAccounts(statement) {
-		return false
+		return nil
 	}
-	var meant syntax.Phrase
 	for i, token := range statement {
 		locks, calls := token.Is("update") && statement.At(i-1).Is("for"), token.Is("replace", "insert") && statement.At(i+1).Is("(")
 		if !locks && !calls {
 			meant = append(meant, token)
 		}
 	}
-	return w.effectOf(meant, reach, texts).cascades
+	return meant
 }
 
 // CheckKeys returns a transaction of rows as followers are to get it. They check no foreign key in a statement for which the primary

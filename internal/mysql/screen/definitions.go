@@ -57,6 +57,8 @@ func (t table) reads() (read settings) {
 			switch {
 			case part.Kind == server.Keyless:
 				read |= searched
+			case part.Kind == server.OwnDocumentIDs:
+				read |= documentIDs
 			case part.Kind != server.Kept && !used[keyOf(part.Name)]:
 			case part.Kind == server.Temporal:
 				read |= zone | mode
@@ -84,8 +86,8 @@ func bodyOf(part server.Part) definition {
 	}
 	words := slices.Compact(slices.Sorted(wordsOf(part.Text)))
 	executes := part.Kind == server.StoredProcedure && (slices.Contains(words, "execute") || slices.Contains(words, "prepare"))
-	return definition{kind: part.Kind, name: part.Owner.Name, alias: part.Name, words: words, own: effect{executes: executes},
-		event: eventsOf(strings.ToLower(part.Event))}
+	return definition{kind: part.Kind, name: part.Owner.Name, alias: part.Name, words: words,
+		own: effect{executes: executes, hazards: hazardsIn(part.Kind, words)}, event: eventsOf(strings.ToLower(part.Event))}
 }
 
 // foresee returns what a statement may add to them, for the time in which the server can't yet be asked.

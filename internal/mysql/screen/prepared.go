@@ -30,10 +30,10 @@ func (p preparedTexts) with(texts []string, dialect syntax.Dialect) preparedText
 func (p preparedTexts) effect(reach *reach) effect {
 	e := reach.effectOf(slices.Values(p.words), true).with(effect{sets: p.sets, executes: true})
 	if p.unknown {
-		e = e.with(effect{reads: reach.any.reads, sets: reach.any.sets})
+		e = e.with(effect{reads: reach.any.reads, sets: reach.any.sets, hazards: reach.any.hazards})
 	}
 	if p.called {
-		e.reads |= reach.any.reads
+		e = e.with(effect{reads: reach.any.reads, hazards: reach.any.hazards})
 	}
 	return e
 }

@@ -61,13 +61,14 @@ type effect struct {
 	// cascades says that it may update or delete a row whose children follow by themselves.
 	cascades bool
 	// skips says that it may have SKIP LOCKED or NOWAIT.
-	skips bool
+	skips   bool
+	hazards hazards
 }
 
 func (e effect) with(other effect) effect {
 	return effect{
 		e.reads | other.reads, e.sets | other.sets, e.modes | other.modes,
-		e.executes || other.executes, e.cascades || other.cascades, e.skips || other.skips,
+		e.executes || other.executes, e.cascades || other.cascades, e.skips || other.skips, e.hazards | other.hazards,
 	}
 }
 
@@ -76,6 +77,7 @@ func (e effect) amid() effect {
 	if e.sets&keyChecks != 0 {
 		e.sets |= keyChecksAmid
 	}
+	e.hazards = e.hazards.amid()
 	return e
 }
 
@@ -152,7 +154,7 @@ func (r *reach) leadOf(d definition) lead {
 		return lead{named: effect{reads: d.own.reads &^ carried}, written: d.own}
 	case server.Trigger:
 		l := lead{written: body(false)}
-		if l.written.sets&keyChecks != 0 {
+		if l.written.hazards = l.written.hazards.amid(); l.written.sets&keyChecks != 0 {
 			l.amidOn = cmp.Or(d.event, anyEvent)
 		}
 		return l
@@ -161,7 +163,7 @@ func (r *reach) leadOf(d definition) lead {
 	case server.View:
 		return lead{named: body(false), written: body(true)}
 	case server.StoredProcedure:
-		return lead{called: body(false)}
+		return lead{called: body(false).called(r.any.hazards)}
 	default:
 		return lead{named: body(false).amid()}
 	}

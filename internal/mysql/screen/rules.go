@@ -17,6 +17,11 @@ import (
 var errLikeTemporary = errors.New("followers would get a table that is made LIKE a temporary one without its character set: " +
 	"make it LIKE a lasting table, or write its definition out")
 
+// InnoDB refuses a document's id that is below the highest one committed, or far above it. An applier meets the ids in the order of
+// their commits, and never meets those that were rolled back, so it may refuse one that the primary took.
+var errDocumentIDs = errors.New("followers could refuse the rows of a table that has a FULLTEXT index and its own column " + server.DocumentID +
+	": give that column another name")
+
 // judge says why followers might get another table from the statement. It asks for a table's shape only if the answer depends on that.
 func (b build) judge(client server.Client, shapeOf func(binlog.Table) (server.Shape, error)) error {
 	for _, expression := range b.expressions() {

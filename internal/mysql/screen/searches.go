@@ -8,9 +8,9 @@ import (
 	"cellmend/internal/mysql/syntax"
 )
 
-// maySearch reports whether a statement may write a table that has no primary key, given that some word of it leads to one.
+// mayWriteTo reports whether a statement may write a table of a kind, searched or documentIDs, given that some word of it leads to one.
 // A plain write changes only its own tables, and what their triggers and cascades and its functions do.
-func (w *walk) maySearch(statement syntax.Phrase, reach *reach) bool {
+func (w *walk) mayWriteTo(kind settings, statement syntax.Phrase, reach *reach) bool {
 	var targets syntax.Phrase
 	switch verb := statement.At(0); {
 	case verb.Is("insert", "replace"):
@@ -25,25 +25,25 @@ func (w *walk) maySearch(statement syntax.Phrase, reach *reach) bool {
 		return true
 	}
 	for key := range keysIn(statement) {
-		if reach.leads[key].named.reads&searched != 0 {
+		if reach.leads[key].named.reads&kind != 0 {
 			return true
 		}
 	}
 	schema, name, rest := targets.Name()
-	if schema != "" && len(rest) == 0 && !reach.leads[keyOf(name)].changed.cascades && w.screen.atlas.isKeyedTable(schema, name) {
+	if schema != "" && len(rest) == 0 && !reach.leads[keyOf(name)].changed.cascades && w.screen.atlas.isOtherTable(kind, schema, name) {
 		return false
 	}
-	return reach.effectOf(keysIn(targets), true).reads&searched != 0
+	return reach.effectOf(keysIn(targets), true).reads&kind != 0
 }
 
-// isKeyedTable reports whether a name has no view or trigger in any schema, and no table without a primary key in one.
-func (a *atlas) isKeyedTable(schema, name string) bool {
+// isOtherTable reports whether a name has no view or trigger in any schema, and no table of a kind in one.
+func (a *atlas) isOtherTable(kind settings, schema, name string) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	keyless := func(part server.Part) bool {
-		return part.Kind == server.Keyless && strings.EqualFold(part.Owner.Schema, schema)
+	ofKind := func(part server.Part) bool {
+		return table{part}.reads()&kind != 0 && strings.EqualFold(part.Owner.Schema, schema)
 	}
 	return !slices.ContainsFunc(a.known[keyOf(name)], func(d definition) bool {
-		return d.kind == server.View || d.kind == server.Trigger || slices.ContainsFunc(d.table, keyless)
+		return d.kind == server.View || d.kind == server.Trigger || slices.ContainsFunc(d.table, ofKind)
 	})
 }

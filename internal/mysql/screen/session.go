@@ -80,7 +80,8 @@ func (s *Session) Begin(text string, mayBeInTransaction bool) bool {
 	if reach == nil || mustBeWalked(text) || mentionsSetting(text) || mentionsSkipping(text) {
 		return true
 	}
-	return (reach.any.reads|reach.any.sets&^keyChecks != 0 || reach.any.skips) && s.matters(reach.effectOf(wordsOf(text), false)) != effect{}
+	mayMatter := reach.any.reads|reach.any.sets&^keyChecks != 0 || reach.any.skips || reach.any.hazards&refused != 0
+	return mayMatter && s.matters(reach.effectOf(wordsOf(text), false)) != effect{}
 }
 
 // mayWrite is false only for one plain statement that calls no stored function. The reach is nil if it is not known.

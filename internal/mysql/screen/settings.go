@@ -24,8 +24,10 @@ const (
 	keyChecks, keyChecksAmid settings = 1 << 13, 1 << 14
 	// searched stands for no variable, but for a table with no primary key, whose rows an applier must search for.
 	searched settings = 1 << 15
+	// documentIDs stands for a table whose writers choose the ids of its FULLTEXT index.
+	documentIDs settings = 1 << 12
 	// carried are those that matter only to writes. Of each variable among them, the log has one value for each transaction.
-	carried = zone | mode | padding | searched
+	carried = zone | mode | padding | searched | documentIDs
 )
 
 const zoneVariable, modeVariable, signsFlag = "time_zone", "sql_mode", "NO_UNSIGNED_SUBTRACTION"

@@ -106,8 +106,9 @@ func (s *Session) settingsNow(ctx context.Context) (server.Client, error) {
 // A cascade matters only if foreign_key_checks may change within its statement.
 func (s *Session) matters(e effect) effect {
 	if s.follower {
-		e.reads &^= carried
+		e.reads, e.hazards = e.reads&^carried, 0
 	}
+	e.hazards &= refused
 	e.cascades = e.cascades && e.sets&keyChecksAmid != 0 && !s.follower
 	e.sets &^= keyChecks | keyChecksAmid
 	return e
@@ -131,9 +132,16 @@ func (w *walk) judgeSettings(text string, dialect syntax.Dialect) error {
 	for _, statement := range w.statements {
 		verb, e := statement.At(0), w.effectOf(statement, reach, texts)
 		w.skips = w.skips || e.skips || e.executes
-		if e.cascades && w.cascadesAmid(statement, reach, texts) {
+		if e.cascades && w.effectOf(writesIn(statement), reach, texts).cascades {
 			return errKeyChecks
 		}
+		if err := e.hazards.refusal(); err != nil {
+			return err
+		}
+		if e.reads&documentIDs != 0 && w.effectOf(writesIn(statement), reach, texts).reads&documentIDs != 0 {
+			return errDocumentIDs
+		}
+		e.reads &^= documentIDs
 		if branched = branched || verb.Is("call", "execute"); len(statement) > 0 && (!verb.Is("set", "use", "unlock") || e.modes != 0) {
 			wrote = branched || !defines(statement)
 		}
@@ -221,12 +229,14 @@ func (w *walk) effectOf(statement syntax.Phrase, reach *reach, texts preparedTex
 	e := reach.effectOf(keysIn(statement), b.query != nil)
 	switch {
 	case e.executes || verb.Is(Unknown):
-		e = e.with(texts.effect(reach)).with(effect{reads: reach.any.reads})
+		e = e.with(texts.effect(reach)).with(effect{reads: reach.any.reads, hazards: reach.any.hazards})
 	case verb.Is("prepare", "execute"):
 		e = e.with(texts.effect(reach))
 	}
-	if e.reads&searched != 0 && !w.maySearch(statement, reach) {
-		e.reads &^= searched
+	for _, kind := range []settings{searched, documentIDs} {
+		if e.reads&kind != 0 && !w.mayWriteTo(kind, statement, reach) {
+			e.reads &^= kind
+		}
 	}
 	return w.matters(e)
 }
@@ -245,7 +255,7 @@ func (s *Screen) CheckRows(id uint32, contents binlog.Contents, timed func(func(
 	})
 	var read settings
 	for change := range contents.Changes() {
-		read |= s.atlas.readsOf(change.Table.Name) &^ searched
+		read |= s.atlas.readsOf(change.Table.Name) &^ (searched | documentIDs)
 	}
 	// What was set only after the transaction had read it says nothing of the rows.
 	if read &^= st.vouched & (st.doubted | st.unsettled | settingNamed(modeVariable)); read == 0 {

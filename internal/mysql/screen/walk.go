@@ -218,6 +218,9 @@ func (w *walk) build(b build, in scope) error {
 		return nil
 	case b.repairsUnlogged:
 		return errors.New("a REPAIR may move rows between partitions, so followers must run it too: leave out LOCAL or NO_WRITE_TO_BINLOG")
+	case b.namesDocumentID():
+		// Check lets such a table be made, since only a write to it does harm, and the port refuses that.
+		return errDocumentIDs
 	case b.importsFile():
 		return errors.New("followers would not get an imported tablespace's file: load the rows with SQL")
 	}

@@ -82,18 +82,20 @@ func (s *Session) Alerts(ctx context.Context) (alerts []string, err error) {
 	if len(programs) > 0 {
 		alerts = append(alerts, "these stored programs go round the guard with their definers' privileges, so drop them: "+Some(programs))
 	}
-	grants, err := s.column(ctx, emptyGrants)
-	if err != nil {
-		return nil, err
+	for _, check := range [][2]string{
+		{"these grants give nothing, since a shard takes no pattern for a database, so revoke them and name each database: ", emptyGrants},
+		{"the event scheduler is off, so schedule these events outside the database, and drop them: ", enabledEvents() + " order by 1"},
+		{ownDocumentIDsAdvice, tablesWithOwnDocumentIDs + " order by 1"},
+	} {
+		names, err := s.column(ctx, check[1])
+		if err != nil {
+			return nil, err
+		}
+		if len(names) > 0 {
+			alerts = append(alerts, check[0]+Some(names))
+		}
 	}
-	if len(grants) > 0 {
-		alerts = append(alerts, "these grants give nothing, since a shard takes no pattern for a database, so revoke them and name each database: "+Some(grants))
-	}
-	events, err := s.column(ctx, enabledEvents()+" order by 1")
-	if len(events) > 0 {
-		alerts = append(alerts, "the event scheduler is off, so schedule these events outside the database, and drop them: "+Some(events))
-	}
-	return alerts, err
+	return alerts, nil
 }
 
 // Some lists the first few names.

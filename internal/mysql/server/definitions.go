@@ -24,6 +24,8 @@ const (
 	Unsigned PartKind = "unsigned"
 	// Keyless says that a table has no primary key.
 	Keyless PartKind = "keyless"
+	// OwnDocumentIDs says that a table has a FULLTEXT index, and a column that is named DocumentID.
+	OwnDocumentIDs PartKind = "documents"
 	// Cascade is a foreign key by which a change to another table changes this one.
 	Cascade PartKind = "cascade"
 
@@ -31,6 +33,17 @@ const (
 	Trigger         PartKind = "trigger"
 	StoredFunction  PartKind = "function"
 	StoredProcedure PartKind = "procedure"
+)
+
+// DocumentID is the name of the column in which InnoDB keeps the ids of a FULLTEXT index. It is hidden, unless the table declares it.
+const DocumentID = "FTS_DOC_ID"
+
+const (
+	// withOwnDocumentIDs follows "from information_schema.", and has a row for each indexed column of a table with OwnDocumentIDs.
+	withOwnDocumentIDs = `statistics s where index_type = 'FULLTEXT' and exists (select 1 from information_schema.columns c
+		where (s.table_schema, s.table_name) = (c.table_schema, c.table_name) and c.column_name = '` + DocumentID + `')`
+	tablesWithOwnDocumentIDs = "select distinct concat(table_schema, '.', table_name) from information_schema." + withOwnDocumentIDs
+	ownDocumentIDsAdvice     = "a shard refuses writes to these tables, which have a FULLTEXT index and their own " + DocumentID + ", so rename that column: "
 )
 
 // Part is a piece of a definition that bears on what a statement computes.
@@ -64,6 +77,7 @@ func (c *Catalog) Parts(ctx context.Context, names []string) (parts []Part, err 
 		{"'keyless'", "table_schema", "table_name", "''", "''", `tables t where engine = 'InnoDB' and table_schema <> 'mysql' and not exists (
 			select 1 from information_schema.columns c where (t.table_schema, t.table_name) = (c.table_schema, c.table_name)
 			having bit_or(column_key = 'PRI') or min(ordinal_position) > 1)`},
+		{"'documents'", "table_schema", "table_name", "''", "''", withOwnDocumentIDs},
 		{"'check'", "table_schema", "table_name", "constraint_name", "''", "table_constraints where constraint_type = 'CHECK'"},
 		{"'cascade'", "constraint_schema", "table_name", "referenced_table_name", "''",
 			"referential_constraints where (delete_rule in ('CASCADE', 'SET NULL') or update_rule in ('CASCADE', 'SET NULL'))"},

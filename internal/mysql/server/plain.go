@@ -25,6 +25,7 @@ func (s *Session) Obstacles(ctx context.Context) (obstacles []string, err error)
 		{"these tables have no primary key, so add one, or give --set sql_require_primary_key=0: ",
 			tables + `@@sql_require_primary_key and (table_schema, table_name) not in (
 				select table_schema, table_name from information_schema.statistics where index_name = 'PRIMARY')`},
+		{ownDocumentIDsAdvice, tablesWithOwnDocumentIDs},
 		{"these files are outside the data directory, so move them into it: ",
 			"select file_name from information_schema.files where engine = 'InnoDB' and file_name not like './%' and file_name like '%/%'"},
 		{"the event scheduler would be off, so schedule these events outside the database, and disable them: ", enabledEvents()},
