@@ -105,6 +105,7 @@ func continuedLedger(outline *api.Outline, result *restore.Result) (*ledger, err
 		return nil, errors.New("the backup is not on the shard's present history")
 	}
 	book.Eras, book.Sealed = book.erasUpTo(result.End), result.End
+	book.LastRun = lastRun{}
 	book.Led, book.Unsignalled, book.Data, book.Followed = false, false, sound, min(book.Followed, book.eraAt(result.End).Begin)
 	return book, nil
 }

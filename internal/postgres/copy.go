@@ -76,7 +76,7 @@ func (c giver) give(ctx context.Context) error {
 		return errChangedInCopy
 	}
 	book := *v.ledger
-	book.Eras, book.Sealed, book.Led, book.Measured = v.erasUpTo(v.end), v.end, false, false
+	book.Eras, book.Sealed, book.Led, book.Measured, book.LastRun = v.erasUpTo(v.end), v.end, false, false, lastRun{}
 	book.HasLosses, book.Stored = false, slots.Stored{Slots: v.slots.Set}
 	if err := e.unchanged(before); err != nil {
 		return err

@@ -90,10 +90,12 @@ func (e *Engine) standBy() error {
 // closeTerm has the log take every record that the server wrote as a primary, since its data may reflect any of them.
 // But a server that someone started by hand has written records of its own, where the followers may have others.
 func (e *Engine) closeTerm(v view) error {
-	written, foreign := e.serverWAL(v.Eras[len(v.Eras)-1].Timeline), e.home.RanByHand(currentData)
+	written, foreign := stoppedWAL(e.home, v), e.home.RanByHand(currentData)
+	var run lastRun
+	var err error
 	if foreign {
 		e.opts.Log.Error("a server was started by hand on this data, which will be replaced")
-	} else if err := v.log.Refill(written); err != nil {
+	} else if run, err = (runner{e}).refill(v); err != nil {
 		return err
 	}
 	if err := v.log.Sync(); err != nil {
@@ -111,6 +113,7 @@ func (e *Engine) closeTerm(v view) error {
 		e.opts.Log.Error("the server can't be made a standby yet", "error", e.checkSync(err))
 	}
 	return e.amend(func(l *ledger) {
+		l.LastRun = run
 		if l.Led, l.Sealed, l.Eras, l.Unsignalled = false, end, l.erasUpTo(end), unsignalled != nil; foreign {
 			l.Data = lost
 		}

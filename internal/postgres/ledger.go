@@ -80,7 +80,8 @@ type ledger struct {
 	// Founding says that the data was adopted, and its first primary has yet to pass on its slots, settings and access rules.
 	Founding bool `json:"founding,omitempty"`
 	// Led says that the server was told to promote, so pg_wal may be ahead of the log.
-	Led bool `json:"led"`
+	Led     bool    `json:"led"`
+	LastRun lastRun `json:"last_run,omitzero"`
 	// Unsignalled says that it has stopped leading, and its standby.signal has yet to be written.
 	Unsignalled bool      `json:"unsignalled,omitempty"`
 	Data        condition `json:"data"`

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"cellmend/internal/postgres/rebuild"
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/postgres/wal"
 )
@@ -67,6 +68,14 @@ func (r rebuiltReplica) FilesSuspect() (suspect bool) {
 	return suspect
 }
 
+func (r rebuiltReplica) PagesBeyond(ctx context.Context, end wal.LSN) ([]server.PageAhead, error) {
+	e, run := r.e, r.e.look().LastRun
+	if !run.Unchecked && run.End <= end {
+		return nil, nil // a standby's control file bounds all that it has written itself
+	}
+	return e.home.PagesAhead(ctx, currentData, end, run.Flush, e.advance)
+}
+
 func (r rebuiltReplica) ForgetFiles() error {
 	r.e.get(func() { r.e.starts.Failure = nil })
 	return r.e.files.Forget()
@@ -79,6 +88,7 @@ func (r rebuiltReplica) MarkSound(since rebuild.Snapshot, barrier wal.LSN) error
 	defer e.announce(func() {})
 	return e.amend(func(l *ledger) {
 		if e.rewrites == since.Rewrites {
+			l.LastRun = lastRun{}
 			l.Data, e.replayLimit, e.starts.Failed = sound, max(e.replayLimit, barrier), 0
 		}
 	})

@@ -26,6 +26,8 @@ type relaying struct {
 	// flushed is the last record that the stream has brought, and received how far
 	// it has got, which may be within the next.
 	flushed, received wal.LSN
+	// probed is how far the server had synced its WAL at the last probe.
+	probed server.Flush
 	// gated says that some sessions' commits wait only at the gate. synced is the last record that the log has synced for them.
 	gated  bool
 	synced wal.LSN

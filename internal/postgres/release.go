@@ -80,6 +80,13 @@ func completeStopped(ctx context.Context, home *server.Home, v view) error {
 	if err != nil || at >= v.end {
 		return err
 	}
+	// A server reads nothing from a segment that has lost its header.
+	if begun, err := written.HasPage(written.Size.Floor(at)); err == nil && !begun {
+		head, err := v.log.Read(written.Size.Floor(at), at)
+		if err := errors.Join(err, walDir{home.Dir}.complete(written, head, written.Size.Floor(at))); err != nil {
+			return err
+		}
+	}
 	_, err = v.log.Walk(at, func(records []byte) error {
 		at += wal.LSN(len(records))
 		return walDir{home.Dir}.complete(written, records, at-wal.LSN(len(records)))
@@ -95,6 +102,9 @@ func completeStopped(ctx context.Context, home *server.Home, v view) error {
 }
 
 func stoppedDamage(ctx context.Context, home *server.Home, v view) (string, error) {
+	if why, err := stoppedAhead(ctx, home, v); why != "" || err != nil {
+		return why, err
+	}
 	now := integrity.Snapshot{Log: v.log, End: v.end, Eras: v.ledger, Sound: v.Data == sound, Measured: v.Measured, HasLosses: v.HasLosses}
 	if v.Led && v.log != nil {
 		tail, end, err := stoppedTail(ctx, home, v)

@@ -74,15 +74,18 @@ func (r restarter) takeWritten() (view, error) {
 	if standby, err := e.home.Exists(filepath.Join(currentData, standbyFile)); standby || err != nil || e.home.RanByHand(currentData) {
 		return v, errors.Join(errors.New("its data has been started or changed by hand"), err)
 	}
-	written := stoppedWAL(e.home, v)
-	if err := errors.Join(v.log.Refill(written), v.log.Sync()); err != nil {
+	run, err := runner{e}.refill(v)
+	if err := errors.Join(err, v.log.Sync()); err != nil {
 		return v, e.checkSync(err)
+	}
+	if why := e.files.Findings().Losses.Why; why != "" {
+		return v, errors.New(why)
 	}
 	if v.log.End() < v.end { // a gated commit is offered to the followers before the log has written it
 		return v, fmt.Errorf("the log ends at %s, and a follower may have it up to %s", v.log.End(), v.end)
 	}
 	v.end = v.log.End()
-	return v, e.settings.EndTerm()
+	return v, errors.Join(e.amend(func(l *ledger) { l.LastRun = run }), e.settings.EndTerm())
 }
 
 // errShortRecovery means that the server has begun to write at a place where the log has other records.

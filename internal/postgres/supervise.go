@@ -177,6 +177,11 @@ func (r runner) run(ctx context.Context, fallback *settings.Fallback) (fault sup
 	if err := r.awaitFate(ctx); err != nil {
 		return "", err
 	}
+	if err := r.checkLastRun(ctx); err != nil && ctx.Err() == nil {
+		return supervisor.Exited, err
+	} else if err != nil {
+		return "", err
+	}
 	listener, err := e.home.Listen(server.FeedPort)
 	if err != nil {
 		return supervisor.Exited, err
@@ -273,6 +278,9 @@ func (r watchedReplica) Probed(status supervisor.Status) {
 		if status.Asked.After(e.server.Asked) {
 			e.starts.Failure = nil
 			e.rebuilder.ForgetFailure()
+		}
+		if status.Promoted && e.ledger.Led {
+			e.relaying.probed = server.Flush{To: status.Written, At: status.Asked}
 		}
 		// A closed server's redo point comes from its control file.
 		status.Redo = max(status.Redo, e.server.Redo)

@@ -244,12 +244,12 @@ func (r *Release) check(ctx context.Context, stopped Stopped, damage string) err
 	if err := errors.Join(r.checkDestination(), checkOutsideRules(r.home)); err != nil {
 		return err
 	}
+	if err := r.checkNotGoneBack(ctx, stopped); err != nil {
+		return err
+	}
 	if damage != "" && !r.Abandoned && !r.Promotion.leavesOnly(r.Record, r.Replica) {
 		return fmt.Errorf("%s. Release a sound replica instead, and copy that with pg_basebackup. To promote one, give it --against %s=%s. "+
 			"If none is left, use --promote here, with every other member as %[3]s", damage, r.Replica, lostMember)
-	}
-	if err := r.checkNotGoneBack(ctx, stopped); err != nil {
-		return err
 	}
 	if r.Promotion != nil {
 		if err := r.Promotion.check(r.Record, r.Replica, stopped.Position); err != nil {

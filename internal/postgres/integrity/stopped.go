@@ -38,10 +38,15 @@ func StoppedDamage(ctx context.Context, home *server.Home, data string, now Snap
 			return "its files can't be checked: " + err.Error(), ctx.Err()
 		}
 	}
-	if doubt := found.Doubt(); doubt != nil && found.why() == "" {
-		return doubt.Error() + " until the replica runs again", err
+	return found.whyStopped(), err
+}
+
+// whyStopped is why, for data whose catalog can't be asked.
+func (l Losses) whyStopped() string {
+	if doubt := l.Doubt(); doubt != nil && l.why() == "" {
+		return doubt.Error() + " until the replica runs again"
 	}
-	return found.why(), err
+	return l.why()
 }
 
 func findLosses(ctx context.Context, home *server.Home, data string, now Snapshot) (Losses, error) {

@@ -72,6 +72,8 @@ type Replica interface {
 	// FilesSuspect reports whether anything is known against the server's files. ForgetFiles is for files that have been replaced.
 	FilesSuspect() bool
 	ForgetFiles() error
+	// PagesBeyond returns the stopped server's pages that reflect a record after an address, which its control file does not go beyond.
+	PagesBeyond(ctx context.Context, end wal.LSN) ([]server.PageAhead, error)
 	// MarkLost stores that the data can only be replaced.
 	MarkLost() error
 	// MarkSound stores that the data reflects the log up to barrier at most, unless the log has been rewritten since a snapshot.

@@ -113,4 +113,23 @@ func (r *Rebuilder) rewindable(ctx context.Context) bool {
 	return whole
 }
 
+// unrecordedPages returns those that are beyond the WAL which pg_rewind will read. It takes a hole in pg_wal for the end.
+func (r *Rebuilder) unrecordedPages(ctx context.Context) ([]server.PageAhead, error) {
+	start, err := r.opts.Home.ReadStart(ctx, r.opts.Data)
+	if err != nil {
+		return nil, err
+	}
+	return r.opts.Replica.PagesBeyond(ctx, max(start.Checkpoint, start.Reached))
+}
+
+// checkUndone fails if a rewind has left any of those pages. It has removed those of a relation that was still being built.
+func (r *Rebuilder) checkUndone(ahead []server.PageAhead) error {
+	for _, page := range ahead {
+		if kept, err := r.opts.Home.StillHas(r.opts.Data, page); kept || err != nil {
+			return errors.Join(fmt.Errorf("pg_rewind has missed block %d of %s, whose record pg_wal has lost", page.Block, page.Name), err)
+		}
+	}
+	return nil
+}
+
 func (r *Rebuilder) serverWAL() string { return r.opts.Home.Path(filepath.Join(r.opts.Data, "pg_wal")) }

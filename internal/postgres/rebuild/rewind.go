@@ -148,6 +148,10 @@ func (r *Rebuilder) rewind(ctx context.Context, source *Source, before Snapshot)
 	if err := r.opts.Overrides.SaveOverrides(ctx, before.System); err != nil {
 		return err
 	}
+	ahead, err := r.unrecordedPages(ctx)
+	if err != nil {
+		return err
+	}
 	// An interrupted rewind leaves data that nothing can use.
 	if err := r.opts.Replica.MarkLost(); err != nil {
 		return err
@@ -164,7 +168,10 @@ func (r *Rebuilder) rewind(ctx context.Context, source *Source, before Snapshot)
 		return r.progress()
 	})
 	defer cancel()
-	return program.Wait(working)
+	if err := program.Wait(working); err != nil {
+		return err
+	}
+	return r.checkUndone(ahead)
 }
 
 // install makes data the server's, unless the log was cut since before.

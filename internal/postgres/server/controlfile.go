@@ -6,12 +6,14 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"time"
 
 	"cellmend/internal/postgres/wal"
 )
 
 // The positions in ControlFileData, which are the same from version 15 to 18 but for the checksum's.
 const (
+	controlTimeAt, controlCheckpointTimeAt                           = 24, 104
 	controlStateAt, controlReachedAt, controlTimelineAt              = 16, 136, 144
 	controlSumAt, laterControlSumAt, laterControlSince, controlBytes = 288, 292, 18, 512
 
@@ -30,6 +32,16 @@ func (d *Dir) MarkStoppedAt(data string, end wal.LSN, timeline uint32) error {
 		putReached(control, end, timeline)
 		binary.LittleEndian.PutUint32(control[controlStateAt:], shutDownInRecovery)
 	})
+}
+
+// checkpointTime returns a time before which the server had synced no WAL beyond the checkpoint in its control file.
+// That is when the checkpoint began, unless another machine has made it, whose clock may be ahead.
+func (d *Dir) checkpointTime(data string) (time.Time, error) {
+	control, err := d.ReadFile(filepath.Join(data, controlFile))
+	if len(control) < controlBytes {
+		return time.Time{}, err
+	}
+	return time.Unix(int64(min(binary.LittleEndian.Uint64(control[controlTimeAt:]), binary.LittleEndian.Uint64(control[controlCheckpointTimeAt:]))), 0), nil
 }
 
 func putReached(control []byte, at wal.LSN, timeline uint32) {

@@ -179,19 +179,28 @@ func (f *Files) listIn(dirs []string) (files []wal.File) {
 
 // ChangedIn is ListOf, and also returns those that have a segment or a visibility map which may have changed since a time.
 func (f *Files) ChangedIn(database uint32, since time.Time) (all, changed []wal.File) {
-	// The clock that dates files is a tick behind, and may have been set back.
-	now := time.Now()
-	since = now.Round(0).Add(-max(now.Sub(since), now.Round(0).Sub(since.Round(0)))).Add(-ClockTick)
+	since = fileTime(since)
 	f.walk(f.dirsOf(database), func(file wal.File, first bool, dir *os.File, name string) {
 		if first {
 			all = append(all, file)
 		}
-		var info unix.Stat_t
-		if unix.Fstatat(int(dir.Fd()), name, &info, 0) != nil || !time.Unix(info.Ctim.Unix()).Before(since) {
+		if changedSince(dir, name, since) {
 			changed = append(changed, file)
 		}
 	})
 	return all, changed
+}
+
+// fileTime returns the earliest date that a file can have been given since a time. The clock that dates files is a tick behind, and may have been set back.
+func fileTime(since time.Time) time.Time {
+	now := time.Now()
+	return now.Round(0).Add(-max(now.Sub(since), now.Round(0).Sub(since.Round(0)))).Add(-ClockTick)
+}
+
+// changedSince takes a result of fileTime, and says yes at any doubt.
+func changedSince(dir *os.File, name string, since time.Time) bool {
+	var info unix.Stat_t
+	return unix.Fstatat(int(dir.Fd()), name, &info, 0) != nil || !time.Unix(info.Ctim.Unix()).Before(since)
 }
 
 // walk passes visit each segment and visibility map in some directories, of the files whose changes are logged. It says which is the first segment.

@@ -34,8 +34,8 @@ type Reading struct {
 	// Yielding says that replay waits for a reader. It and the next are false unless the server was asked what it waits for.
 	Yielding                                     bool
 	receiverIdle, replayIdle, unasked, contended bool
-	// written is how much WAL a primary has synced, and acknowledged how much of that it knows to have a write quorum.
-	written, acknowledged wal.LSN
+	// Written is how much WAL a primary has synced, and acknowledged how much of that it knows to have a write quorum.
+	Written, acknowledged wal.LSN
 	// cataloged says that the rest was read, which is the loginColumns.
 	cataloged bool
 	verifier  string
@@ -73,7 +73,7 @@ func probe(ctx context.Context, process *server.Process, session *server.Session
 		return at
 	}
 	r.Promoted, r.Paused, r.Conninfo, r.ReadOnly = !flag(), flag(), text(), flag()
-	r.Replayed, r.Redo, r.written = position(text()), position(text()), position(text())
+	r.Replayed, r.Redo, r.Written = position(text()), position(text()), position(text())
 	acknowledged, several, _ := strings.Cut(text(), " ")
 	r.acknowledged, r.OtherStreams = position(acknowledged), several == "t"
 	r.receiverIdle, r.replayIdle, r.unasked, r.Yielding, r.contended = flag(), flag(), flag(), flag(), flag()

@@ -104,8 +104,8 @@ func (p *progress) note(o observation) (advanced bool) {
 	p.replay.note(o.Replayed, standby && (o.Promoting || !o.Paused && o.Replayed < p.due), o.answered && atFault && o.replayIdle, passed)
 
 	primary := o.answered && o.Promoted && o.Received > 0
-	p.writer.note(o.written, primary, o.contended, passed)
-	unsent := o.Received < o.written || o.acknowledged < o.Commit
+	p.writer.note(o.Written, primary, o.contended, passed)
+	unsent := o.Received < o.Written || o.acknowledged < o.Commit
 	p.sender.note(o.Received+o.acknowledged+wal.LSN(o.RelaySteps), primary && unsent, false, passed)
 	p.busy = primary && (unsent || o.contended)
 	if standby {

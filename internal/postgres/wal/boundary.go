@@ -40,18 +40,23 @@ func (l *Log) boundaryBefore(first, at LSN) (LSN, error) {
 		if segment <= first {
 			return first, nil
 		}
-		header, err := l.Read(segment, segment+longPageHeader)
-		if err != nil {
-			return 0, err
-		}
-		if len(header) < longPageHeader || LSN(binary.LittleEndian.Uint64(header[pageAddressAt:])) != segment {
-			return 0, fmt.Errorf("%w at %s: the segment has no header", ErrInvalid, segment)
-		}
-		if boundary := (l.Size.past(segment, int(binary.LittleEndian.Uint32(header[pageRemainderAt:]))) + 7) &^ 7; boundary <= at {
-			return boundary, nil
+		if boundary, err := l.firstBoundary(segment); err != nil || boundary <= at {
+			return boundary, err
 		}
 	}
 	return 0, ErrNoBoundary // the record that spans it began in a segment that was trimmed
+}
+
+// firstBoundary returns the first that is not before a segment, as the header of that gives it.
+func (f Files) firstBoundary(segment LSN) (LSN, error) {
+	header, err := f.Read(segment, segment+longPageHeader)
+	if err != nil {
+		return 0, err
+	}
+	if len(header) < longPageHeader || LSN(binary.LittleEndian.Uint64(header[pageAddressAt:])) != segment {
+		return 0, fmt.Errorf("%w at %s: the segment has no header", ErrInvalid, segment)
+	}
+	return (f.Size.past(segment, int(binary.LittleEndian.Uint32(header[pageRemainderAt:]))) + 7) &^ 7, nil
 }
 
 // Continues reports whether whole records were written right after the log's last one, and not after another that ends at the same address.

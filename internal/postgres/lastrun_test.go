@@ -1,0 +1,129 @@
+package postgres
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"cellmend/internal/engine"
+	"cellmend/internal/postgres/wal"
+)
+
+// holed is a primary whose pg_wal is about to lose its end, and its follower, which has the log up to parted.
+type holed struct {
+	a, b   *node
+	parted wal.LSN
+}
+
+// newHoled runs a statement of which the follower hears nothing, and has the server write the pages. With unlogged, the log takes none of it either.
+func newHoled(t *testing.T, statement string, unlogged bool) holed {
+	a, b, stop := newPair(t, "autovacuum=off", "shared_buffers=1MB")
+	a.run("create extension pg_prewarm", "create table filler as select repeat('x', 900) from generate_series(1, 3000)", insert("old"))
+	eventually(t, "the guard's checkpoint has begun", func() bool { return a.checkpoints.Load() > 0 })
+	a.apart("vacuum freeze") // so that no hint takes a catalog's page beyond the log
+	a.checkpoint()
+	b.hasReplayed(a)
+	stop()
+	if unlogged {
+		var in *intake
+		a.engine.get(func() { in = a.engine.relaying.intake })
+		in.mu.Lock()
+		in.harm = errors.New("the test has stopped the log")
+		in.mu.Unlock()
+	}
+	b.catchUp(a)
+	a.apart(atOnce + statement)
+	a.apart(evict)
+	a.apart(flush)
+	return holed{a, b, wal.LSN(b.state().End.Index)}
+}
+
+// zeroWAL leaves no trace in pg_wal of what the follower lacks.
+func (h holed) zeroWAL(written wal.Files) {
+	offset := h.parted - written.Size.Floor(h.parted)
+	must(h.a.t, overwrite(written.Path(h.parted), int64(offset), make([]byte, wal.LSN(written.Size)-offset)))
+}
+
+func (h holed) written() wal.Files { return stoppedWAL(h.a.engine.home, h.a.engine.look()) }
+
+func TestAHoleInPgWALIsNotTakenForItsEnd(t *testing.T) {
+	t.Parallel()
+	const update = "update public.t set v = 'new'"
+	t.Run("at a restart", func(t *testing.T) {
+		t.Parallel()
+		h := newHoled(t, update, true)
+		a, flushed := h.a, h.a.apart("select pg_current_wal_flush_lsn()")
+		eventually(t, "a probe has seen the WAL", func() (seen bool) {
+			to, _ := wal.ParseLSN(flushed)
+			a.engine.get(func() { seen = a.engine.relaying.probed.To >= to })
+			return seen
+		})
+		a.crash()
+		must(t, os.Remove(h.written().Path(h.parted)))
+		err := a.do(func() error { return restarter{a.engine}.RestartServer(1) })
+		if state := a.state(); err == nil || state.Restartable || !strings.Contains(state.Why(engine.Damaged), "pg_wal has lost") {
+			t.Errorf("the restart gave %v, and left the state %+v", err, state)
+		}
+	})
+	t.Run("that only the pages show", func(t *testing.T) {
+		t.Parallel()
+		h := newHoled(t, update, true)
+		written := h.written()
+		h.a.stop()
+		h.zeroWAL(written)
+		if _, err := newRelease(t, h.a.dir, newPlain(t).data).Run(t.Context()); !strings.Contains(fmt.Sprint(err), "ahead of the log") {
+			t.Fatalf("a release gave %v", err)
+		}
+		h.b.lead(2)
+		h.a.start()
+		replicate(h.b, h.a)
+		h.a.damaged("ahead of the log")
+	})
+	t.Run("in a tail that is rewound", func(t *testing.T) {
+		t.Parallel()
+		h := newHoled(t, update, false)
+		written := h.written()
+		must(t, h.a.do(h.a.engine.Yield))
+		h.a.stop()
+		h.zeroWAL(written)
+		h.b.lead(2)
+		h.a.start()
+		h.a.cutForRewind(uint64(h.parted))
+		replicate(h.b, h.a)
+		h.a.hasReplayed(h.b)
+		if row := h.a.run("select concat(v, ' ', xmax) from t"); row != "old 0" {
+			t.Errorf("its row and that row's deleter are %q", row)
+		}
+	})
+}
+
+func TestAHoleInPgWALThatHarmsNoTableCostsNoData(t *testing.T) {
+	t.Parallel()
+	t.Run("the log has it all", func(t *testing.T) {
+		t.Parallel()
+		a, b, _ := newPair(t, "autovacuum=off")
+		a.run(insert("kept"), "checkpoint")
+		a.crash()
+		a.engine.leadership.stop() // so that only this test adds to the log
+		v := a.engine.look()
+		must(t, errors.Join(v.log.Refill(stoppedWAL(a.engine.home, v)), os.Remove(stoppedWAL(a.engine.home, v).Path(v.end))))
+		a.restartInPlace()
+		a.awaitRestarted()
+		a.run(insert("next"))
+		b.shows("kept next")
+	})
+	// So it is after any crash amid the build of an index, whose pages wait for no record.
+	t.Run("only a stray file is ahead", func(t *testing.T) {
+		t.Parallel()
+		h := newHoled(t, "begin; create table public.unfinished as select 1; "+evict+"; rollback", true)
+		written := h.written()
+		h.a.stop()
+		h.zeroWAL(written)
+		h.b.lead(2)
+		h.a.start()
+		replicate(h.b, h.a)
+		h.a.shows("old")
+	})
+}
