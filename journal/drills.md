@@ -179,6 +179,9 @@ operator: the shard must name just the lost members, and recover with a waiver o
 | stopped.REASON | The same for those whose clock stopped, timing only while it ran. Its `wall` has all their time |
 | outages.CAUSE | The same for write outages. after-store-returned has those that waited for the global store, from the earliest sign of a write to it: the drill's own, or a fence |
 | failovers, needless_failovers | Changes of primary; term changes that no fault explains. One needless failover fails the drill |
+| needless | `causes` counts them by the fault that the agent named. `machines` has, for each host that they left, the count, causes and times, and the drill's own measure of steal and stalls in the 10 s before each |
+| moves_before_load | Changes of primary before the load began |
+| faults_late, without_priority, problems_in_all | Wrong settings that needed a second login; agents, hosts and stores with no priority over replicas; and all problems, of which 20 are listed |
 | sick_machine_moves | Moves for `machine-sick` that only stolen time explains. The drill reads each kernel itself: in the 10 s before the move, a hypervisor must have taken 15% of the old primary's processors for 3 s, and less of the new one's |
 | stalled_disk_moves | Needless failovers for `primary-disk-stalled` that a real stall may explain. They were excused at first, but a review showed that this could hide a needless one, so they still fail the drill. The drill syncs a file on each machine's disk ten times a second: one sync must have taken a second on the old primary's, and none in the 10 s before on the new one's. |
 | waivers | Term changes in which an operator accepted data loss |

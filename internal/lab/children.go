@@ -70,6 +70,9 @@ func (s *supervisor) command(p *part) []string {
 	}
 }
 
+// markOf is in the environment of a host and of all that it starts, and of no other process.
+func (s *supervisor) markOf(host *part) string { return daemon.StolenEnv + "=" + s.stolenPath(host) }
+
 // launch starts a part, unless it runs already.
 func (s *supervisor) launch(p *part) error {
 	s.starting.RLock()
@@ -105,7 +108,7 @@ func (s *supervisor) launch(p *part) error {
 		if own := s.layout.Topology.CoresPerHost; own > 0 {
 			share = float64(own)
 		}
-		cmd.Env = append(cmd.Environ(), fmt.Sprint(daemon.ProcessorsEnv, "=", share), daemon.StolenEnv+"="+s.stolenPath(p))
+		cmd.Env = append(cmd.Environ(), fmt.Sprint(daemon.ProcessorsEnv, "=", share), s.markOf(p))
 	}
 	if guards := s.layout.Topology.GuardsPerNode; p.Kind == Host && guards != 0 {
 		cmd.Env = append(cmd.Environ(), fmt.Sprint(daemon.GuardsEnv, "=", guards))

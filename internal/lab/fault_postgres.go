@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,9 +20,11 @@ func (s *supervisor) setPostgres(p *part, setting, value string, loggedIn func()
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	if err := postgres.MisconfigureAfter(ctx, p.Addr, password, setting, value, loggedIn); err != nil {
+	limit := time.AfterFunc(probeTimeout, cancel)
+	defer limit.Stop()
+	if err := postgres.MisconfigureAfter(ctx, p.Addr, password, setting, value, func() { limit.Reset(settingTimeout); loggedIn() }); err != nil {
 		return fmt.Errorf("%s: %w", p.Name, err)
 	}
 	return nil

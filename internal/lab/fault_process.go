@@ -3,13 +3,17 @@ package lab
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"cellmend/internal/lab/inject"
-	"cellmend/internal/node"
+	"cellmend/internal/postgres"
 )
+
+// settingTimeout is how long a replica that has let the lab in may take to change a setting. The repair's
+// clock runs from the login, so a replica that is slow to answer is judged by that clock, and not by this limit.
+const settingTimeout = 30 * time.Second
 
 // set connects to every target first, so that the changes land together.
 func (k *strike) set() error {
@@ -48,19 +52,24 @@ func (k *strike) setAll(replicas []*part, value string, connected func()) error 
 	}()
 	err := each(replicas, func(p *part) error {
 		session, err := k.s.probe.connect(k.s.life, p.Process)
-		if err == nil {
-			mu.Lock()
-			sessions[p] = session
-			mu.Unlock()
+		if err != nil {
+			return fmt.Errorf("%w: %w", postgres.ErrNoSession, err)
 		}
-		return err
+		mu.Lock()
+		defer mu.Unlock()
+		sessions[p] = session
+		return nil
 	})
 	if err != nil {
 		return err
 	}
 	connected()
 	return each(replicas, func(p *part) error {
-		if _, err := sessions[p].do("CONFIG", "SET", k.Setting, value); err != nil {
+		err := sessions[p].SetDeadline(time.Now().Add(settingTimeout))
+		if err == nil {
+			_, err = sessions[p].do("CONFIG", "SET", k.Setting, value)
+		}
+		if err != nil {
 			return fmt.Errorf("%s: %w", p.Name, err)
 		}
 		return nil
@@ -159,42 +168,25 @@ func (k *strike) freeze() error {
 
 func (k *strike) thaw() error { return k.s.resume(k.targets) }
 
-// withReplicas adds each host's replicas.
-func (s *supervisor) withReplicas(parts []*part) []*part {
-	all := slices.Clone(parts)
-	for _, h := range ofKind(parts, Host) {
-		all = append(all, s.roster.on(h)...)
-	}
-	return distinct(all)
-}
-
-// powerLoss drops a running replica's unsynced data through its own process.
-// One that is frozen or down keeps it, as if the kernel had written it back.
-func (k *strike) powerLoss() error {
-	k.targets = k.s.withReplicas(k.targets)
-	replicas := ofKind(k.targets, Replica)
-	k.keepOff()
-	return k.whileNoneStarts(replicas, func() error {
-		err := each(filter(replicas, func(p *part) bool { return k.s.pid(p) != 0 && !k.s.isStopped(p) }), func(p *part) error {
-			_, err := k.s.tell(p, inject.Order{Verb: inject.CutPower})
-			return err
-		})
-		return errors.Join(err, k.s.stop(k.targets), each(replicas, func(p *part) error {
-			witness := p.files.WitnessPath(p.Name)
-			return errors.Join(os.RemoveAll(witness), os.RemoveAll(node.SeatFile(witness)))
-		}))
-	})
-}
-
-// whileNoneStarts runs f while any new run of the replicas waits. An agent
-// restarts a replica within milliseconds, which would otherwise race with f; and
-// a start that failed, not waited, would make the agent back off.
+// whileNoneStarts runs f while any new run of the replicas waits.
 func (k *strike) whileNoneStarts(replicas []*part, f func() error) error {
-	wait := k.s.newStrike(Fault{})
-	err := wait.addRule(replicas, inject.Rule{Effect: inject.DeferStart})
+	resume, err := k.deferStarts(replicas)
 	if err == nil {
 		k.now()
 		err = f()
 	}
-	return errors.Join(err, wait.end())
+	return errors.Join(err, resume())
+}
+
+// deferStarts makes any new run of the replicas wait until resume is called. An agent restarts a replica within milliseconds,
+// and a start that failed would make it back off. A run reads its rules as it starts, so none needs to be told.
+func (k *strike) deferStarts(replicas []*part) (resume func() error, err error) {
+	id := k.s.newStrike(Fault{}).id
+	edit := func(change func([]inject.Rule) []inject.Rule) error {
+		return each(replicas, func(p *part) error { return k.s.writeRules(p, change) })
+	}
+	err = edit(func(rules []inject.Rule) []inject.Rule {
+		return append(rules, inject.Rule{ID: id, Effect: inject.DeferStart})
+	})
+	return func() error { return edit(without(id)) }, err
 }

@@ -102,11 +102,11 @@ func (t *theft) letGo() {
 	t.processes = nil
 }
 
-// signal leaves alone what another fault has frozen.
+// signal leaves alone what another fault has frozen, or is about to kill.
 func (t *theft) signal(signal unix.Signal, processes iter.Seq2[int, held]) (err error) {
 	frozen := t.s.tree(filter(t.parts, t.s.isStopped))
 	for _, process := range processes {
-		if !slices.Contains(frozen, process.pid) {
+		if !slices.Contains(frozen, process.pid) && t.host.cutting.Load() == 0 {
 			err = errors.Join(err, ignoring(unix.PidfdSendSignal(process.handle, signal, nil, 0), unix.ESRCH))
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime"
+	"slices"
 	"strconv"
 	"syscall"
 
@@ -22,6 +23,9 @@ var ErrNoNamespace = errors.New("the kernel refuses a private user and network n
 // a stray value can never aim the packet filter at the machine's own network.
 const outerNetwork = "CELLMEND_LAB_OUTER_NETWORK"
 
+// ownNetwork is the variable that names the network namespace which Isolate made for root. No other has that name.
+const ownNetwork = "CELLMEND_LAB_OWN_NETWORK"
+
 // insideID stands for root inside a namespace, since a database may refuse to run as root.
 const insideID = 1000
 
@@ -35,7 +39,7 @@ func inNamespace() bool {
 	uidMap, _ := os.ReadFile("/proc/self/uid_map")
 	var inside, outside, count uint64
 	_, _ = fmt.Sscan(string(uidMap), &inside, &outside, &count) // count stays 0 on a failure
-	return outer != "" && present != "" && outer != present && count == 1
+	return present != "" && (os.Getenv(ownNetwork) == present || outer != "" && outer != present && count == 1)
 }
 
 // startInNamespace starts cmd with a network of its own, which it may configure.
@@ -51,6 +55,20 @@ func startInNamespace(cmd *exec.Cmd) error {
 		return fmt.Errorf("%w: %w", ErrNoNamespace, err)
 	}
 	return err
+}
+
+// startIsolated is startInNamespace, but makes no user namespace if this user needs none. In one of those, root
+// can't put agents, hosts and stores ahead of replicas. It may move the calling thread, which must stay locked until it ends.
+func startIsolated(cmd *exec.Cmd) error {
+	if unix.Unshare(unix.CLONE_NEWNET) != nil {
+		return startInNamespace(cmd)
+	}
+	made, err := os.Readlink("/proc/thread-self/ns/net")
+	if err != nil {
+		return err
+	}
+	cmd.Env = append(os.Environ(), ownNetwork+"="+made)
+	return cmd.Start()
 }
 
 // raiseLoopback brings up the only interface of a new namespace.
@@ -87,12 +105,11 @@ func Isolate() (inside bool, exit int, err error) {
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	runtime.LockOSThread() // Pdeathsig follows the thread, not the process
-	defer runtime.UnlockOSThread()
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
 	defer close(signals)
 	defer signal.Stop(signals)
-	if err := startInNamespace(cmd); err != nil {
+	if err := startIsolated(cmd); err != nil {
 		return false, 1, err
 	}
 	go func() {
@@ -118,7 +135,12 @@ func (l *Lab) Exec(command []string) error {
 	pid := strconv.Itoa(l.run.PID)
 	if theirs, _ := os.Readlink("/proc/" + pid + "/ns/net"); l.run.Isolated && theirs != network() { // nsenter reports a failure
 		// A process with threads, as every Go program has, can't join a user namespace.
-		command = append([]string{"nsenter", "--target", pid, "--user", "--net", "--preserve-credentials", "--"}, command...)
+		enter := []string{"nsenter", "--target", pid, "--net", "--preserve-credentials"}
+		ours, _ := os.Readlink("/proc/self/ns/user")
+		if theirs, _ := os.Readlink("/proc/" + pid + "/ns/user"); theirs != ours {
+			enter = append(enter, "--user")
+		}
+		command = slices.Concat(enter, []string{"--"}, command)
 	}
 	path, err := exec.LookPath(command[0])
 	if err != nil {

@@ -41,6 +41,8 @@ type part struct {
 	nodeStopped atomic.Bool
 	// keptDown counts the faults that keep a host from being restarted.
 	keptDown atomic.Int64
+	// cutting counts the power cuts that have stopped a host's processes, and not yet killed them.
+	cutting atomic.Int64
 	// upgraded is set once it no longer starts from the older programs.
 	upgraded atomic.Bool
 

@@ -41,13 +41,23 @@ func (s *supervisor) tell(p *part, order inject.Order) (inject.Outcome, error) {
 	}
 }
 
+func (s *supervisor) writeRules(p *part, edit func([]inject.Rule) []inject.Rule) error {
+	p.ruling.Lock()
+	defer p.ruling.Unlock()
+	p.rules = edit(p.rules)
+	return s.control().SetRules(p.Name, p.rules)
+}
+
+// without is the edit that ends one fault's rules.
+func without(id uint64) func([]inject.Rule) []inject.Rule {
+	return func(rules []inject.Rule) []inject.Rule {
+		return slices.DeleteFunc(rules, func(rule inject.Rule) bool { return rule.ID == id })
+	}
+}
+
 // editRules changes a part's rules, and returns what the rule with this id did if that ends it.
 func (s *supervisor) editRules(p *part, id uint64, edit func([]inject.Rule) []inject.Rule) (inject.Outcome, error) {
-	p.ruling.Lock()
-	p.rules = edit(p.rules)
-	err := s.control().SetRules(p.Name, p.rules)
-	p.ruling.Unlock()
-	if err != nil {
+	if err := s.writeRules(p, edit); err != nil {
 		return inject.Outcome{}, err
 	}
 	return s.tell(p, inject.Order{Verb: inject.Reload, Rule: id})
@@ -78,9 +88,7 @@ func (k *strike) addRule(parts []*part, rule inject.Rule) error {
 
 func (k *strike) dropRules(parts []*part) error {
 	return each(parts, func(p *part) error {
-		outcome, err := k.s.editRules(p, k.id, func(rules []inject.Rule) []inject.Rule {
-			return slices.DeleteFunc(rules, func(rule inject.Rule) bool { return rule.ID == k.id })
-		})
+		outcome, err := k.s.editRules(p, k.id, without(k.id))
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		k.outcome.Caught += outcome.Caught

@@ -20,6 +20,7 @@ func processStories(t *testing.T, programs string) {
 	f.story("with every agent stopped a fault stays and healthy shards serve", agentsStopped)
 	f.story("with the global store down a follower is repaired", globalStoreDown)
 	f.story("a follower comes back from each kind of damage", damagedFollowers)
+	f.story("a power cut needs nothing of a replica, and ends one that is just starting", powerCutSparesNobody)
 	f.story("a host that loses power stays off, and loses no acknowledged write", hostLosesPower)
 	f.story("the lab restarts a host and nothing else", onlyHostsRestart)
 	f.story("a replica that is kept down stays down", keptDown)

@@ -63,7 +63,7 @@ func (r run) sweep() error {
 	// middle of exec shows no environment, so only a second empty pass is the end.
 	for empty := 0; empty < 2; time.Sleep(10 * time.Millisecond) {
 		listing := ticksSinceBoot()
-		pids := r.marked()
+		pids := marked(r.mark())
 		if empty++; len(pids) > 0 {
 			empty = 0
 			if err := killListed(listing, withDescendants(pids...)); err != nil {
@@ -81,8 +81,9 @@ func (r run) sweep() error {
 // filtersMachine reports whether partitions go into the machine's own packet filter.
 func (r run) filtersMachine() bool { return r.Prepared != "" && !r.Isolated && os.Geteuid() == 0 }
 
-func (r run) marked() []int {
-	mark := []byte(r.mark() + "\x00")
+// marked lists the processes that have a setting in their environment.
+func marked(setting string) []int {
+	mark := []byte(setting + "\x00")
 	var pids []int
 	for _, pid := range allPIDs() {
 		// Another user's process is unreadable, and not the lab's.

@@ -141,7 +141,7 @@ func newJudge(begin history.Begin) *judge {
 		Packed: begin.Packed, Machines: begin.Machines, Shards: begin.Shards, Replicas: begin.Replicas,
 		Promises: map[string]*Promise{}, Repairs: map[string]*Times{}, Stopped: map[string]*Stopped{}, Wall: map[string]*Times{},
 		Outages: map[string]*Times{}, Refusals: map[string]int{}, Use: newUse(), Labels: map[string]*Label{},
-		Remedies: map[string]*Remedy{}, Problems: []history.Finding{}, Notes: []string{},
+		Remedies: map[string]*Remedy{}, Problems: []history.Finding{}, Notes: []string{}, Needless: newNeedless(),
 	}
 	for _, name := range PromiseNames() {
 		s.Promises[name] = &Promise{}
@@ -170,6 +170,7 @@ func (j *judge) requireAll(sources []*source) {
 	for _, s := range sources {
 		if !s.Begin.Rejoined {
 			missing--
+			j.WithoutPriority += s.Begin.Ordinary
 		}
 	}
 	if missing > 0 {
@@ -234,12 +235,13 @@ func (j *judge) event(from *source, e history.Event) {
 	case e.Problem != nil && len(e.Problem.Hole) > 0:
 		j.hole(e.Problem.Text, e.Problem.Hole...)
 	case e.Problem != nil:
-		j.Problems = keep(j.Problems, history.Finding{Text: e.Problem.Text})
+		j.problem(history.Finding{Text: e.Problem.Text})
 	case e.Tally != nil:
 		from.tally = e.Tally
 	case e.End != nil:
 		from.end = e.End
 		j.FaultsSkipped += e.End.Skipped
+		j.FaultsLate += e.End.Late
 	}
 }
 
@@ -312,10 +314,23 @@ func (j *judge) closeWrites() {
 	}
 }
 
+// noteLimits says where the drill or its report fell short.
+func (j *judge) noteLimits() {
+	note := func(count int, format string) {
+		if count > 0 {
+			j.Notes = append(j.Notes, fmt.Sprintf(format, count))
+		}
+	}
+	note(j.WithoutPriority, "%d agents, hosts and stores had no priority over replicas, so a full machine starves them: run the drill as root, or with a nice limit of 40")
+	note(j.FaultsLate, "%d wrong settings were made late, since their replicas did not let the lab in at its first try")
+	note(j.ProblemsInAll-len(j.Problems), "%d more problems are not listed")
+}
+
 func (j *judge) close() *Summary {
 	j.schedule.close()
 	j.terms.close()
 	j.closeWrites()
+	j.noteLimits()
 	j.stages.close(j.Labels)
 	for _, set := range []map[string]*Times{j.Wall, j.Repairs, j.Outages} {
 		for _, times := range set {

@@ -181,7 +181,7 @@ func (s *schedule) repair(machine *source, r *history.Repair) {
 func (s *schedule) outage(machine *source, o *history.Outage) {
 	s.probed(faultID{machine, o.Fault})
 	if !o.Finished && !o.Slow {
-		s.Problems = keep(s.Problems, history.Finding{Shard: o.Shard, Text: fmt.Sprintf("%s took no write after %s at %s", o.Shard, o.Cause, s.stamp(o.Began))})
+		s.problem(history.Finding{Shard: o.Shard, Text: fmt.Sprintf("%s took no write after %s at %s", o.Shard, o.Cause, s.stamp(o.Began))})
 	}
 	if machine.voids[o.Fault] != nil {
 		return
@@ -244,11 +244,16 @@ func (s *schedule) judgeCommitsBefore(limit int64) {
 			s.StalledDiskMoves++
 		}
 		if next.record.Primary != last.record.Primary {
-			s.Failovers++
+			if s.Failovers++; cmp.Or(next.record.Committed, next.at) < s.start {
+				s.MovesBeforeLoad++
+			}
 		}
 		if needless {
-			s.NeedlessFailovers++
-			s.Problems = keep(s.Problems, history.Finding{Shard: next.shard, Text: "a needless failover at " + s.stamp(next.at), Evidence: []string{text}})
+			s.Needless.add(last.record, next.record, next.began, s.clock, s.thefts)
+			// The table counts them all, so a few examples leave room for other problems.
+			if s.NeedlessFailovers++; s.NeedlessFailovers <= maxFindings/4 {
+				s.problem(history.Finding{Shard: next.shard, Text: "a needless failover at " + s.stamp(next.at), Evidence: []string{text}})
+			}
 		}
 		if next.record.Waived && !last.record.Waived {
 			s.Waivers++
@@ -294,6 +299,9 @@ func (s *schedule) close() {
 	s.judgeCommitsBefore(math.MaxInt64)
 	if n := s.SickMachineMoves; n > 0 {
 		s.Notes = append(s.Notes, fmt.Sprintf("%d of the failovers drained machines whose processors a hypervisor took", n))
+	}
+	if n := s.MovesBeforeLoad; n > 0 {
+		s.Notes = append(s.Notes, fmt.Sprintf("%d of the failovers came before the load began", n))
 	}
 	if n := s.StalledDiskMoves; n > 0 {
 		s.Notes = append(s.Notes, fmt.Sprintf("%d of the needless failovers left machines whose disks really stalled", n))

@@ -46,14 +46,20 @@ func (t thefts) before(host string, at int64) (robbed, lost time.Duration) {
 	return robbed, lost
 }
 
-// drains reports whether a record is a named drain's, from a machine that was sick to one that had lost less.
-func (t thefts) drains(was, is *history.Record, at int64) bool {
+// when returns the time at which to judge a term change that the drill saw begin at a given time.
+func (t thefts) when(was, is *history.Record, at int64) int64 {
 	preceded := func(one theft) bool {
 		return one.early && one.from <= is.Committed && is.Committed <= one.to+int64(aftermath)
 	}
 	if slices.ContainsFunc(t[was.Host], preceded) {
-		at = min(at, is.Committed) // the drill was not watching yet, so only the record says when that was
+		return min(at, is.Committed) // the drill was not watching yet, so only the record says when that was
 	}
+	return at
+}
+
+// drains reports whether a record is a named drain's, from a machine that was sick to one that had lost less.
+func (t thefts) drains(was, is *history.Record, at int64) bool {
+	at = t.when(was, is, at)
 	robbed, lost := t.before(was.Host, at)
 	_, lostThere := t.before(is.Host, at)
 	return is.Cause == "machine-sick" && robbed >= stolenFor && lostThere < lost

@@ -60,3 +60,31 @@ func TestDrainBeforeTheHistoryIsJudgedByTheStealOfItsOwnTime(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryNeedlessFailoverIsCountedWithWhatTheDrillMeasured(t *testing.T) {
+	const moves = 2 * maxFindings
+	s := sound()
+	for i := range moves {
+		s.changeTerm(50_000+100*i, uint64(3+i), []string{"c", "b"}[i%2])
+	}
+	for _, e := range s.events {
+		if e.Revision != nil && e.Revision.Record != nil {
+			e.Revision.Record.Host, e.Revision.Record.Cause = e.Revision.Record.Primary, "primary-silent"
+		}
+	}
+	for second := 38; second < 56; second++ {
+		s.add(1000*second+1000, history.Event{Steal: &history.Steal{Hosts: []string{"b"}, From: ms(1000 * second), Percent: 40}})
+	}
+	s.add(49_000, history.Event{Steal: &history.Steal{Hosts: []string{"c"}, From: ms(47_000), Disk: true}})
+	got := judged(t, s.write(t))
+	b, c := got.Needless.Machines["b"], got.Needless.Machines["c"]
+	if got.Passed || got.NeedlessFailovers != moves || got.Needless.Causes["primary-silent"] != moves || b == nil || c == nil {
+		t.Fatalf("of %d, %d are counted: %+v", moves, got.NeedlessFailovers, got.Needless)
+	}
+	if b.Count != moves/2 || b.StealPercent < 39 || b.StealPercent > 41 || b.WorstStealPercent != 40 || b.AfterStall != 0 {
+		t.Errorf("the robbed machine has %+v", b)
+	}
+	if c.Count != moves/2 || c.StealPercent != 0 || c.AfterStall != moves/2 || c.LongestStall != 2000 {
+		t.Errorf("the stalled machine has %+v", c)
+	}
+}

@@ -36,6 +36,9 @@ type Summary struct {
 	NeedlessFailovers int                 `json:"needless_failovers"`
 	SickMachineMoves  int                 `json:"sick_machine_moves"`
 	StalledDiskMoves  int                 `json:"stalled_disk_moves"`
+	Needless          Needless            `json:"needless"`
+	// MovesBeforeLoad counts the changes of primary that came before the load began.
+	MovesBeforeLoad int `json:"moves_before_load"`
 	// Waivers counts the term changes in which an operator accepted data loss.
 	Waivers int `json:"waivers"`
 	// LockAttemptsEach is the global store's lock attempts for each term change.
@@ -44,6 +47,10 @@ type Summary struct {
 	Refusals      map[string]int `json:"refusals"`
 	Faults        int            `json:"faults"`
 	FaultsSkipped int            `json:"faults_skipped"`
+	// FaultsLate counts the wrong settings that were made only after a login had failed.
+	FaultsLate int `json:"faults_late"`
+	// WithoutPriority counts the agents, hosts and stores that could not go ahead of replicas.
+	WithoutPriority int `json:"without_priority"`
 	Use
 	// Footprint is by kind of process, and for AllKinds.
 	Footprint map[string]*Footprint `json:"footprint"`
@@ -58,7 +65,9 @@ type Summary struct {
 	// Goals are reported, and do not decide Passed.
 	Goals    []Judged          `json:"goals"`
 	Problems []history.Finding `json:"problems"`
-	Notes    []string          `json:"notes"`
+	// ProblemsInAll also counts those that are not listed.
+	ProblemsInAll int      `json:"problems_in_all"`
+	Notes         []string `json:"notes"`
 
 	Timeline Timeline `json:"-"`
 }
@@ -82,6 +91,11 @@ func keep(findings []history.Finding, f history.Finding) []history.Finding {
 		return findings
 	}
 	return append(findings, f)
+}
+
+func (s *Summary) problem(f history.Finding) {
+	s.ProblemsInAll++
+	s.Problems = keep(s.Problems, f)
 }
 
 func (p *Promise) broken(f history.Finding) {

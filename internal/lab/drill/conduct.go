@@ -72,7 +72,7 @@ func (r *run) conduct(awaitStart func(time.Time) reading) error {
 		}
 		r.history.Add(history.Event{Tally: tally})
 	}
-	r.history.Add(history.Event{End: &history.End{Ops: r.ops.Count(), Skipped: int(r.skipped.Load())}})
+	r.history.Add(history.Event{End: &history.End{Ops: r.ops.Count(), Skipped: int(r.skipped.Load()), Late: int(r.late.Load())}})
 	return nil
 }
 

@@ -100,7 +100,7 @@ func (k *strike) outageProbe(shard, cause string) probe {
 			defer leave()
 			var finished bool
 			if k.fault.Action == lab.BlockPort || k.fault.Action == lab.FreezeServer {
-				finished = k.enter(k.patience, shard, witnessEvery*5)
+				finished = k.enter(k.patience, shard, witnessEvery*5, func() {})
 			} else {
 				_, finished = k.mark(k.patience, shard)
 			}

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"cellmend/api"
 	"cellmend/internal/console/operator"
 	"cellmend/internal/cpu"
@@ -80,14 +82,14 @@ type run struct {
 	life, timeline, patience context.Context
 	probing                  sync.WaitGroup
 
-	conditions         *conditions
-	claims             *claims
-	troubles           *troubles
-	sets               map[string]*chosen
-	counts             storeCounts
-	matches            map[*target]func() candidates
-	audit              *trails
-	lastFault, skipped atomic.Int64
+	conditions               *conditions
+	claims                   *claims
+	troubles                 *troubles
+	sets                     map[string]*chosen
+	counts                   storeCounts
+	matches                  map[*target]func() candidates
+	audit                    *trails
+	lastFault, skipped, late atomic.Int64
 	// forgotten has the names of the replicas whose tokens a fault has harmed.
 	forgotten sync.Map
 	// watching counts the repair probes that are under way.
@@ -282,6 +284,15 @@ func (r *run) awaitFleet(ctx context.Context) error {
 	return r.awaitAll(ctx, "tables")
 }
 
+// ordinary counts this machine's agents, hosts and stores that have no priority over its replicas.
+func (r *run) ordinary() int {
+	return len(filter(r.roster.all, func(p lab.Process) bool {
+		const usual = 20 // The kernel reports this less the niceness.
+		priority, err := unix.Getpriority(unix.PRIO_PROCESS, p.PID)
+		return p.PID != 0 && slices.Contains([]lab.Kind{lab.Agent, lab.Host, lab.CellStore, lab.GlobalStore}, p.Kind) && err == nil && priority <= usual
+	}))
+}
+
 // record is the whole of a history, from the load's start to the last reading.
 func (r *run) record(ctx context.Context) (err error) {
 	if r.rejoined.IsZero() {
@@ -313,7 +324,8 @@ func (r *run) record(ctx context.Context) (err error) {
 	r.history, err = history.Create(r.Out, history.Begin{
 		Drill: r.Name, About: r.About, Seed: r.Seed, Size: r.Size, Engine: r.lab.Topology().Engine, Packed: r.lab.Topology().Packed,
 		Shards: len(r.roster.shards), Replicas: r.Topology.Replicas(), Machine: r.Machine, Machines: r.roster.machines,
-		Start: r.start.UnixNano(), Doomed: r.doomed, Rejoined: !r.rejoined.IsZero(), Timetable: r.Timetable, Expect: r.expect, Goals: r.goals,
+		Start: r.start.UnixNano(), Doomed: r.doomed, Rejoined: !r.rejoined.IsZero(), Ordinary: r.ordinary(),
+		Timetable: r.Timetable, Expect: r.expect, Goals: r.goals,
 	})
 	if err != nil {
 		return err

@@ -1,9 +1,11 @@
 package drill
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"cellmend/internal/lab"
 	"cellmend/internal/lab/history"
@@ -16,6 +18,8 @@ type standing struct {
 	// targets and peers are processes by name. Nil peers are all but the targets.
 	targets, peers map[string]bool
 	flaps          bool
+	// outside says that the operator makes it, and may end it a few seconds late.
+	outside bool
 	// ending is set while it is being undone, when it may or may not be in effect.
 	ending atomic.Bool
 	// resting is set during each gap of one that flaps.
@@ -27,10 +31,12 @@ func (s *standing) separates(a, b string) bool {
 	return s.targets[a] && isPeer(b) || s.targets[b] && isPeer(a)
 }
 
-// severs reports whether a network fault lets no data through. A slow or lossy link is no cut.
-func (s *standing) severs() bool {
-	return !s.resting.Load() && (s.action.inject == lab.Partition || s.action.inject == lab.Loss && s.fault.Percent == 100)
+// cuts reports whether a network fault lets no data through while it is in force. A slow or lossy link is no cut.
+func (s *standing) cuts() bool {
+	return s.action.inject == lab.Partition || s.action.inject == lab.Loss && s.fault.Percent == 100
 }
+
+func (s *standing) severs() bool { return !s.resting.Load() && s.cuts() }
 
 // disables reports whether it keeps an agent from every repair of a replica.
 func (s *standing) disables() bool {
@@ -46,6 +52,8 @@ type conditions struct {
 	mu     sync.RWMutex
 	on     map[string][]*standing // by target
 	splits []*standing
+	// healed has when each network fault that ended lately was surely over.
+	healed map[*standing]time.Time
 }
 
 func (c *conditions) add(s *standing) {
@@ -64,10 +72,39 @@ func (c *conditions) remove(s *standing) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	same := func(other *standing) bool { return other == s }
+	if slices.Contains(c.splits, s) {
+		c.noteHealed(s)
+	}
 	c.splits = slices.DeleteFunc(c.splits, same)
 	for name := range s.targets {
 		c.on[name] = slices.DeleteFunc(c.on[name], same)
 	}
+}
+
+func (c *conditions) noteHealed(s *standing) {
+	if c.healed == nil {
+		c.healed = map[*standing]time.Time{}
+	}
+	maps.DeleteFunc(c.healed, func(_ *standing, at time.Time) bool { return time.Since(at) > 2*longestDoubt })
+	if c.healed[s] = time.Now(); s.outside {
+		c.healed[s] = time.Now().Add(aftermath)
+	}
+}
+
+// lastCut returns the latest time at which a cut may have been between two processes, or zero if none was lately.
+func (c *conditions) lastCut(a, b string) (last time.Time) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	between := func(s *standing) bool { return s.cuts() && s.separates(a, b) }
+	if slices.ContainsFunc(c.splits, between) {
+		last = time.Now()
+	}
+	for s, at := range c.healed {
+		if between(s) && at.After(last) {
+			last = at
+		}
+	}
+	return last
 }
 
 func (c *conditions) under(name string, match func(*standing) bool) bool {

@@ -22,6 +22,9 @@ import (
 // errVanished means that other trouble reached a target between its pick and its fault.
 var errVanished = errors.New("other trouble reached its target first")
 
+// errShutOut means that the one replica that was to be set let the lab open no session, though no other fault explains that.
+var errShutOut = errors.New("its target was left unchanged")
+
 // overtaken reports whether a fault failed on a replica that had just stopped answering, has
 // restarted or changed terms, or that let no client in and has ceased to be healthy.
 func overtaken(before, now *api.Status, failure error) bool {
@@ -113,6 +116,25 @@ func (r *run) attempt(ctx context.Context, o occurrence) (hit bool, err error) {
 	if o.action.name == doReplaceHost {
 		return true, k.replaceHosts(ctx)
 	}
+	return k.make(ctx, release)
+}
+
+// make gives the strike's order, or injects its fault. A replica that is too slow to let the lab in is tried again for as long as
+// a repair may take, and then fails the drill. It is not passed over, since the figures would then leave out the worst machines.
+func (k *strike) make(ctx context.Context, release func()) (hit bool, err error) {
+	began := time.Now()
+	hit, err = k.makeOnce(ctx, release)
+	for first := true; errors.Is(err, errShutOut) && time.Since(began) < check.RepairLimit && sched.Rest(k.life, orderPause); first = false {
+		if k.id = int(k.lastFault.Add(1)); first {
+			k.late.Add(1)
+		}
+		hit, err = k.makeOnce(ctx, release)
+	}
+	return hit, err
+}
+
+func (k *strike) makeOnce(ctx context.Context, release func()) (hit bool, err error) {
+	r, o := k.run, k.occurrence
 	k.prepare(r.life)
 	if o.stream && o.target != nil && o.target.role == roleFollower && slices.ContainsFunc(k.parts, func(p lab.Process) bool { return named(k.before[p.Name]) }) {
 		return false, errVanished // it has been promoted since its pick
@@ -144,7 +166,7 @@ func (k *strike) prepare(ctx context.Context) {
 	if info, err := k.fault.Action.Info(); err == nil && k.action.kind != kindMachine {
 		k.parts = filter(k.parts, func(p lab.Process) bool { return slices.Contains(info.Kinds, p.Kind) })
 	}
-	k.standing = &standing{action: k.action, fault: k.fault, flaps: k.flap > 0, targets: namesOf(k.parts)}
+	k.standing = &standing{action: k.action, fault: k.fault, flaps: k.flap > 0, outside: k.outside, targets: namesOf(k.parts)}
 	if k.peers != nil {
 		k.standing.peers = namesOf(k.partsNow(ctx, k.peers, k.others))
 	}
@@ -312,6 +334,9 @@ func (k *strike) void(failure error, probes []probe, tried time.Time, wasShut bo
 	}
 	if explained {
 		return fmt.Errorf("%w: %w", errVanished, failure)
+	}
+	if len(replicas) == 1 && lab.NoSession(failure) {
+		return fmt.Errorf("%w: %w", errShutOut, failure)
 	}
 	return failure
 }

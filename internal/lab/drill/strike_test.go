@@ -151,3 +151,24 @@ timeline: [{at: 200ms, do: set, target: {role: follower, shard: s0001}}]`
 		t.Errorf("found is %t, and the drill ended with %v", found, err)
 	}
 }
+
+func TestASettingIsMadeOnTheSameReplicaOnceItLetsTheLabIn(t *testing.T) {
+	const text = tinyFleet + `
+length: 1s
+timeline: [{at: 200ms, do: set, target: {role: follower, count: 1}}]`
+	o := options(t, labtest.Programs(t))
+	r := parsed(t, text, Overrides{}).newRun(o)
+	var tried []string
+	r.injector = func(l *lab.Lab, ctx context.Context, f lab.Fault) (lab.Injection, error) {
+		if tried = append(tried, f.Targets...); len(tried) == 1 {
+			return lab.Injection{}, postgres.ErrNoSession
+		}
+		return l.Inject(ctx, f)
+	}
+	if err := r.perform(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if s := judge(t, o.Out); !s.Passed || s.FaultsLate != 1 || s.Promises["P1"].Checked != 1 || len(tried) != 2 || tried[0] != tried[1] {
+		t.Errorf("it tried %v: %+v", tried, s)
+	}
+}

@@ -43,7 +43,7 @@ type Shown struct {
 	Kept int64 `json:"kept"`
 }
 
-// Begin opens every history. Those of one run differ only in Machine.
+// Begin opens every history. Those of one run differ only in Machine and Ordinary.
 type Begin struct {
 	Version  int    `json:"version"`
 	Drill    string `json:"drill"`
@@ -63,6 +63,8 @@ type Begin struct {
 	Doomed []int `json:"doomed,omitempty"`
 	// Rejoined marks the second history of such a machine, from its restart on.
 	Rejoined bool `json:"rejoined,omitempty"`
+	// Ordinary counts this machine's agents, hosts and stores that have no priority over its replicas.
+	Ordinary int `json:"ordinary,omitempty"`
 	// Timetable says that the history has Usage events.
 	Timetable bool    `json:"timetable,omitempty"`
 	Expect    []Bound `json:"expect,omitempty"`
@@ -363,4 +365,6 @@ type End struct {
 	Ops int64 `json:"ops"`
 	// Skipped counts the faults of a stream that found no target.
 	Skipped int `json:"skipped,omitempty"`
+	// Late counts the wrong settings that were made only after a login had failed.
+	Late int `json:"late,omitempty"`
 }

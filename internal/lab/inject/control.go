@@ -23,13 +23,11 @@ type Verb string
 const (
 	Reload Verb = "reload"
 	Report Verb = "report"
-	// CutPower blocks the disk for good, and undoes what was not synced.
-	CutPower Verb = "cut-power"
-	Freeze   Verb = "freeze"
-	Thaw     Verb = "thaw"
-	Hang     Verb = "hang"
-	Crash    Verb = "crash"
-	Count    Verb = "count"
+	Freeze Verb = "freeze"
+	Thaw   Verb = "thaw"
+	Hang   Verb = "hang"
+	Crash  Verb = "crash"
+	Count  Verb = "count"
 )
 
 // Order is the lab's request to a process, or to one replica of a node.
@@ -146,13 +144,18 @@ func listen(name string, guard *guard) (*server, error) {
 	if control == "" {
 		return nil, nil
 	}
+	injector := &Injector{file: control.rules(name)}
+	var err error
+	if injector.unsynced.note, err = openNote(control.note(name)); err != nil {
+		return nil, fmt.Errorf("keep a note for the lab, as %s asks: %w", Env, err)
+	}
 	_ = os.Remove(control.socket(name)) // left by the last run, if any
 	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: control.socket(name)})
 	if err != nil {
 		return nil, fmt.Errorf("listen for the lab, as %s asks: %w", Env, err)
 	}
 	listener.SetUnlinkOnClose(false) // the name may be the next run's by then
-	s := &server{listener: listener, injector: &Injector{file: control.rules(name)}, guard: guard}
+	s := &server{listener: listener, injector: injector, guard: guard}
 	go func() {
 		for {
 			switch conn, err := listener.Accept(); {
@@ -202,7 +205,7 @@ func (s *server) serve(conn net.Conn) {
 
 func (s *server) obey(order Order) (reply Reply, err error) {
 	switch order.Verb {
-	case Reload, Report, CutPower:
+	case Reload, Report:
 		reply.Outcome, err = s.injector.obey(order)
 		return reply, err
 	case Count:
@@ -217,10 +220,7 @@ func (s *server) obey(order Order) (reply Reply, err error) {
 
 func (i *Injector) obey(order Order) (outcome Outcome, err error) {
 	rules := i.current()
-	switch order.Verb {
-	case CutPower:
-		return outcome, i.unsynced.cutPower()
-	case Reload:
+	if order.Verb == Reload {
 		rules, err = i.reload()
 	}
 	for _, rule := range rules {

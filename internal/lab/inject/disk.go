@@ -29,32 +29,17 @@ type faultyDisk struct {
 type access int
 
 const (
-	reads access = iota
-	changes
+	changes access = iota
 	takesSpace
 	syncs
 )
 
-// do runs one call. Once the power is cut none begins and none returns, so the
-// process can't act on anything that is being undone.
+// do runs one call under the rules.
 func (d *faultyDisk) do(how access, path string, call func() error) error {
-	if how != reads {
-		if err := d.suffer(how, path); err != nil {
-			return err
-		}
+	if err := d.suffer(how, path); err != nil {
+		return err
 	}
-	journal := &d.injector.unsynced
-	var err error
-	if journal.begin() {
-		func() {
-			defer journal.end()
-			err = call()
-		}()
-	}
-	for journal.off.Load() {
-		d.s.Sleep(sched.Forever)
-	}
-	return err
+	return call()
 }
 
 func (d *faultyDisk) suffer(how access, path string) error {
@@ -79,20 +64,16 @@ func (d *faultyDisk) Open(path string) (disk.File, error) {
 	return file, nil
 }
 
-func (d *faultyDisk) open(path string, open func(path string) (disk.File, error)) (file *faultyFile, err error) {
-	err = d.do(reads, path, func() error {
-		inner, err := open(path)
-		if err != nil {
-			return err
-		}
-		size, err := inner.Size()
-		if err != nil {
-			return errors.Join(err, inner.Close())
-		}
-		file = &faultyFile{inner, d, path, d.injector.unsynced.opened(path, size)}
-		return nil
-	})
-	return file, err
+func (d *faultyDisk) open(path string, open func(path string) (disk.File, error)) (*faultyFile, error) {
+	inner, err := open(path)
+	if err != nil {
+		return nil, err
+	}
+	size, err := inner.Size()
+	if err != nil {
+		return nil, errors.Join(err, inner.Close())
+	}
+	return &faultyFile{inner, d, path, d.injector.unsynced.opened(path, size)}, nil
 }
 
 func (d *faultyDisk) Create(path string) (disk.File, error) {
@@ -100,6 +81,7 @@ func (d *faultyDisk) Create(path string) (disk.File, error) {
 	err := d.do(takesSpace, path, func() error {
 		_, err := d.Size(path)
 		isNew := errors.Is(err, fs.ErrNotExist)
+		d.injector.unsynced.emptying(path)
 		inner, err := d.FS.Create(path)
 		if err == nil {
 			file = &faultyFile{inner, d, path, d.injector.unsynced.created(path, isNew)}
@@ -111,6 +93,7 @@ func (d *faultyDisk) Create(path string) (disk.File, error) {
 
 func (d *faultyDisk) Rename(from, to string) error {
 	return d.do(changes, from, func() error {
+		d.injector.unsynced.removed(to)
 		err := d.FS.Rename(from, to)
 		if err == nil {
 			d.injector.unsynced.renamed(from, to)
@@ -144,22 +127,13 @@ type faultyFile struct {
 	history *history
 }
 
-func (f *faultyFile) ReadAt(p []byte, offset int64) (int, error) {
-	var n int
-	err := f.disk.do(reads, f.path, func() (err error) {
-		n, err = f.File.ReadAt(p, offset)
-		return err
-	})
-	return n, err
-}
-
 func (f *faultyFile) WriteAt(p []byte, offset int64) (int, error) {
 	var n int
 	err := f.disk.do(takesSpace, f.path, func() (err error) {
 		journal := &f.disk.injector.unsynced
 		old := make([]byte, journal.overlap(f.history, offset, len(p)))
 		if len(old) > 0 {
-			read, err := f.File.ReadAt(old, offset)
+			read, err := f.ReadAt(old, offset)
 			if err != nil && !errors.Is(err, io.EOF) {
 				return err
 			}

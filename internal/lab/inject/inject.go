@@ -6,7 +6,7 @@
 // a process are a file in that directory, so they outlast a restart, and the
 // lab says over a socket there when the file has changed. With no rule in
 // force a wrapped call costs a few atomic loads, apart from the record of unsynced
-// writes that a power loss needs. A log's appends need none.
+// writes that a power loss needs.
 package inject
 
 import (

@@ -104,8 +104,11 @@ func TestPowerLossKeepsOnlyWhatWasSynced(t *testing.T) {
 		unlisted, err := files.Create(path("unlisted"))
 		return errors.Join(err, write(unlisted, "x", 0), unlisted.Sync())
 	}))
-	_, err := b.control.Send(target, Order{Verb: CutPower, Target: target})
-	must(t, err)
+	must(t, b.control.DropUnsynced(target, os.Getpid()+1))
+	if _, err := os.Stat(path("unlisted")); err != nil {
+		t.Fatalf("the note of one run was taken for another's: %v", err)
+	}
+	must(t, b.control.DropUnsynced(target, os.Getpid()))
 
 	for name, want := range map[string]string{"log": "synced....", "moved": "head"} {
 		if got, err := os.ReadFile(path(name)); string(got) != want {
@@ -115,7 +118,6 @@ func TestPowerLossKeepsOnlyWhatWasSynced(t *testing.T) {
 	if _, err := os.Stat(path("unlisted")); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("a file whose directory was never synced survived: %v", err)
 	}
-	b.blocked(log.Sync)
 }
 
 func TestADiskStallsAndFillsUntilTheRuleEnds(t *testing.T) {
@@ -269,6 +271,7 @@ func (l cutLog) Append(p []byte, offset int64, reserve int, done func(error)) {
 	l.Log.Append(p, offset, reserve, func(err error) {
 		if string(p) == "lost" {
 			l.cut()
+			return
 		}
 		done(err)
 	})
@@ -278,10 +281,7 @@ func TestALogMeetsTheRulesAndLosesTheAppendThatAPowerLossInterrupts(t *testing.T
 	b, path := newBench(t), filepath.Join(t.TempDir(), "log")
 	must(t, os.WriteFile(path, nil, 0o600))
 	cut := make(chan struct{})
-	files := b.injector.Disk(b.turns, cutMidAppend{disk.NewOS(b.turns), func() {
-		b.injector.unsynced.off.Store(true)
-		close(cut)
-	}})
+	files := b.injector.Disk(b.turns, cutMidAppend{disk.NewOS(b.turns), func() { close(cut) }})
 	var log disk.Log
 	must(t, b.do(func() (err error) { log, err = files.OpenLog(path); return err }))
 	appending := func(text string, offset int64) func() error {
@@ -304,7 +304,7 @@ func TestALogMeetsTheRulesAndLosesTheAppendThatAPowerLossInterrupts(t *testing.T
 
 	b.blocked(appending("lost", 19))
 	<-cut
-	must(t, b.injector.unsynced.cutPower())
+	must(t, b.control.DropUnsynced(target, os.Getpid()))
 	if got, err := os.ReadFile(path); strings.TrimRight(string(got), "\x00") != "one two three four " {
 		t.Errorf("the log holds %.40q, with %v", got, err)
 	}

@@ -36,24 +36,20 @@ func ofDisk(rule *standing) bool {
 }
 
 func (l *faultyLog) Append(p []byte, offset int64, reserve int, done func(error)) {
-	if injector := l.disk.injector; slices.ContainsFunc(injector.current(), ofDisk) || !injector.unsynced.begin() {
+	if slices.ContainsFunc(l.disk.injector.current(), ofDisk) {
 		disk.PlainLog(l.disk.s, l.faultyFile).Append(p, offset, reserve, done)
 		return
 	}
 	l.offset, l.length, l.reserve, l.done = offset, len(p), reserve, done
+	l.disk.injector.unsynced.appending(l.history, offset, len(p))
 	l.inner.Append(p, offset, reserve, l.ended)
 }
 
-// end keeps an append from its caller if the power was cut meanwhile, and has it undone. It can have overwritten only zeros.
 func (l *faultyLog) end(err error) {
-	journal := &l.disk.injector.unsynced
-	defer journal.end()
-	if journal.off.Load() {
-		journal.writing(l.history, l.offset, l.length, make([]byte, journal.overlap(l.history, l.offset, l.length)))
-		return
-	}
+	var reach int64
 	if err == nil {
-		journal.appended(l.history, l.offset+int64(l.length+l.reserve))
+		reach = l.offset + int64(l.length+l.reserve)
 	}
+	l.disk.injector.unsynced.appended(l.history, reach)
 	l.done(err)
 }

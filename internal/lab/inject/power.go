@@ -1,15 +1,9 @@
 package inject
 
 import (
-	"errors"
-	"io/fs"
-	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
-	"time"
 )
 
 // maxUnsynced bounds the bytes kept to undo one file's writes. The oldest past
@@ -22,13 +16,23 @@ const undoOverhead = 64
 // journal holds what is needed to undo the writes that are not yet synced.
 // Renames, removals and truncations are taken to be durable at once, which is
 // one of the outcomes that a real disk allows.
+//
+// The process may be killed at any moment. So a write is noted before it is made, and a sync after.
 type journal struct {
-	off atomic.Bool
-	// busy counts the calls under way.
-	busy atomic.Int64
-
 	mu    sync.Mutex
 	files map[string]*history
+	note  *note
+}
+
+// change locks the journal until the result is called, which also brings its note up to date.
+func (j *journal) change() (done func()) {
+	j.mu.Lock()
+	return j.changed
+}
+
+func (j *journal) changed() {
+	j.note.write(j.files)
+	j.mu.Unlock()
 }
 
 // history is one file's unsynced past.
@@ -40,6 +44,10 @@ type history struct {
 	// forgotten counts the undos that came before those kept.
 	forgotten int
 	bytes     int
+	// marked is how many undos there had been when the last sync began.
+	marked int
+	// These place the durable append that is under way, if any.
+	appendOffset, appendLength int64
 }
 
 // undo takes back one write.
@@ -48,30 +56,23 @@ type undo struct {
 	old          []byte
 }
 
-func (j *journal) begin() bool {
-	j.busy.Add(1)
-	if j.off.Load() {
-		j.end()
-		return false
-	}
-	return true
-}
-
-func (j *journal) end() { j.busy.Add(-1) }
-
 func (j *journal) opened(path string, size int64) *history {
-	j.mu.Lock()
-	defer j.mu.Unlock()
+	defer j.change()()
 	h := j.file(path)
 	h.size = size
 	return h
 }
 
-func (j *journal) created(path string, isNew bool) *history {
-	j.mu.Lock()
-	defer j.mu.Unlock()
+// emptying forgets what was written to a file, which must not be restored into the one that takes its place.
+func (j *journal) emptying(path string) {
+	defer j.change()()
 	h := j.file(path)
 	h.forget(len(h.undos))
+}
+
+func (j *journal) created(path string, isNew bool) *history {
+	defer j.change()()
+	h := j.file(path)
 	h.size, h.unlisted = 0, h.unlisted || isNew
 	return h
 }
@@ -101,16 +102,13 @@ func (j *journal) take(path string) map[string]*history {
 }
 
 func (j *journal) removed(path string) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
+	defer j.change()()
 	j.take(path)
 }
 
 func (j *journal) renamed(from, to string) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
+	defer j.change()()
 	moved := j.take(from)
-	j.take(to)
 	for rest, h := range moved {
 		h.unlisted = h.unlisted && rest != ""
 		j.files[filepath.Clean(to)+rest] = h
@@ -119,8 +117,7 @@ func (j *journal) renamed(from, to string) {
 
 func (j *journal) syncedDir(dir string) {
 	dir = filepath.Clean(dir)
-	j.mu.Lock()
-	defer j.mu.Unlock()
+	defer j.change()()
 	for name, h := range j.files {
 		h.unlisted = h.unlisted && filepath.Dir(name) != dir
 	}
@@ -134,25 +131,32 @@ func (j *journal) overlap(h *history, offset int64, length int) int64 {
 }
 
 func (j *journal) writing(h *history, offset int64, length int, old []byte) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	h.undos = append(h.undos, undo{h.size, offset, old})
+	defer j.change()()
+	before := h.size
 	h.size = max(h.size, offset+int64(length))
+	if len(old) == 0 && len(h.undos) > 0 && h.forgotten+len(h.undos) > h.marked {
+		return // The undo before this one cuts it off too, and no sync that is under way covers that one alone.
+	}
+	h.undos = append(h.undos, undo{before, offset, old})
 	for h.bytes += undoOverhead + len(old); h.bytes > maxUnsynced; {
 		h.forget(1)
 	}
 }
 
-// appended notes how far a durable append has made the file reach.
+// appending notes a durable append, which a power cut takes back until its caller is told of it.
+func (j *journal) appending(h *history, offset int64, length int) {
+	defer j.change()()
+	h.appendOffset, h.appendLength = offset, int64(length)
+}
+
+// appended notes how far it has made the file reach.
 func (j *journal) appended(h *history, end int64) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	h.size = max(h.size, end)
+	defer j.change()()
+	h.size, h.appendLength = max(h.size, end), 0
 }
 
 func (j *journal) truncating(h *history, size int64) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
+	defer j.change()()
 	h.size = size
 }
 
@@ -160,12 +164,12 @@ func (j *journal) truncating(h *history, size int64) {
 func (j *journal) mark(h *history) int {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return h.forgotten + len(h.undos)
+	h.marked = h.forgotten + len(h.undos)
+	return h.marked
 }
 
 func (j *journal) synced(h *history, mark int) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
+	defer j.change()()
 	h.forget(max(mark-h.forgotten, 0))
 }
 
@@ -175,47 +179,4 @@ func (h *history) forget(n int) {
 	}
 	clear(h.undos[:n])
 	h.undos, h.forgotten = h.undos[n:], h.forgotten+n
-}
-
-// cutPower stops the disk, waits for the calls under way, and undoes the rest.
-func (j *journal) cutPower() error {
-	j.off.Store(true)
-	for deadline := time.Now().Add(orderTimeout / 2); j.busy.Load() > 0; time.Sleep(poll / 10) {
-		if time.Now().After(deadline) {
-			return errors.New("a call to the disk has not returned")
-		}
-	}
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	var errs []error
-	for path, h := range j.files {
-		// A file that the lab has removed from under the process has nothing to lose.
-		if err := h.rollBack(path); !errors.Is(err, fs.ErrNotExist) {
-			errs = append(errs, err)
-		}
-	}
-	j.files = nil
-	return errors.Join(errs...)
-}
-
-func (h *history) rollBack(path string) error {
-	if h.unlisted {
-		return os.Remove(path)
-	}
-	if len(h.undos) == 0 {
-		return nil
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	size := h.size
-	for _, u := range slices.Backward(h.undos) {
-		if _, err := file.WriteAt(u.old, u.offset); err != nil {
-			return err
-		}
-		size = min(size, u.size)
-	}
-	return file.Truncate(size)
 }

@@ -158,7 +158,7 @@ func tables(s *check.Summary) []*table {
 		}
 	}
 	// A terminal shows the end, so the verdicts come last.
-	all := append(timetable(s), times, stagesTable(s), remedies, stores, spans, footprintTable(s), bounds("Expectations", s.Expectations), cost, writes, promises, bounds("Goals", s.Goals))
+	all := append(timetable(s), times, stagesTable(s), remedies, stores, spans, footprintTable(s), bounds("Expectations", s.Expectations), cost, needlessTable(s), writes, promises, bounds("Goals", s.Goals))
 	return slices.DeleteFunc(all, func(t *table) bool { return len(t.Rows) == 0 })
 }
 
