@@ -15,8 +15,8 @@ import (
 
 const (
 	// censusBefore and censusWithin are how long tables are looked at before clients are held, and afterwards.
-	// The counters of any that are left are handed on too, so neither weakens the promise.
-	censusBefore, censusWithin = 10 * time.Second, 50 * time.Millisecond
+	// The counters of any that are left are handed on too, so neither weakens the promise. But that takes the next primary longer than a look.
+	censusBefore, censusWithin = 10 * time.Second, 3 * time.Second
 	// handingPatience is how long clients are held for the counters, beyond the time that the census took. The move is then given up.
 	handingPatience = 5 * time.Second
 	// censusLasts is how long after a request the next may go on with its census.

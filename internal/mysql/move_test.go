@@ -76,3 +76,57 @@ func TestACounterIsHandedOnBesideAPreparedTransactionThoughItsTableRefusesDefaul
 	p.primary.write("insert into d.x (v) values (4)")
 	p.primary.expect("select * from d.x order by id", "1 1 4 4")
 }
+
+func TestAPlannedMoveHandsOnTheCountersOfClosedTables(t *testing.T) {
+	p := newPair(t)
+	p.primary.write("create table d.c (id int auto_increment primary key); insert into d.c values ()")
+	p.primary.burn(1)
+	p.primary.write("begin; insert into d.c values (); rollback")
+	p.settle()
+	// A server that has just started has opened no table. InnoDB has the counters, since it has them in its redo log.
+	p.primary.write("insert into d.t values (2, 2)")
+	p.primary.meddle("flush local engine logs")
+	p.unlink()
+	p.primary.halt()
+	p.primary.start()
+	p.primary.do(p.primary.Yield)
+	p.lead()
+	p.primary.write("delete from d.t")
+	must(t, p.quiesce())
+	p.settle()
+	p.failOver()
+	p.primary.write("insert into d.c values (); insert into d.c0 values ()")
+	p.primary.expect("table d.c union all table d.c0", "1 3 2")
+}
+
+func TestACensusCountsNoUncommittedRow(t *testing.T) {
+	p := newPair(t, func(o *Options) { o.Settings = append(o.Settings, "transaction_isolation=READ-UNCOMMITTED") })
+	// The next primary must raise this one by an ALTER TABLE, which would refuse a table with no primary key.
+	p.primary.declare("sql_require_primary_key=0")
+	must(t, p.primary.send("create table c (id int auto_increment, key (id))", "create trigger r before insert on c for each row do 0"))
+	conn, end := p.primary.session()
+	defer end()
+	runIn(t, conn, "begin", "insert into d.c values ()")
+	r := p.primary.currentRun()
+	var h *handing
+	p.primary.get(func() { h = r.handingFor(p.term + 1) })
+	<-h.prepared
+	runIn(t, conn, "rollback")
+	must(t, p.quiesce())
+	p.settle()
+	p.failOver()
+	p.primary.write("insert into d.c values ()")
+	p.primary.expect("table d.c", "2")
+}
+
+func TestAMoveIsGivenUpIfAReadOnlyDatabaseHasACounterToHandOn(t *testing.T) {
+	p := newPair(t)
+	p.primary.burn(1)
+	p.primary.write("alter database d read only = 1")
+	if err := p.quiesce(); !strings.Contains(fmt.Sprint(err), "`d`.`c0`") {
+		t.Fatalf("it ended with %v", err)
+	}
+	p.primary.write("alter database d read only = 0; alter table d.c0 auto_increment = 1; alter database d read only = 1")
+	p.term++ // An agent asks for a later term each time.
+	must(t, p.quiesce())
+}

@@ -8,10 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -37,85 +35,6 @@ const (
 // namesIn returns, in lower case, those of the tables whose counters a statement may set anew.
 func namesIn(statement string) []string {
 	return syntax.Phrase(slices.Collect(syntax.Dialect{ANSIQuotes: true}.Tokens(statement))).Names()
-}
-
-// Census finds the counters that a primary must hand on. Followers have any that the committed rows account for, and it takes a query of
-// each table to know that. So most of those run before clients are held. A counter that it has had no time for is handed on.
-type Census struct {
-	writer  *Writer
-	columns map[binlog.Table]string
-	// known says of each counter that it has looked at whether that was ahead of its rows.
-	known map[counter]bool
-
-	mu sync.Mutex
-	// redefined has the names in the statements that have been logged since it began. It is nil once they are too many, and may be any.
-	redefined map[string]bool
-}
-
-// NewCensus begins one. It must be given each statement that is logged from now on.
-func (w *Writer) NewCensus() *Census {
-	return &Census{writer: w, columns: map[binlog.Table]string{}, known: map[counter]bool{}, redefined: map[string]bool{}}
-}
-
-// Note may be called beside the other methods.
-func (c *Census) Note(statement string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	const most = 10_000
-	if c.redefined == nil {
-		return
-	}
-	for _, name := range namesIn(statement) {
-		c.redefined[strings.Clone(name)] = true
-	}
-	if len(c.redefined) > most {
-		c.redefined = nil
-	}
-}
-
-// Prepare works beside clients, and looks at no table after some time. It only makes Log quicker.
-func (c *Census) Prepare(ctx context.Context, until time.Time) {
-	_, columns, _ := Table(ctx, c.writer.db, numberedColumns+ofClients)
-	for _, row := range columns {
-		c.columns[binlog.Table{Schema: row[1], Name: row[2]}] = row[0]
-	}
-	_, _ = c.ahead(ctx, until)
-}
-
-// Log logs every counter that may be ahead of its table's rows, as after a rollback. No client may be writing.
-func (c *Census) Log(ctx context.Context, lookUntil time.Time) error {
-	ahead, err := c.ahead(ctx, lookUntil)
-	if err != nil || len(ahead) == 0 {
-		return err
-	}
-	list, _ := json.Marshal(ahead) // Any counters can be.
-	_, err = c.writer.db.ExecContext(ctx, countersHead+base64.StdEncoding.EncodeToString(list)+countersTail)
-	return err
-}
-
-func (c *Census) ahead(ctx context.Context, lookUntil time.Time) (ahead []counter, _ error) {
-	db := c.writer.db
-	_, tables, err := Table(ctx, db, "select table_schema, table_name, auto_increment from information_schema.tables where table_type = 'BASE TABLE'"+ofClients)
-	for _, row := range tables {
-		one := counter{Table: binlog.Table{Schema: row[0], Name: row[1]}}
-		if one.Next, _ = strconv.ParseUint(row[2], 10, 64); one.Next <= 1 {
-			continue
-		}
-		is, known := c.known[one]
-		c.mu.Lock()
-		known = known && c.redefined != nil && !c.redefined[strings.ToLower(one.Table.Name)]
-		c.mu.Unlock()
-		if !known && c.columns[one.Table] != "" && time.Now().Before(lookUntil) {
-			query := fmt.Sprintf("select coalesce(max(`%s`), 0) < %d from %s", c.columns[one.Table], one.Next-1, one.Table.Quoted())
-			if known = db.QueryRowContext(ctx, query).Scan(&is) == nil; known {
-				c.known[one] = is
-			}
-		}
-		if is || !known {
-			ahead = append(ahead, one)
-		}
-	}
-	return ahead, err
 }
 
 // Counters keeps, for a follower, those that its primary has last logged. It is safe for concurrent use.
@@ -160,6 +79,8 @@ func (s *Session) RaiseCounters(counters *Counters, how Raising) error {
 	}
 	db, err := s.apart(map[string]string{
 		"information_schema_stats_expiry": "0", "lock_wait_timeout": "1", "innodb_lock_wait_timeout": "1", "foreign_key_checks": "0",
+		// With these an ALTER TABLE would refuse some tables that were made under other settings.
+		"sql_require_primary_key": "0", "innodb_strict_mode": "0",
 	})
 	if err != nil {
 		return err
@@ -217,6 +138,7 @@ func (c counter) raise(ctx context.Context, db *sql.DB, mayDraw bool) error {
 
 const ofTable = " table_schema = ? and table_name = ?"
 
+// isBehind may say so of a closed table that is level, which costs only some needless work.
 func (c counter) isBehind(ctx context.Context, db *sql.DB) (behind bool, err error) {
 	err = db.QueryRowContext(ctx, "select count(*) > 0 from information_schema.tables where"+ofTable+" and coalesce(auto_increment, 0) < ?",
 		c.Table.Schema, c.Table.Name, c.Next).Scan(&behind)

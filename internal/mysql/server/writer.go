@@ -16,7 +16,11 @@ type Writer struct{ db *sql.DB }
 
 // NewWriter connects when it is first used. The caller must Close it.
 func (s *Session) NewWriter() (*Writer, error) {
-	db, err := s.Occasional(map[string]string{"sql_log_bin": "1", "information_schema_stats_expiry": "0", "lock_wait_timeout": "1"})
+	db, err := s.Occasional(map[string]string{
+		"sql_log_bin": "1", "information_schema_stats_expiry": "0", "lock_wait_timeout": "1",
+		// Whatever is declared, a Census must not count rows that may yet be rolled back.
+		"transaction_isolation": "'READ-COMMITTED'",
+	})
 	if err != nil {
 		return nil, err
 	}
