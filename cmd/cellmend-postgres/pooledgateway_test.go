@@ -256,7 +256,10 @@ func (d pooledDoor) testNoPrimary(t *testing.T) {
 
 	undo()
 	output(t, d.Command(t.Context(), "release", "s0001"))
-	expectValue(t, cancelled, "select count(*)::text from payments where payer = 'unsent'", "0")
+	if !cancelled.IsClosed() {
+		t.Error("a session went on after its waiting request was cancelled")
+	}
+	expectValue(t, d.connect(t, "s0001"), "select count(*)::text from payments where payer = 'unsent'", "0")
 }
 
 func (d pooledDoor) testDraining(t *testing.T) {

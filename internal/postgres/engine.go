@@ -206,7 +206,7 @@ func Open(opts Options, gate engine.Gate) (*Engine, error) {
 	e.front.WatchLogins = e.logins.counting(newsroom{e}.watchLogin)
 	e.front.OnRevoked = opts.Creds.OnRevoked
 	e.front.Door = portReplica{e: e}.newDoor()
-	e.front.Pools.ShowHolders = e.showHolders
+	e.front.Pools.ShowHolders, e.front.Pools.Log = e.showHolders, opts.Log
 	e.front.Pools.AwaitChanges = func(ctx context.Context) error { return e.commits.LogChanges(ctx) }
 	e.front.Usher, e.front.Moves.Log = moves{e}, opts.Log
 	e.life, e.close = context.WithCancel(context.Background())

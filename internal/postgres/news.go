@@ -83,7 +83,6 @@ func (n newsroom) inspect(size wal.SegmentSize, records []byte, at wal.LSN) (cha
 		e.get(func() { e.news.catalog = changed; e.news.writers.add(commit) })
 	}
 	if changed != 0 {
-		e.front.Pools.DoubtRights()
 		e.home.Lull.Stir(server.CatalogChanged)
 	}
 	return changed
@@ -102,7 +101,6 @@ func (n newsroom) followCatalog() {
 	}
 	if shown >= e.news.catalog {
 		e.news.catalog, e.news.shown = 0, time.Now()
-		e.front.Pools.DoubtRights()
 	}
 }
 

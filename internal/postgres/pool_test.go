@@ -246,26 +246,25 @@ func TestAPoolsQueueIsFairAndBoundedAndACancelHitsOnlyItsOwner(t *testing.T) {
 		answers = append(answers, begin(t, waiters[n], "select nextval('s')"))
 		eventually(t, "it waits", func() bool { return a.poolStats().Waiting == n+1 })
 	}
-	if got := outcome(t, late, "insert into t values ('refused')"); got != "53300" {
-		t.Errorf("a full queue gave %q", got)
-	}
-	if other := a.pooled(""); outcome(t, other, "begin") != "53300" || !other.IsClosed() {
-		t.Error("a session went on after its BEGIN was refused")
+	for _, sql := range []string{"insert into t values ('refused')", "begin"} {
+		if other := a.pooled(""); outcome(t, other, sql) != "53300" || !other.IsClosed() {
+			t.Errorf("a full queue did not end the session that sent %q", sql)
+		}
 	}
 	must(t, errors.Join(late.CancelRequest(t.Context()), waiters[1].CancelRequest(t.Context())))
-	if got := <-answers[1]; got != "error" {
-		t.Errorf("a cancelled wait gave %q", got)
+	if got := <-answers[1]; got != "error" || !waiters[1].IsClosed() {
+		t.Errorf("a cancelled wait gave %q, and its session is closed: %v", got, waiters[1].IsClosed())
 	}
 	query(t, admin, "select pg_advisory_unlock(1)")
 	if got := fmt.Sprint(<-held, " ", <-answers[0], " ", <-answers[2], " ", query(t, late, listRows)); got != "held 1 2 " {
 		t.Errorf("the answers are %q", got)
 	}
-	asleep := begin(t, waiters[1], "select pg_sleep(600)")
+	asleep := begin(t, waiters[0], "select pg_sleep(600)")
 	eventually(t, "it sleeps", func() bool {
 		return query(t, admin, "select count(*) from pg_stat_activity where wait_event = 'PgSleep'") == "1"
 	})
 	signalled := query(t, admin, "select pid from pg_stat_activity where wait_event = 'PgSleep'")
-	must(t, waiters[1].CancelRequest(t.Context()))
+	must(t, waiters[0].CancelRequest(t.Context()))
 	if <-asleep != "error" || query(t, late, "select pg_backend_pid()") == signalled {
 		t.Error("the statement went on, or its backend did, where a late signal could reach another session")
 	}
@@ -274,8 +273,6 @@ func TestAPoolsQueueIsFairAndBoundedAndACancelHitsOnlyItsOwner(t *testing.T) {
 func TestChangesOfAccessReachAPool(t *testing.T) {
 	t.Parallel()
 	a, _, admin, _ := newPooledPair(t)
-	old := a.pooled("")
-	query(t, old, "select 1")
 	for _, c := range [][3]string{
 		{"alter role app password 'new'", "28P01", "alter role app password 'secret'"},
 		{"alter role app nologin", "28000", "alter role app login"},
@@ -291,6 +288,8 @@ func TestChangesOfAccessReachAPool(t *testing.T) {
 		time.Sleep(1100 * time.Millisecond) // so that the next login's answers may be remembered
 		query(t, a.pooled(""), "select 1")
 	}
+	old := a.pooled("")
+	query(t, old, listRows)
 	if query(t, admin, "revoke all on t from app"); outcome(t, old, listRows) != "42501" {
 		t.Error("a revoked right still works")
 	}
@@ -300,6 +299,40 @@ func TestChangesOfAccessReachAPool(t *testing.T) {
 	}
 	if got := outcome(t, old, "show work_mem"); got != "28000" {
 		t.Errorf("with no backend left that has its defaults, an old session got %q", got)
+	}
+}
+
+func TestAPooledClientOfAnOldPasswordEndsWithItsBackends(t *testing.T) {
+	t.Parallel()
+	a, _, admin, _ := newPooledPair(t)
+	old := a.pooled("")
+	query(t, old, "select 1")
+	query(t, admin, "alter role app password 'new'")
+	query(t, a.pooled("password=new"), "select 1")
+	query(t, admin, "select pg_terminate_backend(pid, 30000) from pg_stat_activity where usename = 'app'")
+	if got := outcome(t, old, "select 'served'"); got != "28000" {
+		t.Errorf("the old password's client got %q", got)
+	}
+}
+
+func TestAPooledSessionFollowsAReloadOfWhatItHasNotSet(t *testing.T) {
+	t.Parallel()
+	a, _, admin, _ := newPooledPair(t)
+	other := a.pooled("")
+	configure := func(value string) {
+		query(t, admin, "alter system set shop.vat = "+value)
+		query(t, admin, "select pg_reload_conf()")
+		eventually(t, "it is in force", func() bool { return query(t, other, "select current_setting('shop.vat', true)") == value })
+	}
+	query(t, admin, "set shop.vat = 0") // PostgreSQL 15 alters only a name that it knows
+	configure("19")
+	passing, same := a.pooled(""), a.pooled("")
+	query(t, passing, "begin; set local shop.vat = 0; commit")
+	query(t, same, "set shop.vat = 19")
+	configure("21")
+	eventually(t, "the reload reaches one session", func() bool { return query(t, passing, "show shop.vat") == "21" })
+	if got := query(t, same, "show shop.vat"); got != "19" {
+		t.Errorf("the session that has set it has %s", got)
 	}
 }
 

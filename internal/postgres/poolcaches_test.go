@@ -40,6 +40,22 @@ func TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother(t *testing.T)
 		{"a type by the search path", "", "a set search_path = y, public|b set search_path = x, public|a select rounded(1.55) => 2|b select rounded(1.55) => 1.55", ""},
 		{"a type by a local search path", "", "a set local search_path = y, public; select rounded(1)|b begin; set local search_path = x, public|" +
 			"b select rounded(1.55) => 1.55|b commit", ""},
+		{"a type by only one local path", `create table bills (v numeric(9)); create table x.bills (v numeric(9, 2));
+			create function billed() returns text language plpgsql as $$ declare r bills%rowtype; begin r.v := 1.55; return r.v; end $$`,
+			"a select billed() => 2|b begin; set local search_path = x, public|b select billed() => 1.55|b commit", ""},
+		{"a cursor's argument", `create function argued() returns text language plpgsql as $$ declare c cursor (p paid.v%type) for select p; v text;
+			begin open c(1.55); fetch c into v; close c; return v; end $$`,
+			"a set search_path = y, public|b set search_path = x, public|a select argued() => 2|b select argued() => 1.55", ""},
+		{"a type that another session compiled", `create table tolls (v numeric(9)); create function toll() returns text language plpgsql as $$
+			declare v tolls.v%type := 1.55; begin return v; end $$`,
+			"a select toll() => 2|b select 1 => 1|x alter table tolls alter v type numeric(9, 2)|b select toll() => 1.55", ""},
+		{"the time with a blank", "create function blank() returns bool language plpgsql as $$ begin return now() = ' now'; end $$",
+			"a select blank() => t|c select blank() => t", ""},
+		{"a renamed role", "create role acme; grant acme to app",
+			"a set role acme|x alter role acme rename to closed; create role acme; grant acme to app|b select 1|a select current_user => closed", ""},
+		{"a dropped role", "", "a set role acme|x drop role acme; create role acme; grant acme to app|b select 1|a select current_user => 22023", ""},
+		{"a library's fraction", "create extension pg_trgm",
+			"a select 'a' % 'b'; set pg_trgm.similarity_threshold = 0.5000001|b select 1|a select 'abc' % 'abcd' => f", ""},
 		{"a revoked membership", `create role clerk; alter role app inherit; grant clerk to app;
 			create table files as select 1; alter table files enable row level security; create policy p on files to clerk using (true);
 			create function filed() returns int language plpgsql as $$ begin return (select count(*) from files); end $$`,
@@ -84,8 +100,6 @@ func TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother(t *testing.T)
 		{"another kind of literal", "", `a p: select length('\\')|a set standard_conforming_strings = off|b select 1|a p => 0A000`, ""},
 	} {
 		query(t, admin, c.schema+"; select")
-		// Until then, each login has all plans made again.
-		eventually(t, "the roles have settled", func() bool { _, settled := a.engine.rolesUnchangedSince(t.Context(), false); return settled })
 		conns := map[byte]*pgconn.PgConn{'a': a.pooled(""), 'b': a.pooled(""), 'x': admin}
 		for step := range strings.SplitSeq(c.steps, "|") {
 			sql, want, checked := strings.Cut(step[2:], " => ")

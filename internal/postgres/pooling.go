@@ -68,7 +68,7 @@ func (m moves) Account(ctx context.Context, client port.Client) (*port.Account, 
 		return nil, nil // the server judges the login itself
 	}
 	id, _ := strconv.ParseUint(row[2], 10, 32) // it is an OID
-	login := pool.Login{User: user, Database: database, DatabaseID: uint32(id), Identity: row[1], Config: config}
+	login := pool.Login{User: user, Database: database, DatabaseID: uint32(id), Identity: row[1], Superuser: row[3] == "t", Config: config}
 	if e.get(func() { login.Standby, login.LogEnd = !e.leading, uint64(e.end) }); !login.Standby {
 		m.awaitSequences(ctx, login.DatabaseID)
 	}
@@ -135,11 +135,6 @@ func (e *Engine) judging(ctx context.Context, client port.Client) context.Contex
 func (e *Engine) rolesUnchangedSince(ctx context.Context, returning bool) (shown time.Time, unchanged bool) {
 	// The server shows a commit that does not wait there before the log has it.
 	hurried, end := context.WithCancel(ctx)
-	defer func() {
-		if !unchanged {
-			e.front.Pools.DoubtRights()
-		}
-	}()
 	if end(); !returning && e.commits.LogChanges(hurried) != nil {
 		return shown, false
 	}
@@ -163,7 +158,6 @@ func (e *Engine) haveEnded(writers roleWriters) bool {
 	if row != nil || err != nil {
 		return false
 	}
-	e.front.Pools.DoubtRights()
 	e.get(func() {
 		if e.news.writers == writers {
 			e.news.writers = roleWriters{}

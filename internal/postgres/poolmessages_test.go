@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"errors"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -27,6 +28,8 @@ func sendScript(t *testing.T, conn *pgconn.PgConn, step string) (readies int) {
 			send(&pgproto3.Execute{})
 		case 'D':
 			send(&pgproto3.Describe{ObjectType: 'S', Name: rest})
+		case 'X':
+			send(&pgproto3.Terminate{})
 		case 'S':
 			send(&pgproto3.Sync{})
 			readies++
@@ -70,7 +73,7 @@ func TestAPooledSessionGetsAPlainServersAnswerOrARefusal(t *testing.T) {
 	const dated = "Q set time zone 0|" + date + "|"
 	for name, steps := range map[string]string{
 		"a reset amid a pipeline":            "P : begin, B, Q reset all|Q show application_name => mine",
-		"a read in the Query that resets":    "Q reset all; show application_name => 0A000|Q show application_name => mine",
+		"a read in the Query that resets":    "Q reset all; show application_name => 0A000 closed",
 		"a default in the batch that resets": "P : discard all, B, P : insert into audit default values, B, S => 0A000|Q select count(*) from audit => 0",
 		"a reset and a new name":             "Q reset all; set application_name = other|Q reset role; show application_name => other",
 		"a faulty Bind after a failure":      "P p: select $1::int, P : select $2::int + $1::int, S|" + fail + "B p, S, B, S => 08P01 08P01",
@@ -92,6 +95,7 @@ func TestAPooledSessionGetsAPlainServersAnswerOrARefusal(t *testing.T) {
 		"a BEGIN that is refused":        "Q begin; table pg_stat_xact_user_tables, Q insert into t values ('alone') => 0A000 closed",
 		"a BEGIN that is lost": "Q create table lost ()|P p: table lost, S|Q drop table lost|" +
 			"Q begin; execute p, Q insert into t values ('alone') => 42P01 closed",
+		"the time with a blank":   "P p: select now() = ' now', S|B p, S => f",
 		"the time in a statement": "P p: select now() = 'now', S|B p, S => f",
 	} {
 		conn, other := a.pooled("application_name=mine"), a.pooled("")
@@ -117,7 +121,7 @@ func TestNothingRunsBehindAPooledRequestThatWasCancelledAsItWaited(t *testing.T)
 		{"Q begin, P : insert into t values ('alone'), B, S", "57014 closed"},
 		{"Q set role other, Q insert into t values ('as app')", "57014 closed"},
 		{"Q select set_config('ro' || 'le','other',false), Q insert into t values ('as app')", "57014 closed"},
-		{"P : select 1, S, B, S", "57014 26000"},
+		{"P : select 1, S, B, S", "57014 closed"},
 	} {
 		conn, holder := a.pooled(""), a.pooled("")
 		hearScript(t, conn, sendScript(t, conn, "P : insert into t values ('stale'), S"))
@@ -129,6 +133,18 @@ func TestNothingRunsBehindAPooledRequestThatWasCancelledAsItWaited(t *testing.T)
 		got, _ := hearScript(t, conn, readies)
 		if got += query(t, admin, listRows); got != c.want {
 			t.Errorf("%q gave %q", c.messages, got)
+		}
+	}
+}
+
+func TestAPooledSessionEndsAtItsTerminateWithEveryAnswer(t *testing.T) {
+	t.Parallel()
+	a, _, _, _ := newPooledPair(t)
+	for _, sql := range []string{"select 'row' from pg_sleep(0.1)", "insert into t values ('row') returning v", "set work_mem = 99; select 'row'"} {
+		conn := a.pooled("")
+		got, idle := hearScript(t, conn, sendScript(t, conn, "Q "+sql+", X"))
+		if _, err := conn.Frontend().Receive(); got != "row" || !idle || !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Errorf("%q gave %q, and then %v", sql, got, err)
 		}
 	}
 }

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgproto3"
-
 	"cellmend/internal/postgres/pgwire"
 	"cellmend/internal/transport/proxy"
 )
@@ -174,23 +172,15 @@ func (s *pooledSession) endIfLate() bool {
 	return s.closing
 }
 
-// cancelTarget implements cancellable. A whole request that no port has been given is cancelled here.
+// cancelTarget implements cancellable. A request that no port has been given ends the session, since those behind it may rely on it.
 func (s *pooledSession) cancelTarget() (target backend) {
 	s.lane.step(func() {
-		var requests pgwire.Pipeline
-		requests.Take(s.ungiven)
 		switch l := s.link; {
 		case s.closing:
 		case l != nil && !l.betweenTransactions():
 			target = backend{l.place.Member, []byte(s.key)}
-		case requests.Asked == 1 && requests.Answered(1) && !s.state.Bound && bytes.ContainsAny(s.ungiven[:1], "QPB"):
-			cancelled := pgproto3.ErrorResponse{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: queryCanceled, Message: "canceling statement due to user request"}
-			answer, _ := cancelled.Encode(nil) // both are short
-			answer, _ = (&pgproto3.ReadyForQuery{TxStatus: 'I'}).Encode(answer)
-			s.ungiven = nil
-			s.lane.dequeue(s)
-			s.client.Send(answer)
-			s.Settle()
+		case len(s.ungiven) > 0 && !s.state.Bound:
+			s.end(refusal{queryCanceled, "canceling statement due to user request"}.encode())
 		}
 	})
 	return target

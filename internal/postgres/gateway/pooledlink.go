@@ -95,7 +95,7 @@ func (l *pooledLink) betweenTransactions() bool {
 
 // movable reports whether the session has nothing at the port. After a failed COPY it may still be owed an answer.
 func (l *pooledLink) movable() bool {
-	return pgwire.BetweenTransactions(&l.requests, &l.answers) && l.requests.Doubtful == 0 && !l.session.state.Bound
+	return pgwire.BetweenTransactions(&l.requests, &l.answers) && l.requests.Doubtful == 0 && !l.requests.Terminated && !l.session.state.Bound
 }
 
 func (l *pooledLink) detachable() bool { return l.attached() && l.movable() }
@@ -144,6 +144,8 @@ func (l *pooledLink) Left(why error) {
 		if len(s.ungiven) > 0 {
 			s.tryAgain()
 		}
+	case l.requests.Terminated:
+		s.end(nil)
 	case l.betweenTransactions():
 		l.lane.gateway.meters.moves.WithLabelValues("ended").Inc()
 		s.end(pgwire.Farewell("this session's replica has stopped, or has another role, and the session has state that only it had: connect again"))

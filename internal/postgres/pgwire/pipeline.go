@@ -48,6 +48,8 @@ type Pipeline struct {
 	// texts counts the Parse and Query messages that the server has reached. Fate is what became of the one with the number Watched.
 	texts, Watched int
 	Fate           sessionstate.Fate
+	// Terminated says that the client has sent Terminate.
+	Terminated bool
 	// Lost says that the session is out of step, and must end.
 	Lost bool
 }
@@ -73,6 +75,9 @@ func (q *Pipeline) add(kind byte) {
 	case 'P', 'B', 'D', 'E', 'C':
 		q.unsynced, q.Begun = true, q.Begun || kind != 'C'
 	case 'c', 'f':
+	case 'X':
+		q.Terminated = true
+		return
 	default:
 		return
 	}

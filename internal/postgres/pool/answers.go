@@ -2,6 +2,7 @@ package pool
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -53,8 +54,11 @@ func (s *Session) Answer(p []byte) error {
 		}
 	}
 	if l := s.loan; l != nil {
-		if l.loading && l.pipeline.CaughtUp() {
-			l.loading, l.manner = false, inFull
+		if l.phase == loading && l.pipeline.CaughtUp() {
+			if l.enter(serving); l.manner&lost != 0 {
+				l.enter(queryLost)
+			}
+			l.manner = inFull
 		}
 		if err := s.deliver(); err != nil {
 			return err
@@ -75,7 +79,7 @@ func (s *Session) deliver() error {
 
 func (l *loan) treat(kind byte) treatment {
 	switch why := l.step().purpose; {
-	case kind == 'A' && !l.resetting:
+	case kind == 'A' && l.proof == proven:
 		return gathered
 	case strings.IndexByte("ZS13", kind) >= 0, why == clientDescribe && kind != 'N':
 		return gathered
@@ -97,12 +101,12 @@ func (s *Session) take(step step, message []byte, more bool) error {
 	case 'S':
 		name, value, _ := strings.Cut(string(body), "\x00")
 		l.reported = with(l.reported, name, strings.TrimSuffix(value, "\x00"))
-		l.pinned = l.pinned || hidesQuotes(l.reported)
+		l.pinForEncoding()
 		l.heardSetting = l.heardSetting || name != applicationName
 		return nil
 	case 'A':
 		// A listener knows its own notifications by the process in its key, unless it has asked for the real one, which pins it.
-		if len(body) >= 4 && binary.BigEndian.Uint32(body) == l.pid && !l.pinned && !l.effect.has(pins) {
+		if len(body) >= 4 && binary.BigEndian.Uint32(body) == l.pid && !l.pinned() && !l.effect.has(pins) {
 			binary.BigEndian.PutUint32(body, s.client.Key.Process())
 		}
 		l.toClient = append(l.toClient, message...)
@@ -126,8 +130,8 @@ func (s *Session) take(step step, message []byte, more bool) error {
 			s.forget(step.statement.name)
 		case ownClose:
 			delete(l.statements, step.statement.name)
-		case ownLastReset:
-			l.resetting, l.unproven, s.failedResets = false, nil, 0
+		case ownProbe:
+			l.proof, l.unproven, s.failedResets = proven, nil, 0
 		default:
 		}
 	}
@@ -154,7 +158,7 @@ func (s *Session) failed(step step, message []byte) error {
 	l, refusal := s.loan, new(Refusal)
 	fatal := refusal.Said.Decode(message[pgwire.HeaderBytes:]) != nil || refusal.Said.SeverityUnlocalized != "ERROR"
 	switch why := step.purpose; {
-	case why == ownReset || why == ownLastReset:
+	case why == ownReset || why == ownProbe:
 		return s.resetFailed(refusal)
 	case fatal:
 	case why == ownQuery:
@@ -165,16 +169,18 @@ func (s *Session) failed(step step, message []byte) error {
 		_ = refusal.Said.Decode(message[pgwire.HeaderBytes:]) // the port has encoded it
 	case why == ownRename:
 		// The client's own transaction has ended well, unless the server has only said so.
-		if l.failedQueries++; l.renamesIdle && refusal.Said.Code != internalError {
+		if l.failedQueries++; l.status == 'I' && refusal.Said.Code != internalError {
 			return nil
 		}
 	case why == clientParse && step.statement.name == "":
 		s.forget("")
 	}
 	l.followOwnCode("")
-	// A server would have run the Query's BEGIN, and failed that transaction. Here each request behind it would be committed by itself.
-	if l.queryLost = l.manner&forQuery != 0; l.queryLost && !l.aborted && l.code.effectOf(s.nextQuery()).has(begins) {
-		return s.end(refusal)
+	if l.manner&forQuery != 0 {
+		// A server would have run the Query's earlier commands, such as a BEGIN, on which the requests behind it may rely.
+		if l.manner |= lost; hasSeveralCommands(s.nextQuery()) {
+			return s.end(refusal)
+		}
 	}
 	l.toClient = append(l.toClient, message...)
 	return nil
@@ -187,7 +193,8 @@ func (s *Session) ready(step step, body []byte, more bool) error {
 	case ownSync:
 		return nil
 	case ownQuery:
-		if s.endQuery(); l.opening {
+		was := l.phase
+		if s.endQuery(); was == opening {
 			return s.endOpening()
 		}
 		return s.finish(more)
@@ -199,21 +206,21 @@ func (s *Session) ready(step step, body []byte, more bool) error {
 			l.toClient = s.appendReady(l.toClient, body[0])
 			return nil
 		}
+		l.enter(serving)
 	default:
 	}
 	// PostgreSQL 18 can leave such a transaction open at the next Sync, and yet say that it is idle.
-	l.pinned, l.aborted = l.pinned || l.mixed && body[0] != 'I', body[0] == 'E'
-	l.unreported = false
-	if l.renaming = s.rename(body[0]); l.renaming {
+	l.pinIf(l.mixed && body[0] != 'I', "a Query that came before the last request's Sync, and left a transaction open")
+	if l.status, l.unreported = body[0], false; s.rename() {
 		return nil
 	}
-	l.reset = l.reset && !l.pipeline.Answered(l.readies)
+	l.resetsName = l.resetsName && !l.pipeline.Answered(l.readies)
 	if bytes.Equal(body, []byte("I")) && l.pipeline.Answered(l.readies) {
 		if l.pipeline.Doubtful == 0 {
 			return s.finish(more)
 		}
 		// Only its next command ends the doubt that a failed COPY has left, and that may never come.
-		s.kind.pool.pin(l.backend)
+		s.kind.pool.pin(l.backend, "a failed COPY")
 	}
 	l.kept = true
 	l.toClient = s.appendReady(s.report(l.toClient, l.reported), body[0])
@@ -227,8 +234,12 @@ func (s *Session) finish(more bool) error {
 	if s.ask() {
 		return nil
 	}
-	l.kept, l.asked, l.portals, s.canceled = l.pinned || l.holding || !s.charge(), false, nil, false
-	s.turn, l.mixed = g.all.turns.Add(1), false
+	why := cmp.Or(l.pinnedBy, l.heldBy)
+	if why == "" && !s.charge() {
+		why = "large prepared statements"
+	}
+	l.kept, l.transaction, l.began = why != "", transaction{}, l.code
+	s.turn, s.canceled = g.all.turns.Add(1), false
 	l.turn = s.turn
 	l.toClient = s.appendReady(s.report(l.toClient, l.reported), 'I')
 	if err := s.deliver(); err != nil {
@@ -236,8 +247,8 @@ func (s *Session) finish(more bool) error {
 	}
 	switch {
 	case l.kept:
-		g.pin(l.backend)
-	case l.leaving || l.signalled || more:
+		g.pin(l.backend, why)
+	case l.signalled || more:
 		g.discard(s.endLoan())
 	default:
 		s.client.Pump.Then(g.giveBack(s.endLoan(), s.greeting(l)))

@@ -26,35 +26,28 @@ type backend struct {
 	// cancel is the packet that cancels its statement.
 	cancel []byte
 	// firstName and firstRole are the application_name and the role that it began with.
-	firstName, firstRole string
+	firstName string
+	firstRole role
+	// places is how many connections its server had for ordinary roles.
+	places int
 	// counted says that it takes up a place in its pool, which a pinned one does not. The pools' lock guards it, and idleSince.
 	counted   bool
 	idleSince time.Time
+	// gone is closed once it has been closed, and its process has ended.
+	gone chan struct{}
 
 	// turn is that of the last transaction here, or 0 if there has been none. See Session.turn.
 	turn uint64
-	// settings and custom are those of the session that had it last, and reported is what it has said in ParameterStatus messages.
-	settings, reported []setting
-	custom             []string
+	// key is the state.key of its first session, and since is the count of Changes that it showed then. Neither ever changes.
+	key   string
+	since uint64
+	// shared says that it has changed hands.
+	shared bool
+	// custom has the names of its custom settings, and reported is what it has said in ParameterStatus messages.
+	custom   []string
+	reported []setting
 	// statements has the identities of its prepared statements. A mere placeholder has the zero value.
 	statements map[string][sha256.Size]byte
-	// varied says that those may have been parsed under other settings.
-	varied bool
-	// doubted says that only a survey, or a reading of the database's code, shows it to be clean. drew says that it may have a currval.
-	doubted, drew bool
-	// planned says that functions may have kept plans, whose literals were read under the settings of that time.
-	planned bool
-	// folded says that a plan may have the value of one of its session's settings.
-	folded bool
-	// became says that its last session may have run under another role than that in settings.
-	became bool
-	// resolved says that it has compiled functions that suit only the search path and the role in settings.
-	resolved bool
-	// copiedBy is the code under which it first took a variable's type from a column, or nil. Those types are right as of the count copiedAt.
-	copiedBy *code
-	copiedAt uint64
-	// rights is the count of Pools.DoubtRights from before all its plans, and changes that of the Changes which were shown then.
-	rights, changes uint64
 	// spoiled says that it can serve only the session that had it last, and that only until the session has had another.
 	spoiled bool
 
@@ -62,21 +55,25 @@ type backend struct {
 	toServer, toClient, gathered []byte
 }
 
-// fits reports whether a session can have the backend. Nothing makes a backend forget that a custom setting exists.
+// role is a value of that setting, and the OID that it stands for.
+type role struct{ name, id string }
+
+// fits reports whether the backend can change hands to a session. Nothing makes a backend forget that a custom setting exists.
 func (b *backend) fits(w *waiter) bool {
-	return b.kind == w.kind && !b.spoiled && (!b.resolved || searchPath(b.settings) == searchPath(w.settings)) &&
+	return b.kind == w.kind && !b.spent() && (b.turn == 0 || b.key == w.key) &&
 		!slices.ContainsFunc(b.custom, func(name string) bool { return !slices.Contains(w.custom, name) })
 }
 
-// searchPath stands for the schemas that are searched under some settings. One of those may be named after the role.
-func searchPath(settings []setting) (path struct {
-	schemas, role string
-	given         bool
-}) {
-	path.schemas, path.given = valueOf(settings, "search_path")
-	path.role, _ = valueOf(settings, "role")
-	return path
+// awaits reports whether a session can go on where it left off, with no reset.
+func (b *backend) awaits(w *waiter) bool {
+	return b.turn == w.turn && w.turn != 0 && b.kind == w.kind && (!b.shared || !b.predates(b.kind.pool.code.Load()))
 }
+
+// spent reports whether the backend can never change hands again.
+func (b *backend) spent() bool { return b.spoiled || b.predates(b.kind.pool.code.Load()) }
+
+// predates reports whether the backend may have compiled a function before some DDL that a code shows.
+func (b *backend) predates(c *code) bool { return b.turn != 0 && c != nil && b.since < c.lasting }
 
 // Refusal is the server's own answer to a login that it does not take.
 type Refusal struct{ Said pgproto3.ErrorResponse }
@@ -102,7 +99,7 @@ func open(ctx context.Context, k *kind, login Login, reader *codeReader, query s
 	if err != nil {
 		return nil, fmt.Errorf("the database server is not running: %w", err)
 	}
-	b := &backend{kind: k, socket: proxy.NewSocket(conn), statements: map[string][sha256.Size]byte{}}
+	b := &backend{kind: k, socket: proxy.NewSocket(conn), statements: map[string][sha256.Size]byte{}, gone: make(chan struct{})}
 	defer func() {
 		if err != nil {
 			_ = b.socket.Close() // the first error says more
@@ -125,7 +122,7 @@ func open(ctx context.Context, k *kind, login Login, reader *codeReader, query s
 	if err := login.Server.CheckUnchanged(ctx); err != nil {
 		return nil, err
 	}
-	if err := b.query(server, "show role", func(values [][]byte) { b.firstRole = string(values[0]) }); err != nil {
+	if err := b.query(server, firstQuery, b.takeFirstRow); err != nil {
 		return nil, err
 	}
 	if reader != nil {
@@ -135,6 +132,15 @@ func open(ctx context.Context, k *kind, login Login, reader *codeReader, query s
 		}
 	}
 	return b, errors.Join(err, b.socket.Detach())
+}
+
+const firstQuery = ownTransaction + `set local statement_timeout = 0; select pg_catalog.current_setting('role'), ` + roleID + `,
+	pg_catalog.current_setting('max_connections'), pg_catalog.current_setting('superuser_reserved_connections'),
+	pg_catalog.current_setting('reserved_connections', true)`
+
+func (b *backend) takeFirstRow(values [][]byte) {
+	b.firstRole = role{string(values[0]), string(values[1])}
+	b.places = int(number(string(values[2]))) - int(number(string(values[3]))) - int(number(string(values[4])))
 }
 
 func (b *backend) query(server *pgproto3.Frontend, sql string, row func([][]byte)) error {

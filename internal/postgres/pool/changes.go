@@ -52,13 +52,15 @@ union all select 'pending', id, '' from (select case when pid is null then '0' e
 	where locktype = 'transactionid' and not pg_is_in_recovery()) held (id) where id = any ('{%s}');
 `
 
-// lastingQuery takes some changed relations and a code's horizon. It says "lasting" if a row that codeQuery goes by may be newer than that.
+// lastingQuery takes some changed relations and a code's horizon. It says "lasting" if a row that codeQuery or a compiled function goes by may be newer than that.
 // TRUNCATE, ANALYZE and plain temporary tables make no such row. A table's type is renamed with it. It takes a small part of the time of codeQuery.
 const lastingQuery = `with touched as (select oid, relname, reltype from pg_class where oid = any ('{%[1]s}') and relpersistence <> 't')
 select 'touched', relname::text, '' from touched
 union all select 'lasting', '', '' where age('%[2]d'::xid) not between 0 and 1000000000 or exists (select from (
 	select xmin from pg_type where oid = any (array(select reltype from touched))
 	union all select xmin from pg_type where typdefaultbin is not null or typtype not in ('b', 'c')
+	union all select xmin from pg_attribute where attrelid = any (array(select oid from touched))
+	union all select xmin from pg_namespace where not nspname::text ^@ 'pg_'
 	union all select xmin from pg_trigger where tgrelid = any ('{%[1]s}')
 	union all select xmin from pg_policy where polrelid = any ('{%[1]s}')
 	union all select xmin from pg_attrdef where adrelid = any (array(select oid from touched))
@@ -94,7 +96,8 @@ func (c *Changes) beginReading(known *code, floor uint64, inFull bool) (*codeRea
 	for n := count; n > max(since, count-min(count, recentChanges)); n-- {
 		change := c.recent[(n-1)%recentChanges]
 		id := strconv.FormatUint(uint64(change.Transaction), 10)
-		ids, reader.before[id], inFull = append(ids, id), n-1, inFull || change.Wide
+		ids, reader.before[id] = append(ids, id), n-1
+		inFull = inFull || change.Wide && (change.Database == known.database || change.Database == 0)
 		reader.ends = append(reader.ends, change.End)
 		for _, relation := range change.Relations {
 			relations = append(relations, strconv.FormatUint(uint64(relation), 10))

@@ -20,8 +20,8 @@ const maxCode = 64 << 20
 //   - opaque may do anything. So may builtin, which is each volatile function of the server's that is not known to be safe.
 //   - immutable is a function that the planner may run, and horizon has the oldest transaction whose work may be missing.
 //   - source has SQL or PL/pgSQL, library the file of a function in C, and setting a function's SET clause.
-//   - compiled is source in PL/pgSQL that goes by its caller's search path, and ambiguous is a name that types in several schemas have.
-//   - definer runs as its owner, checker is a function in a domain's constraint, an index or a partition key, and type is a domain or an enum.
+//   - ambiguous is a name that types in several schemas have.
+//   - checker is a function in a domain's constraint, an index or a partition key.
 //   - cascade has a table whose rows a foreign key changes when this one's do.
 //   - uses has another name, which this one can reach: by a view, a policy, a constraint, a partition and so on.
 //     A stored expression has a literal as the numbers of its bytes.
@@ -54,18 +54,15 @@ union all select 'horizon', '', pg_snapshot_xmin(pg_current_snapshot())::xid::te
 union all select 'immutable', proname, '' from pg_proc where oid >= 16384 and provolatile = 'i' and probin is null
 union all select 'uses', '` + anyDDL + `', proname from pg_event_trigger join pg_proc p on p.oid = evtfoid
 union all select 'uses', 'truncate', relname from pg_trigger join pg_class c on c.oid = tgrelid where tgtype & 32 <> 0
-union all select 'definer', proname, '' from pg_proc where oid >= 16384 and prosecdef
 union all select 'checker', proname, '' from pg_constraint c join pg_depend d on classid = c.tableoid and objid = c.oid
 	join pg_proc p on refclassid = p.tableoid and refobjid = p.oid where contypid >= 16384
 union all select 'checker', proname, '' from pg_depend d join pg_proc p on refclassid = p.tableoid and refobjid = p.oid
 	where classid = 'pg_class'::regclass and p.oid >= 16384 and provolatile = 'i'
-union all select 'type', typname, '' from pg_type where oid >= 16384 and typtype in ('d', 'e')
 union all select 'ambiguous', typname, '' from pg_type where oid >= 16384 and typarray <> 0 and not pg_is_other_temp_schema(typnamespace)
 	group by typname having count(*) > 1
 union all select 'uses', p.proname, b.proname from pg_proc p join pg_proc b using (prolang, prosrc)
 	where p.oid >= 16384 and prolang = 12 and b.oid < 16384 and b.provolatile <> 'i'
-union all select case when lanname = 'plpgsql' and strpos(concat(proconfig), 'search_path=') = 0 then 'compiled'
-			when lanname in ('sql', 'plpgsql') then 'source' when lanname = 'c' then 'library' else 'opaque' end, proname,
+union all select case when lanname in ('sql', 'plpgsql') then 'source' when lanname = 'c' then 'library' else 'opaque' end, proname,
 		case when lanname = 'c' then probin else prosrc end
 	from pg_proc p join pg_language l on l.oid = prolang where p.oid >= 16384 and (lanname <> 'c' or provolatile <> 'i')
 		and (lanname <> 'internal' or prosrc in (select prosrc from unsafe))
@@ -99,14 +96,14 @@ type code struct {
 	shown             uint64
 	horizon, database uint32
 	names             map[string]effect
+	// lasting is the count when it was read in full. The changes since then have left all types and functions as they were.
+	lasting uint64
 	// active has the names that may have an effect even in a request which writes nothing.
 	active map[string]bool
 	// users has, for each name, those that can reach it.
 	users map[string][]string
 	// relations has the names that a request may have for those, by OID, and functions has theirs by wal.FunctionKey.
 	relations, functions map[uint32]string
-	// copied has the names of the tables from whose columns functions take types.
-	copied map[string]bool
 	// everywhere is the effect of any request, and worst that of all the database's own names together.
 	everywhere, worst effect
 }
@@ -121,6 +118,9 @@ func (c *code) effectOf(text string) (e effect) {
 	own := scan(text, false, func(name string) {
 		t, _ := builtinTraits(name)
 		named := c.names[name]
+		if t.has(pins) {
+			e.pin(name)
+		}
 		if e.traits |= t; reset && (t | named.traits).has(readsName) {
 			e.traits |= readsResetName
 		}
@@ -145,25 +145,26 @@ type codeReader struct {
 	moved    map[uint32]uint32
 	// ends has the positions of the last changes, the newest first.
 	ends []wal.LSN
-	// listed has the names in the rows of the kinds that are judged together at the end. declares has the functions with a variable of each type.
-	listed, declares map[string][]string
-	size             int
+	// listed has the names in the rows of the kinds that are judged together at the end.
+	listed map[string][]string
+	size   int
 	// before has, for each commit's transaction, the count of the changes before it.
 	before map[string]uint64
 	// known is set if the query asks only whether that code still holds. outdated then says that it does not.
 	known    *code
 	outdated bool
-	// cascades has the tables whose rows change with each one.
-	cascades map[string][]string
 	// readers is users, without the routes that only a write can take.
 	readers map[string][]string
 }
 
 func newCodeReader(count uint64) *codeReader {
-	return &codeReader{moved: map[uint32]uint32{}, before: map[string]uint64{}, listed: map[string][]string{}, declares: map[string][]string{}, cascades: map[string][]string{}, readers: map[string][]string{}, code: code{
-		count: count, shown: count, names: map[string]effect{}, users: map[string][]string{}, relations: map[uint32]string{}, functions: map[uint32]string{},
-		copied: map[string]bool{}, active: map[string]bool{},
-	}}
+	return &codeReader{
+		moved: map[uint32]uint32{}, before: map[string]uint64{}, listed: map[string][]string{}, readers: map[string][]string{},
+		code: code{
+			count: count, shown: count, names: map[string]effect{}, users: map[string][]string{},
+			relations: map[uint32]string{}, functions: map[uint32]string{}, active: map[string]bool{},
+		},
+	}
 }
 
 // codeName is the name that a code has for one of the database's own.
@@ -187,7 +188,7 @@ func number(text string) uint64 {
 
 func (r *codeReader) row(kind, name, text string) {
 	if r.size += len(name) + len(text); r.size > maxCode {
-		r.raise("", effect{traits: pins})
+		r.raise("", pinning("a database with too much code to read"))
 		return
 	}
 	if kind != "builtin" {
@@ -200,12 +201,6 @@ func (r *codeReader) row(kind, name, text string) {
 		if readers := r.readers[other]; kind != "fires" && kind != "cascade" && (len(readers) == 0 || readers[len(readers)-1] != name) {
 			r.readers[other] = append(readers, name)
 		}
-	}
-	if kind == "compiled" {
-		for _, declared := range declaredTypes(text) {
-			r.declares[declared] = append(r.declares[declared], name)
-		}
-		kind = "source"
 	}
 	if kind == "source" || kind == "library" {
 		r.worst.add(r.raise(name, effect{traits: runsCode}))
@@ -236,42 +231,36 @@ func (r *codeReader) row(kind, name, text string) {
 		r.outdated = r.outdated || r.known.names[name].has(pins|changes)
 	case "horizon":
 		r.horizon = uint32(number(text)) // with 0, every change has the code read in full
-	case "immutable", "definer", "checker", "ambiguous", "type":
+	case "immutable", "checker", "ambiguous":
 		r.listed[kind] = append(r.listed[kind], name)
 	case "source":
 		e := scan(text, true, uses)
+		if e.has(pins) {
+			e.why += ", in the function " + name
+		}
+		r.listed[kind] = append(r.listed[kind], name)
 		if r.worst.add(r.raise(name, e)); e.has(catchesNoDraw) {
 			scan(text, true, r.keepDraws)
 		}
-		for _, table := range copiedTables(text) {
-			r.copied[table] = true
-			r.worst.add(r.raise(name, effect{traits: copies}))
-		}
-	case "cascade":
-		r.cascades[name] = append(r.cascades[name], strings.ToLower(text))
-		uses(strings.ToLower(text))
-	case "uses", "fires":
+	case "uses", "fires", "cascade":
 		if uses(strings.ToLower(text)); text == "pg_settings" { // to update a view of it sets something
-			r.worst.add(r.raise(name, effect{traits: changes | varies | resets | rezones}))
+			r.worst.add(r.raise(name, effect{traits: changes | resets | rezones}))
 		}
 	case "setting":
 		var s scanner
-		if s.setting(text, true); text == "search_path" {
-			r.listed["pathed"] = append(r.listed["pathed"], name)
-		} else if s.has(varies) {
-			r.listed["definer"] = append(r.listed["definer"], name) // what it calls is planned under that setting
-		}
-		r.worst.add(r.raise(name, effect{traits: s.traits &^ (varies | rezones), custom: s.custom}))
+		s.setting(text, true)
+		s.traits &^= rezones
+		r.worst.add(r.raise(name, s.effect))
 	case "library":
 		if !sessionstate.Forgetful(text) {
-			r.worst.add(r.raise(name, effect{traits: pins}))
+			r.worst.add(r.raise(name, pinning("the function "+name+" of an unknown library")))
 		}
 	case "builtin":
 		if _, known := builtinTraits(name); !known {
-			r.raise(name, effect{traits: pins})
+			r.raise(name, pinning(name))
 		}
 	default:
-		r.worst.add(r.raise(name, effect{traits: pins}))
+		r.worst.add(r.raise(name, pinning(name+", whose code the pool can't read")))
 	}
 }
 
@@ -287,7 +276,7 @@ func (r *codeReader) keepDraws(name string) {
 		drawing = []string{"nextval", "setval", "insert", "merge", "copy"}
 	}
 	for _, name := range drawing {
-		r.worst.add(r.raise(name, effect{traits: pins}))
+		r.worst.add(r.raise(name, pinning("a draw whose currval or lastval a function asks for")))
 	}
 }
 
@@ -311,7 +300,9 @@ func (r *codeReader) finish() *code {
 		r.catalogs.Locate(r.database, r.moved)
 	}
 	for name := range r.users {
-		if t, known := builtinTraits(name); known {
+		if t, known := builtinTraits(name); t.has(pins) {
+			r.raise(name, pinning(name))
+		} else if known {
 			r.raise(name, effect{traits: t})
 		}
 	}
@@ -321,7 +312,8 @@ func (r *codeReader) finish() *code {
 		}
 	}
 	r.spread(slices.Collect(maps.Keys(r.names)))
-	r.judgeCaches()
+	r.markSpoilers()
+	r.lasting = r.count
 	for name, e := range r.names {
 		if inAnyRequest(name) {
 			r.everywhere.add(e)
@@ -332,43 +324,26 @@ func (r *codeReader) finish() *code {
 	return new(r.code)
 }
 
-// judgeCaches finds the code that may leave something of its session's in a plan, or in another of a backend's caches.
-func (r *codeReader) judgeCaches() {
+// markSpoilers finds the code that may leave something of its session's in one of the two caches that no reset clears.
+func (r *codeReader) markSpoilers() {
 	mark := func(names []string, with traits, applies func(name string) bool) {
-		names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return applies != nil && !applies(name) })
+		names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !applies(name) })
 		for _, name := range names {
 			r.worst.add(r.raise(name, effect{traits: with}))
 		}
 		r.spread(names)
 	}
-	consulting := func(name string) bool { return r.names[name].has(consults) }
-	mark(r.listed["immutable"], folds, consulting)
 	// A domain's constraint is planned once in each backend, and so are the expressions of an index or a partition key.
+	mark(r.listed["immutable"], folds, func(name string) bool { return r.names[name].has(consults) })
 	mark(r.listed["checker"], spoils, func(name string) bool { return r.names[name].has(folds) })
-	// A function's words need not show an operator or a cast.
-	mark(r.listed["immutable"], folds, func(string) bool { return consulting("") })
-	// The value of a function that reads a table may be older than a later session.
-	mark(slices.Collect(maps.Values(r.relations)), consults, func(name string) bool { return !inAnyRequest(name) })
-	mark(r.listed["immutable"], folds, consulting)
-	// What such a function calls is planned with its owner's rights, and another session may call that itself.
-	calls := map[string]bool{}
-	for name, users := range r.users {
-		for _, user := range users {
-			calls[user] = calls[user] || user != name && r.names[name].has(runsCode)
+	// PL/pgSQL looks up each type once, under whatever search path and role it then runs with.
+	doubtful := map[string]bool{}
+	for _, name := range r.listed["ambiguous"] {
+		for _, user := range r.users[name] {
+			doubtful[user] = true
 		}
 	}
-	mark(r.listed["definer"], becomes, func(name string) bool { return calls[name] })
-	// A cascade runs as the owner of the table that it changes, with that table's triggers.
-	mark(slices.Collect(maps.Keys(r.cascades)), becomes, func(name string) bool {
-		return slices.ContainsFunc(r.cascades[name], func(changed string) bool { return r.names[changed].has(runsCode) })
-	})
-	for _, name := range r.listed["ambiguous"] {
-		mark(r.declares[name], resolves, nil)
-	}
-	mark(r.listed["pathed"], spoils, func(name string) bool { return r.names[name].has(resolves) })
-	for _, name := range r.listed["type"] {
-		mark(r.users[name], copies, nil)
-	}
+	mark(r.listed["source"], spoils, func(name string) bool { return doubtful[name] })
 }
 
 // spread gives the effects of some names to all that can reach them.

@@ -40,6 +40,19 @@ func mayBeDate(text string) bool {
 	return digits == 3
 }
 
+// mayBeNow reports whether a literal may be a time that depends on when it is read, such as 'now' or 'tomorrow 12:00'.
+func mayBeNow(text string) bool {
+	const longest = 128 // the server reads no longer date
+	if len(text) > longest {
+		return false
+	}
+	words := strings.FieldsFunc(strings.ToLower(text), func(c rune) bool { return c < 'a' || c > 'z' })
+	relative := func(word string) bool {
+		return slices.Contains([]string{"now", "today", "tomorrow", "yesterday"}, word)
+	}
+	return slices.ContainsFunc(words, relative) && (len(words) == 1 || mayBeDate(text))
+}
+
 // hasDates reports whether a statement may have a date that is read as it is prepared. Other commands read theirs as they run.
 func (st *statement) hasDates(c *code) bool {
 	if !st.effectUnder(c).has(dated) {

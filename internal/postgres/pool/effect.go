@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -15,8 +16,6 @@ const (
 	pins
 	// spoils says that the backend may keep a trace which means nothing to this session, but which no other should find.
 	spoils
-	// varies says that it may change a setting which bears on how statements are parsed.
-	varies
 	// namesStatements says that it runs, makes or drops prepared statements by name, and listsStatements that it shows them all.
 	namesStatements
 	listsStatements
@@ -25,17 +24,9 @@ const (
 	draws
 	// resets says that it may put application_name back to its default.
 	resets
-	// begins says that it has a BEGIN.
-	begins
 	// consults says that it may read a setting, the role, a table or the time, and folds that it may do so in an IMMUTABLE function, whose value stays in a plan.
 	consults
 	folds
-	// becomes says that it may run under another role. Some rights are checked only as a plan is made.
-	becomes
-	// resolves says that it may compile a function whose variables' types depend on the search path. Nothing makes a backend forget those.
-	resolves
-	// copies says that it may compile a function that takes a variable's type from a column, a domain or an enum. A backend keeps that when it is replaced.
-	copies
 	// readsName says that it may read application_name, and readsResetName that it may do so after a reset in the same text.
 	readsName
 	readsResetName
@@ -69,21 +60,28 @@ type effect struct {
 	traits
 	// custom has the names, such as app.tenant, that it may define. Even SET LOCAL defines one for good, and no query lists them.
 	custom []string
+	// why says what pins, for the log.
+	why string
 	// bound is only for a client's own statement, and is left out by add. Each Bind of it must be judged too.
 	bound []boundCall
 }
 
 func (t traits) has(some traits) bool { return t&some != 0 }
 
+// pinning returns the effect of something that pins.
+func pinning(why string) effect { return effect{traits: pins, why: why} }
+
+func (e *effect) pin(why string) { e.traits, e.why = e.traits|pins, cmp.Or(e.why, why) }
+
 // add reports whether the other effect has anything new.
 func (e *effect) add(other effect) (grown bool) {
 	before, known := e.traits, len(e.custom)
-	e.traits |= other.traits
+	e.traits, e.why = e.traits|other.traits, cmp.Or(e.why, other.why)
 	for _, name := range other.custom {
 		switch {
 		case slices.Contains(e.custom, name):
 		case len(e.custom) >= maxCustom:
-			e.traits |= pins
+			e.pin("too many custom settings")
 		default:
 			e.custom = append(slices.Clip(e.custom), name)
 		}
@@ -140,11 +138,8 @@ func (s *scanner) read(l lexer, inCode bool, depth int) {
 	var updates, defines, drew, asked bool
 	var before token
 	for t := l.next(); t.kind != end; before, last, t = last, t, l.next() {
-		if t.kind == literal {
+		if t.kind == literal || t.kind == body {
 			s.literal(t.text, inCode, before.is("set_config"))
-		}
-		if (t.kind == literal || t.kind == body) && !inCode && mayBeDate(t.text) {
-			s.traits |= dated
 		}
 		if t.kind != word {
 			continue
@@ -191,7 +186,7 @@ func (s *scanner) read(l lexer, inCode bool, depth int) {
 			updates = true
 		case "pg_settings":
 			if updates {
-				s.traits |= changes | varies | rezones
+				s.traits |= changes | rezones
 			}
 		case "into":
 			// It may make a temporary table. In PL/pgSQL it fills a variable.
@@ -205,18 +200,18 @@ func (s *scanner) read(l lexer, inCode bool, depth int) {
 			}
 		case "execute":
 			if inCode {
-				s.traits |= pins // it runs SQL that is put together in the server
+				s.pin("an EXECUTE in PL/pgSQL, whose SQL the pool can't read")
 			} else {
 				s.traits |= namesStatements
 			}
 		case "explain":
 			if inCode { // a loop or a cursor may run one, and that may make a table
-				s.traits |= changes | varies
+				s.traits |= changes
 				s.visit(anyDDL)
 			}
 		case "u":
 			if strings.HasPrefix(l.rest, `&"`) {
-				s.traits |= pins // the name is in escapes
+				s.pin("a name in Unicode escapes")
 			}
 		}
 		s.visit(t.text)
@@ -244,16 +239,15 @@ func (l lexer) sequence() (name string) {
 	return name
 }
 
-// literal takes one that is in single quotes. isSet says that it names the setting of a set_config.
+// literal takes one that is in single quotes or between dollar signs. isSet says that it names the setting of a set_config.
 func (s *scanner) literal(text string, inCode, isSet bool) {
-	is := func(other string) bool { return strings.EqualFold(text, other) }
-	switch {
-	case is(applicationName) && !isSet:
+	if strings.EqualFold(text, applicationName) && !isSet {
 		s.visit(applicationName)
-	case !is("now") && !is("today") && !is("tomorrow") && !is("yesterday"):
-	case inCode:
-		s.traits |= folds // it is read as the plan is made
-	default:
+	}
+	if !inCode && mayBeDate(text) {
+		s.traits |= dated
+	}
+	if !inCode && mayBeNow(text) {
 		s.traits |= freezes
 	}
 }
@@ -266,10 +260,6 @@ func namesTable(t token) bool {
 // command takes the first word of a command, and a lexer for the rest.
 func (s *scanner) command(first string, l lexer, inCode bool, depth int) {
 	switch first {
-	case "begin", "start":
-		if !inCode {
-			s.traits |= begins
-		}
 	case "reset":
 		if l.peek().is("all") || l.peek().is(applicationName) {
 			s.resetName()
@@ -278,12 +268,12 @@ func (s *scanner) command(first string, l lexer, inCode bool, depth int) {
 	case "set":
 		s.set(l)
 	case "discard":
-		if s.traits |= changes | varies; l.peek().is("all") {
+		if s.traits |= changes; l.peek().is("all") {
 			s.traits |= rezones
 			s.resetName()
 		}
 	case "listen", "unlisten", "explain":
-		s.traits |= changes | varies
+		s.traits |= changes
 	case "close":
 		if !inCode {
 			s.traits |= changes
@@ -291,7 +281,7 @@ func (s *scanner) command(first string, l lexer, inCode bool, depth int) {
 	case "prepare", "deallocate":
 		switch {
 		case inCode:
-			s.traits |= pins
+			s.pin("a PREPARE or DEALLOCATE in a function")
 		case first == "deallocate" || !l.next().is("transaction") || l.next().kind == word || l.peek().is("("):
 			s.traits |= changes | namesStatements
 		}
@@ -299,15 +289,15 @@ func (s *scanner) command(first string, l lexer, inCode bool, depth int) {
 		if l.peek().is("system") {
 			return // it only writes a file
 		}
-		s.traits |= changes | varies | spoils
+		s.traits |= changes | spoils
 		if inCode && makesCode(l) {
-			s.traits |= pins // no tag will tell of it
+			s.pin("a function that makes code") // no tag will tell of it
 		}
 		s.visit(anyDDL)
 	case "drop", "comment", "grant", "revoke", "import", "refresh", "reindex", "security":
 		s.visit(anyDDL)
 	case "load":
-		s.traits |= pins
+		s.pin("LOAD")
 	case "do":
 		s.block(l, depth)
 	}
@@ -325,40 +315,6 @@ func makesCode(l lexer) bool {
 		t = l.next()
 	}
 	return slices.ContainsFunc([]string{"function", "procedure", "extension"}, t.is)
-}
-
-// declaredTypes lists the first word of each variable's type in some PL/pgSQL.
-func declaredTypes(source string) (names []string) {
-	var declares bool
-	l := lexer{rest: source}
-	for t := l.next(); t.kind != end; t = l.next() {
-		if declares = t.is("declare") || declares && !t.is("begin"); !declares || !t.is("declare") && !t.is(";") {
-			continue
-		}
-		if ahead := l; !ahead.next().is("begin") {
-			if ahead.peek().is("constant") {
-				ahead.next()
-			}
-			names = append(names, ahead.next().text)
-		}
-	}
-	return names
-}
-
-// copiedTables lists the tables in some PL/pgSQL's uses of table.column%TYPE.
-func copiedTables(source string) (names []string) {
-	if !strings.Contains(source, "%") {
-		return nil
-	}
-	var last [4]token
-	l := lexer{rest: source}
-	for t := l.next(); t.kind != end; t = l.next() {
-		if t.is("type") && last[3].is("%") && last[1].is(".") {
-			names = append(names, last[0].text)
-		}
-		last = [4]token{last[1], last[2], last[3], t}
-	}
-	return names
 }
 
 // dotted takes the rest of a name that may have dots.
@@ -380,7 +336,7 @@ func (s *scanner) block(l lexer, depth int) {
 		case t.kind == body && depth < maxNesting:
 			s.read(lexer{rest: t.text, escapes: l.escapes}, true, depth+1)
 		default:
-			s.traits |= pins
+			s.pin("a DO block that the pool can't read")
 		}
 	}
 }
@@ -413,7 +369,7 @@ func (s *scanner) setConfig(l lexer, inCode bool) {
 		after = l.next()
 	}
 	if !opens.is("(") || !after.is(",") || name.kind != literal && (call.name == 0 || inCode || len(s.bound) == maxBoundCalls) {
-		s.traits |= pins
+		s.pin("a set_config whose name is computed")
 		return
 	}
 	for depth, t := 0, l.next(); t.kind != end && (depth > 0 || !t.is(",")); t = l.next() {
@@ -441,23 +397,15 @@ func (s *scanner) setting(name string, local bool) {
 		s.traits |= changes
 	}
 	switch name {
-	case "seed", "dynamic_library_path", "extension_control_path", "temp_buffers":
-		s.traits |= pins
-	case "role":
-		s.traits |= becomes
-	case "session_authorization":
-		s.traits |= becomes | varies
+	case "seed", "dynamic_library_path", "extension_control_path", "session_preload_libraries", "temp_buffers":
+		s.pin("the setting " + name)
 	case "time", "timezone", "datestyle", "intervalstyle", "all":
-		s.traits |= varies | rezones
-	case "statement_timeout", "lock_timeout", "idle_in_transaction_session_timeout", applicationName, "work_mem":
+		s.traits |= rezones
 	default:
-		switch {
-		case !plainName(name):
-			s.traits |= pins
-		case strings.Contains(name, "."):
+		if !plainName(name) {
+			s.pin("a setting with an unusual name")
+		} else if strings.Contains(name, ".") {
 			s.add(effect{custom: []string{name}})
-		default:
-			s.traits |= varies
 		}
 	}
 }
@@ -480,10 +428,7 @@ func tagTraits(tag string) traits {
 	return changes | spoils
 }
 
-// callTraits judges a FunctionCall message by the function's number. Drivers use it for large objects, whose functions these are.
-func callTraits(function uint32) traits {
-	if function >= 952 && function <= 958 || slices.Contains([]uint32{715, 964, 1004, 3170, 3171, 3172}, function) {
-		return 0
-	}
-	return pins
+// isLargeObjectCall judges a FunctionCall message by the function's number. Drivers use it for large objects.
+func isLargeObjectCall(function uint32) bool {
+	return function >= 952 && function <= 958 || slices.Contains([]uint32{715, 964, 1004, 3170, 3171, 3172}, function)
 }

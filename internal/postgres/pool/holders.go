@@ -12,6 +12,8 @@ type Holder struct {
 	Address string    `json:"client"`
 	Since   time.Time `json:"since"`
 	Pinned  bool      `json:"pinned"`
+	// Reason says what has pinned it.
+	Reason string `json:"reason,omitempty"`
 }
 
 // lend notes whose a backend is. The caller holds the lock.
@@ -20,12 +22,37 @@ func (g *pool) lend(b *backend, w *waiter) {
 	g.lent[b] = Holder{Process: b.pid, Address: w.address, Since: time.Now()}
 }
 
+// pin frees the place of a backend that its session keeps. The log gets each of a pool's reasons at most once in logEvery.
+func (g *pool) pin(b *backend, why string) {
+	const logEvery, mostReasons = time.Minute, 100
+	g.all.mu.Lock()
+	defer g.all.mu.Unlock()
+	h := g.lent[b]
+	h.Pinned, h.Reason = true, why
+	if g.lent[b] = h; !b.counted {
+		return
+	}
+	g.setCounted(b, false)
+	g.supply()
+	if time.Since(g.loggedSince) > logEvery {
+		g.logged, g.loggedSince = nil, time.Now()
+	}
+	if len(g.logged) < mostReasons && !slices.Contains(g.logged, why) {
+		g.logged = append(g.logged, why)
+		stats := g.stats
+		g.all.running.Go(func() {
+			g.all.Log.Info("a pooled session keeps its backend", "reason", why, "user", stats.User, "database", stats.Database,
+				"client", h.Address, "pid", h.Process, "pinned", stats.Pinned)
+		})
+	}
+}
+
 // holders lists those who have had their backends since the last round of tending, in the order of their processes. The caller holds mu.
 func (p *Pools) holders(now time.Time) []Holder {
 	all := []Holder{}
 	for _, g := range p.pools {
-		for b, h := range g.lent {
-			if h.Pinned = !b.counted; now.Sub(h.Since) >= tendEvery {
+		for _, h := range g.lent {
+			if now.Sub(h.Since) >= tendEvery {
 				all = append(all, h)
 			}
 		}

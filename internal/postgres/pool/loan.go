@@ -1,15 +1,83 @@
 package pool
 
 import (
+	"fmt"
+
 	"cellmend/internal/postgres/pgwire"
 )
 
 // A transaction's statements are kept until it ends, up to these bounds, in case they must be judged by newer code.
 const maxRan, maxRanBytes = 1024, 1 << 20
 
+// phase is what a loan waits for. The client's messages go on only while it is serving.
+type phase uint8
+
+const (
+	serving phase = iota
+	// opening reads the database's code, before any of the client's messages.
+	opening
+	// loading prepares statements again, or fails, ahead of the client's next message. If that is a Query and has got an error so, queryLost follows.
+	loading
+	queryLost
+	// renaming gives the backend the session's application_name again.
+	renaming
+	// These come between a transaction's end and its ReadyForQuery. They wait for news of the catalog, for the code, and for the session's state.
+	hearing
+	reading
+	surveying
+)
+
+// proof is how far the backend has shown that it lives, and has been reset.
+type proof uint8
+
+const (
+	proven proof = iota
+	// With awaited, the client's first request may follow the probe. With awaitedAlone that is whole, and no more may.
+	awaited
+	awaitedAlone
+)
+
+// verdict is how far a transaction has been judged.
+type verdict uint8
+
+const (
+	// With provisional, it has been judged only by code from before its end. With rejudged, also by code from after that.
+	provisional verdict = iota
+	rejudged
+	// With settled, no code can add to its effect any longer.
+	settled
+)
+
 // loan is one session's time with one backend.
 type loan struct {
 	*backend
+	phase phase
+	proof proof
+	// unproven has the client's messages that have followed the probe, until that is answered.
+	unproven []byte
+	// pinnedBy says why the session keeps the backend for good, and heldBy why it does so until a survey finds nothing there. Both may be empty.
+	pinnedBy, heldBy string
+	// signalled says that a signal may be on its way to the backend, which so serves nobody again.
+	signalled bool
+
+	conversation
+	transaction
+	// code is the newest that is known, and began is that from before the transaction.
+	code, began *code
+	// reader and survey take the rows of the port's own query, whose failure sets queryFailed.
+	reader        *codeReader
+	survey        *survey
+	queryFailed   bool
+	failedQueries int
+	// outdated says that the code must be read in full.
+	outdated bool
+	// manner is that of the present loading, and refusal is the error that stands for that of an ownRefusal.
+	manner  manner
+	refusal []byte
+}
+
+// conversation follows the messages of a loan.
+type conversation struct {
 	// pipeline follows all messages, the port's own too, and steps has what is to be done with the answers to some of them.
 	pipeline pgwire.Pipeline
 	steps    []step
@@ -17,64 +85,56 @@ type loan struct {
 	// treatment is that of the server's present message.
 	treatment treatment
 	readies   int
-	// asked says that the backend has been given a message of the client's, and flushed that it has been told to send all its answers.
-	asked, flushed bool
-	// mixed says that a Query or a FunctionCall of this transaction has come before the last request's Sync.
-	mixed bool
-	// aborted says that the server was last ready within a transaction that has failed, and has completed no command since.
-	aborted bool
-	// unreported says that a command has run since the server was last ready, and so last told of changed settings.
-	unreported bool
-	// parsedUnnamed says that the client's present request has its own unnamed statement, which is then unnamed.
-	parsedUnnamed bool
-	unnamed       *statement
-	// portals has the statements of those portals that may drop a prepared one, and dropped counts the drops of the running message.
-	portals map[string]*statement
+	// status is that of the last ReadyForQuery, but is 'E' only until a command completes. kept says that the backend did not go back then.
+	status byte
+	kept   bool
+	// flushed says that the backend has been told to send all its answers.
+	flushed bool
+	// unreported says that a command has run since the server last told of changed settings, and heardSetting that it has told of one.
+	unreported, heardSetting bool
+	// unnamed is the unnamed statement that the client's present request has made, if any.
+	unnamed *statement
+	// resetsName says that the present request may have reset application_name.
+	resetsName bool
+	// dropped counts the prepared statements that the running message has dropped.
 	dropped int
+}
 
-	// resetting says that the reset has yet to be confirmed. Meanwhile unproven has the client's messages that have followed it,
-	// and terminated says that those end a request.
-	resetting, terminated bool
-	unproven              []byte
-	// loading says that statements are being prepared again, and queryLost that the client's next Query has got an error of that.
-	loading, queryLost bool
-	manner             manner
-	// refusal is the error that stands for that of an ownRefusal.
-	refusal []byte
-
-	// effect is that of all that has run since the last survey, as judged by code. ran has those statements, unless they were too many.
+// transaction is what a loan knows of the client's present one. It is cleared when that ends.
+type transaction struct {
+	// effect is that of all that has run since the last survey. ran has those statements, unless they were too many.
 	effect   effect
-	code     *code
 	ran      []*statement
 	ranBytes int
-	// reader and survey are set while the port's own query runs, between a transaction's end and its ReadyForQuery.
-	reader *codeReader
-	survey *survey
-	// queryFailed says that it has, and judged that the transaction has been judged by code that was read after it.
-	queryFailed, judged bool
-	// hearing says that the transaction has ended, and waits for news of the catalog. heard says that it has done that, or need not.
-	hearing, heard bool
-	// began is the code from before the transaction, and opening says that this is being read, before any of the client's messages.
-	began   *code
-	opening bool
-	// settled says that no code can add to the effect any longer, and madeCode that the last command has made a function.
-	settled, madeCode bool
-	// outdated says that the code must be read in full.
-	outdated      bool
-	failedQueries int
-	// reset says that the client's present request may have reset application_name.
-	reset bool
-	// renaming says that the backend is being given the session's application_name again, and heardSetting that it has reported another setting.
-	renaming, heardSetting bool
-	// renamesIdle says that the renaming is outside any transaction of the client's.
-	renamesIdle bool
+	verdict  verdict
+	// heard says that Changes has been told of all that the server showed when the transaction was last judged.
+	heard bool
+	// asked says that the backend has been given a message of the client's.
+	asked bool
+	// mixed says that a Query or a FunctionCall has come before the last request's Sync.
+	mixed bool
+	// madeCode says that the last command has made a function.
+	madeCode bool
+	// portals has the statements of those portals that may drop a prepared one.
+	portals map[string]*statement
+}
 
-	// pinned says that the session keeps the backend for good, and holding that it does so until a survey finds nothing there.
-	pinned, holding bool
-	// kept says that it did not go back at the last ReadyForQuery.
-	kept bool
-	// signalled keeps it from serving anybody again, as leaving does once it has been given a Terminate.
-	signalled, leaving bool
+// enter is the only way to another phase. Each begins from serving, so that two of the port's own exchanges never overlap.
+func (l *loan) enter(next phase) {
+	if next != serving && l.phase != serving {
+		panic(fmt.Sprintf("a pooled session can't go from phase %d to %d", l.phase, next))
+	}
+	l.phase = next
+}
+
+func (l *loan) pinned() bool  { return l.pinnedBy != "" }
+func (l *loan) aborted() bool { return l.status == 'E' }
+
+// pinIf has the session keep the backend for good, if there is cause. The first reason stands.
+func (l *loan) pinIf(cause bool, why string) {
+	if cause && !l.pinned() {
+		l.pinnedBy = why
+	}
 }
 
 // step is one message to the backend whose answer needs more than to be passed on.
@@ -105,7 +165,7 @@ const (
 	ownRefusal
 	ownRename
 	ownReset
-	ownLastReset
+	ownProbe
 	ownSync
 	ownQuery
 )
@@ -150,7 +210,7 @@ func (l *loan) step() step {
 // run notes that the backend is given a statement.
 func (l *loan) run(st *statement) {
 	l.effect.add(st.effectUnder(l.code))
-	if n := len(l.ran); l.pinned || n > 0 && l.ran[n-1] == st {
+	if n := len(l.ran); l.pinned() || n > 0 && l.ran[n-1] == st {
 		return
 	}
 	if l.ranBytes += len(st.text); len(l.ran) < maxRan && l.ranBytes <= maxRanBytes {
@@ -162,6 +222,7 @@ func (l *loan) run(st *statement) {
 
 // rejudge adds the effects that newer code gives to what has run.
 func (l *loan) rejudge(c *code) {
+	l.verdict, l.heard = rejudged, false
 	if l.code = c; l.ranBytes > maxRanBytes {
 		l.effect.add(c.worst)
 	}

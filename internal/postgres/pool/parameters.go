@@ -34,7 +34,7 @@ func (l *lexer) parameter() int {
 func boundEffect(calls []boundCall, body []byte) effect {
 	var bind pgproto3.Bind
 	if bind.Decode(body) != nil {
-		return effect{traits: pins}
+		return pinning("a set_config whose parameters are too long")
 	}
 	value := func(number int) string {
 		if number < 1 || number > len(bind.Parameters) {

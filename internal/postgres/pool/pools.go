@@ -3,6 +3,7 @@ package pool
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"net"
 	"slices"
 	"sync"
@@ -17,7 +18,7 @@ const (
 	// A backend closes after idleFor with no work, or after deserted with no session that could use it. The latter is well within the
 	// five seconds for which DROP DATABASE waits.
 	idleFor, deserted = 5 * time.Minute, 2 * time.Second
-	// A spoiled backend waits this long for its session, so that a run of DDL needs only one.
+	// A backend that can't change hands waits this long for its session, so that a run of DDL needs only one.
 	spoiledFor = 250 * time.Millisecond
 	tendEvery  = 250 * time.Millisecond
 	// refreshEvery bounds how often a pool with no work reads its database's code again.
@@ -40,8 +41,10 @@ type Login struct {
 	Packet   []byte
 	Identity string
 	Key      relogin.Key
-	Config   Config
-	Server   Server
+	// Superuser says that the server would give the role the places that it keeps for its operator.
+	Superuser bool
+	Config    Config
+	Server    Server
 	// Standby says that the server is one, and LogEnd is where the replica's log ended at the login.
 	Standby bool
 	LogEnd  uint64
@@ -56,6 +59,8 @@ type Pools struct {
 	AwaitChanges func(context.Context) error
 	// ShowHolders may be set before any session begins. It is told of each change in who has kept a backend for a quarter of a second.
 	ShowHolders func([]Holder)
+	// Log may be set before any session begins.
+	Log *slog.Logger
 	// showing guards shown, and is held while that is being told.
 	showing sync.Mutex
 	shown   []Holder
@@ -64,7 +69,6 @@ type Pools struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	turns   atomic.Uint64
-	rights  atomic.Uint64
 	// hurried is a context that has ended.
 	hurried context.Context
 	// prepared is the sum of the sessions' charged bytes.
@@ -74,6 +78,7 @@ type Pools struct {
 	mu      sync.Mutex
 	pools   map[poolKey]*pool
 	tending bool
+	budget
 	// woken has the waiters that have left a queue since mu was taken.
 	woken []*waiter
 	// sessions has the open ones by their keys for cancelling.
@@ -82,7 +87,7 @@ type Pools struct {
 
 // New returns Pools with no backend. The caller must call Close.
 func New() *Pools {
-	p := &Pools{pools: map[poolKey]*pool{}, sessions: map[CancelKey]*Session{}}
+	p := &Pools{Log: slog.New(slog.DiscardHandler), pools: map[poolKey]*pool{}, sessions: map[CancelKey]*Session{}}
 	p.life, p.stop = context.WithCancel(context.Background())
 	hurried, end := context.WithCancel(p.life)
 	end()
@@ -102,18 +107,27 @@ type poolKey struct {
 	databaseID     uint32
 }
 
+// kindKey has the password's key, so that a backend which a new password has opened never serves a client of the old one.
+type kindKey struct {
+	identity, packet string
+	password         relogin.Key
+}
+
 // pool is that of one role in one database.
 type pool struct {
 	all    *Pools
 	config Config
-	kinds  map[string]*kind
+	kinds  map[kindKey]*kind
 	// idle has the longest idle first. None of them fits any of the first waiters.
 	idle  []*backend
 	queue []*waiter
 	lent  map[*backend]Holder
-	// backends counts those that take up a place, which include the opening ones.
-	backends, opening int
-	stats             Stats
+	// backends counts those that take up a place, which include the opening ones. So do the leaving ones, which have been closed.
+	backends, opening, leaving int
+	// logged has the reasons for pins that the log has been given since loggedSince.
+	logged      []string
+	loggedSince time.Time
+	stats       Stats
 	// refreshed is when a backend last made way for a reading of the code.
 	refreshed time.Time
 	// code may be read without the lock.
@@ -133,6 +147,8 @@ type kind struct {
 	warmers []int
 	// No backend is opened before restUntil, since the last try failed.
 	restUntil time.Time
+	// crowdedOut says that this was for want of a place, so that the rest ends when a backend has gone.
+	crowdedOut bool
 }
 
 // Stats describes one pool.
@@ -175,10 +191,6 @@ func (p *Pools) Idle() (processes []uint32) {
 	return processes
 }
 
-// DoubtRights keeps the plans that backends have now from any other session. The server's releases before August 2026 keep a plan when
-// a role loses a membership or BYPASSRLS, and only a new backend would follow that.
-func (p *Pools) DoubtRights() { p.rights.Add(1) }
-
 // Flush ends the idle backends.
 func (p *Pools) Flush() {
 	p.mu.Lock()
@@ -188,11 +200,12 @@ func (p *Pools) Flush() {
 	}
 }
 
-// Warm keeps some backends ready for a login until ctx ends. It returns once there is one.
+// Warm keeps some backends ready for a login until ctx ends. It returns once there is one, or at once if the server has no room for spares.
 func (p *Pools) Warm(ctx context.Context, login Login, backends int) error {
 	p.mu.Lock()
 	k := p.join(login)
 	k.warmers = append(k.warmers, backends)
+	room := p.hasSpareRoom()
 	p.mu.Unlock()
 	context.AfterFunc(ctx, func() {
 		p.mu.Lock()
@@ -201,16 +214,19 @@ func (p *Pools) Warm(ctx context.Context, login Login, backends int) error {
 		k.warmers = slices.Delete(k.warmers, i, i+1)
 		k.leave()
 	})
+	if !room {
+		return nil
+	}
 	_, err := p.greet(ctx, k)
 	return err
 }
 
 // join counts one more user of a login's kind. The caller holds mu.
 func (p *Pools) join(login Login) *kind {
-	names, id := poolKey{login.User, login.Database, login.DatabaseID}, login.Identity+"\x00"+string(login.Packet)
+	names, id := poolKey{login.User, login.Database, login.DatabaseID}, kindKey{login.Identity, string(login.Packet), login.Key}
 	g := p.pools[names]
 	if g == nil {
-		g = &pool{all: p, kinds: map[string]*kind{}, lent: map[*backend]Holder{}, stats: Stats{User: login.User, Database: login.Database}}
+		g = &pool{all: p, kinds: map[kindKey]*kind{}, lent: map[*backend]Holder{}, stats: Stats{User: login.User, Database: login.Database}}
 		p.pools[names] = g
 	}
 	k := g.kinds[id]
@@ -218,10 +234,7 @@ func (p *Pools) join(login Login) *kind {
 		k = &kind{pool: g}
 		g.kinds[id] = k
 	}
-	if k.login.Key != login.Key {
-		k.restUntil = time.Time{}
-	}
-	// The latest login has the present password, and the present configuration.
+	// The latest login has the present configuration.
 	k.login, g.config = login, login.Config
 	if k.users++; !p.tending {
 		p.tending = true
@@ -285,7 +298,7 @@ func (p *Pools) tend() {
 func (g *pool) tend(now time.Time) {
 	g.closeIdle(func(b *backend) bool {
 		k := b.kind
-		spare := now.Sub(b.idleSince) > idleFor && k.backends > g.warmCount(k) || b.spoiled && now.Sub(b.idleSince) > spoiledFor
+		spare := now.Sub(b.idleSince) > idleFor && k.backends > g.warmCount(k) || b.spent() && now.Sub(b.idleSince) > spoiledFor
 		return spare || g.backends > g.config.Size || k.users == 0 && now.Sub(k.left) > deserted || b.socket.Stirred()
 	})
 	g.expire(now)
@@ -295,7 +308,7 @@ func (g *pool) tend(now time.Time) {
 		if k.users == 0 && k.backends == 0 {
 			delete(g.kinds, id)
 		}
-		for k.backends < g.warmCount(k) && g.backends < g.config.Size && g.opening < maxOpening && now.After(k.restUntil) {
+		for k.backends < g.warmCount(k) && g.taken() < g.config.Size && g.opening < maxOpening && now.After(k.restUntil) && g.all.hasSpareRoom() {
 			g.open(k, nil)
 		}
 	}
@@ -332,26 +345,12 @@ func (g *pool) closeIdle(due func(*backend) bool) {
 	})
 }
 
-// close ends a backend that is not among the idle ones. The caller holds the lock.
-func (g *pool) close(b *backend) {
-	_, _ = b.socket.Write(appendMessage(nil, 'X')) // without it, the server would log a lost connection
-	_ = b.socket.Close()
-	if delete(g.lent, b); !b.counted {
-		g.stats.Pinned--
-	} else {
-		g.uncount(b.kind)
-	}
-	g.forgetIfEmpty()
-}
-
 // forgetIfEmpty drops the code of a pool with no backend, since the next may be of a server with other data.
 func (g *pool) forgetIfEmpty() {
 	if g.backends == 0 {
 		g.code.Store(nil)
 	}
 }
-
-func (g *pool) uncount(k *kind) { g.backends, k.backends = g.backends-1, k.backends-1 }
 
 // current returns the pool's code if no commit has outdated it, and otherwise nil.
 func (g *pool) current() *code {

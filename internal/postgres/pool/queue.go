@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -21,12 +22,14 @@ const (
 
 // waiter is one session's wish for a backend. The pools' lock guards it.
 type waiter struct {
-	kind     *kind
-	custom   []string
-	settings []setting
-	address  string
+	kind    *kind
+	custom  []string
+	key     string
+	address string
 	// turn is that of the session's last transaction.
 	turn uint64
+	// first puts it at the head of the queue. frees says that it ends a prepared transaction, for whose locks all backends may be waiting.
+	first, frees bool
 
 	since, passedOver time.Time
 	// served says that a backend is being opened for it.
@@ -43,7 +46,7 @@ func (g *pool) borrow(w *waiter) (*backend, error) {
 	defer g.all.mu.Unlock()
 	for {
 		// The session's last backend needs no reset. Otherwise the longest idle goes, so that the others may still meet their last sessions.
-		i := slices.IndexFunc(g.idle, func(b *backend) bool { return b.turn == w.turn && w.turn != 0 })
+		i := slices.IndexFunc(g.idle, func(b *backend) bool { return b.awaits(w) })
 		if i < 0 {
 			i = slices.IndexFunc(g.idle, func(b *backend) bool { return b.fits(w) })
 		}
@@ -58,12 +61,15 @@ func (g *pool) borrow(w *waiter) (*backend, error) {
 		}
 		g.close(b)
 	}
-	if len(g.queue) >= g.config.Queue {
+	if len(g.queue) >= g.config.Queue && !w.first {
 		g.stats.Refusals++
 		return nil, fmt.Errorf("%w wait for the %d backends of this role and database, so this transaction was not begun", pgwire.ErrFull, g.config.Size)
 	}
-	w.since = time.Now()
-	g.queue = append(g.queue, w)
+	if w.since = time.Now(); w.first {
+		g.queue = slices.Insert(g.queue, 0, w)
+	} else {
+		g.queue = append(g.queue, w)
+	}
 	g.supply()
 	return nil, nil
 }
@@ -92,7 +98,7 @@ func (g *pool) turnAway(reason func(*waiter) error) {
 
 // expire refuses those who have waited for too long.
 func (g *pool) expire(now time.Time) {
-	if len(g.queue) == 0 || now.Sub(g.queue[0].since) < g.config.Wait {
+	if len(g.queue) == 0 || !g.queue[0].first && now.Sub(g.queue[0].since) < g.config.Wait {
 		return
 	}
 	late := fmt.Errorf("%w: none of the %d backends of this role and database came free within %v, so this transaction was not begun",
@@ -124,15 +130,18 @@ func (g *pool) giveBack(b *backend, greeting []setting) (wake func()) {
 		b.kind.greeting = greeting
 	}
 	if !b.counted {
-		g.stats.Pinned--
-		g.backends, b.kind.backends, b.counted = g.backends+1, b.kind.backends+1, true
+		g.setCounted(b, true)
 	}
 	g.offer(b)
 	return g.all.unlock()
 }
 
 func (g *pool) offer(b *backend) {
-	if g.backends > g.config.Size || b.spoiled && len(g.queue) > 0 {
+	var first *waiter
+	if len(g.queue) > 0 {
+		first = g.queue[0]
+	}
+	if g.backends > g.sizeFor(first) || b.spent() && first != nil || b.turn != 0 && g.all.owesPlace(g) {
 		g.close(b)
 		g.supply()
 		return
@@ -156,6 +165,15 @@ func (g *pool) offer(b *backend) {
 	}
 	b.idleSince, g.idle = now, append(g.idle, b)
 	g.supply()
+	g.all.supplyShort()
+}
+
+// sizeFor is how many backends the pool may have if a waiter needs one more. That may be nil.
+func (g *pool) sizeFor(w *waiter) int {
+	if w != nil && w.frees {
+		return g.config.Size + 1
+	}
+	return g.config.Size
 }
 
 // discard ends a backend that a session had.
@@ -166,34 +184,27 @@ func (g *pool) discard(b *backend) {
 	g.supply()
 }
 
-// pin frees the place of a backend that its session keeps.
-func (g *pool) pin(b *backend) {
-	g.all.mu.Lock()
-	defer g.all.mu.Unlock()
-	if b.counted {
-		b.counted = false
-		g.stats.Pinned++
-		g.uncount(b.kind)
-		g.supply()
-	}
-}
-
-// supply opens backends for the first waiters, as far as there are free places, or idle backends to make way.
+// supply opens backends for the first waiters, as far as there are free places. For the others it has idle backends make way.
 func (g *pool) supply() {
+	coming := g.leaving
 	for _, w := range g.queue[:min(len(g.queue), lookAhead)] {
-		if g.opening >= maxOpening || g.backends >= g.config.Size && len(g.idle) == 0 {
+		switch full := g.taken() >= g.sizeFor(w); {
+		case g.opening >= maxOpening:
 			return
+		case w.served || time.Now().Before(w.kind.restUntil):
+		case full && coming > 0:
+			coming--
+		case full && len(g.idle) > 0:
+			g.evict(max(0, slices.IndexFunc(g.idle, (*backend).spent)))
+		case full:
+			return
+		case !g.all.hasRoom(w):
+			g.all.makeRoom(g, func(*pool) bool { return true })
+			return
+		default:
+			w.served = true
+			g.open(w.kind, w)
 		}
-		if w.served || time.Now().Before(w.kind.restUntil) {
-			continue
-		}
-		if g.backends >= g.config.Size {
-			i := max(0, slices.IndexFunc(g.idle, func(b *backend) bool { return b.spoiled }))
-			g.close(g.idle[i])
-			g.idle = slices.Delete(g.idle, i, i+1)
-		}
-		w.served = true
-		g.open(w.kind, w)
 	}
 }
 
@@ -208,8 +219,9 @@ func (g *pool) open(k *kind, w *waiter) {
 	if g.current() == nil && g.opening == 0 {
 		reader, query = g.all.Changes.beginReading(g.code.Load(), k.login.LogEnd, true)
 	}
-	g.backends, g.opening, k.backends = g.backends+1, g.opening+1, k.backends+1
-	login := k.login
+	g.count(k, 1)
+	g.opening++
+	login, departures := k.login, g.all.departures
 	g.all.running.Go(func() {
 		b, err := open(g.all.life, k, login, reader, query)
 		if err == nil && reader != nil {
@@ -220,9 +232,9 @@ func (g *pool) open(k *kind, w *waiter) {
 			w.served = false
 		}
 		if err != nil {
-			g.fail(k, err)
+			g.fail(k, err, departures != g.all.departures)
 		} else {
-			b.counted, k.greeting = true, b.reported
+			b.counted, k.greeting, g.all.places = true, b.reported, max(1, b.places-ownPlaces)
 			g.offer(b)
 		}
 		g.supply()
@@ -231,9 +243,22 @@ func (g *pool) open(k *kind, w *waiter) {
 }
 
 // fail takes the error of a login. The kind's waiters go on with the backends that it has, as a plain server's sessions would.
-func (g *pool) fail(k *kind, err error) {
-	g.uncount(k)
-	if g.forgetIfEmpty(); k.backends > 0 || len(k.warmers) > 0 {
+// freed says that a backend has gone since the login began.
+func (g *pool) fail(k *kind, err error, freed bool) {
+	g.count(k, -1)
+	g.forgetIfEmpty()
+	refusal, _ := errors.AsType[*Refusal](err)
+	full := refusal != nil && refusal.Said.Code == pgwire.TooManyConnections
+	if k.crowdedOut = full && slices.ContainsFunc(g.queue, func(w *waiter) bool { return w.kind == k }); k.crowdedOut {
+		if freed {
+			return
+		}
+		if g.all.makeRoom(g, g.rivals(refusal)) || g.backends > 0 {
+			k.restUntil = time.Now().Add(openRest)
+			return
+		}
+	}
+	if k.backends > 0 || len(k.warmers) > 0 {
 		k.restUntil = time.Now().Add(openRest)
 	}
 	if k.backends > 0 {

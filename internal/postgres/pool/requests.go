@@ -2,9 +2,9 @@ package pool
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 
@@ -88,32 +88,27 @@ func (s *Session) next() (moved bool, _ error) {
 	kind, size, l := s.input[0], messageSize(s.input), s.loan
 	switch {
 	case l != nil:
-	case kind == 'X':
-		return false, io.EOF
-	case s.refusing && kind == 'S':
-		s.refusing, s.passing = false, size
-		return true, s.client.Hear(s.appendReady(nil, 'I'))
-	case s.refusing || strings.IndexByte("dcfH", kind) >= 0: // an idle server ignores these
+	case kind == 'X' || s.left:
+		s.input, s.left = nil, true
+		return false, nil
+	case strings.IndexByte("dcfH", kind) >= 0: // an idle server ignores these
 		s.passing = size
 		return true, nil
 	default:
 		return true, s.borrow()
 	}
-	if l.reader != nil || l.survey != nil || l.hearing || l.loading || l.renaming {
-		return false, nil
-	}
-	if l.queryLost {
+	if l.phase == queryLost {
 		s.endLostQuery(size)
 		return true, nil
 	}
-	// The session's name must be given again before its next request.
-	if l.effect.has(resets) && l.awaitsReady() && strings.IndexByte("dcfHS", kind) < 0 {
+	// A survey may have to come before a Terminate, and the session's name must be given again before any next request.
+	if l.phase != serving || l.awaitsReady() && (kind == 'X' || l.effect.has(resets) && strings.IndexByte("dcfHS", kind) < 0) {
 		return false, nil
 	}
-	if l.resetting && (l.terminated || size > len(s.input) || len(l.unproven)+size > keptBuffer) {
-		if !l.terminated {
-			l.flush()
-		}
+	if l.proof == awaited && (size > len(s.input) || len(l.unproven)+size > keptBuffer) {
+		l.flush()
+		return false, nil
+	} else if l.proof == awaitedAlone {
 		return false, nil
 	}
 	why, st, ready, err := s.judge(kind, s.input[pgwire.HeaderBytes:wanted], wanted == size)
@@ -122,11 +117,14 @@ func (s *Session) next() (moved bool, _ error) {
 	}
 	ends := kind == 'S' || kind == 'Q' || kind == 'F'
 	l.mixed = l.mixed || ends && kind != 'S' && l.asked && l.pipeline.InBatch()
-	if l.resetting {
-		l.unproven, l.terminated = append(l.unproven, s.input[:size]...), ends
+	if l.proof == awaited {
+		if l.unproven = append(l.unproven, s.input[:size]...); ends {
+			l.proof = awaitedAlone
+		}
 	}
-	s.passing, l.asked, l.flushed = size, true, false
-	l.parsedUnnamed, l.leaving = l.parsedUnnamed && !ends, l.leaving || kind == 'X'
+	if s.passing, l.asked, l.flushed = size, true, false; ends {
+		l.unnamed = nil
+	}
 	if s.pass(); why != clientOther && s.passing == 0 {
 		l.expect(why, st)
 		if why == clientParse && st.name != "" {
@@ -134,6 +132,24 @@ func (s *Session) next() (moved bool, _ error) {
 		}
 	}
 	return true, nil
+}
+
+// endsPrepared reports whether the input begins with a COMMIT PREPARED or a ROLLBACK PREPARED.
+func (s *Session) endsPrepared() bool {
+	const enough = 256
+	first, rest, _ := bytes.Cut(s.input[pgwire.HeaderBytes:min(len(s.input), messageSize(s.input), enough)], []byte{0})
+	second, _, _ := bytes.Cut(rest, []byte{0})
+	st := &statement{}
+	switch s.input[0] {
+	case 'Q':
+		st.text = string(first)
+	case 'P':
+		st.text = string(second)
+	case 'B':
+		st = cmp.Or(s.state.statements[string(second)], st)
+	}
+	command, object := st.firstWords()
+	return (command.is("commit") || command.is("rollback")) && object.is("prepared")
 }
 
 // pass gives the backend what has come of the present message. With no backend, that is dropped.
@@ -158,13 +174,13 @@ func (s *Session) judge(kind byte, body []byte, whole bool) (why purpose, st *st
 		}
 		st = &statement{text: string(first)}
 		ready = s.allows(st, forQuery) && s.provideNamedIn(st, true)
-		l.reset = l.reset || ready && st.effect.has(resets)
+		l.resetsName = l.resetsName || ready && st.effect.has(resets)
 		return clientQuery, st, ready, nil
 	case 'P':
 		text, types, _ := bytes.Cut(rest, []byte{0})
 		st = &statement{name: cutName(string(first)), text: string(text), types: string(types)}
 		if st.name == "" {
-			l.parsedUnnamed, l.unnamed = true, st
+			l.unnamed = st
 		}
 		if !whole {
 			s.loseUnnamed()
@@ -190,7 +206,7 @@ func (s *Session) judge(kind byte, body []byte, whole bool) (why purpose, st *st
 		}
 		l.notePortal(cutName(string(first)), candidates)
 		ready = s.bind(cutName(string(name)))
-		l.reset = l.reset || ready && resetsName
+		l.resetsName = l.resetsName || ready && resetsName
 		return why, nil, ready, nil
 	case 'E':
 		if st = l.portals[cutName(string(first))]; st != nil {
@@ -207,10 +223,10 @@ func (s *Session) judge(kind byte, body []byte, whole bool) (why purpose, st *st
 		if name == "" {
 			why = clientDescribe
 		}
-		return why, nil, name == "" && l.parsedUnnamed || s.provide([]string{name}, describing), nil
+		return why, nil, name == "" && l.unnamed != nil || s.provide([]string{name}, describing), nil
 	case 'F':
-		if len(body) >= 4 {
-			l.effect.traits |= callTraits(binary.BigEndian.Uint32(body))
+		if len(body) >= 4 && !isLargeObjectCall(binary.BigEndian.Uint32(body)) {
+			l.effect.pin("a FunctionCall message")
 		}
 	}
 	return why, nil, true, nil
@@ -218,12 +234,12 @@ func (s *Session) judge(kind byte, body []byte, whole bool) (why purpose, st *st
 
 // loseUnnamed is for a statement that is too long to read. From here on the backend's own unnamed statement is the session's.
 func (s *Session) loseUnnamed() {
-	s.loan.effect.traits |= pins
+	s.loan.effect.pin("a statement that is too long to read")
 	s.state.drop("")
 }
 
 func (s *Session) bind(name string) (ready bool) {
 	// A statement whose Parse is still under way has been judged with that.
 	st := s.state.statements[name]
-	return st == nil || name == "" && s.loan.parsedUnnamed || s.provide([]string{name}, inFull) && s.provideNamedIn(st, false)
+	return st == nil || name == "" && s.loan.unnamed != nil || s.provide([]string{name}, inFull) && s.provideNamedIn(st, false)
 }

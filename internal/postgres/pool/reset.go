@@ -14,76 +14,46 @@ import (
 // maxFailedResets is how often one request tries another backend.
 const maxFailedResets = 2
 
-// reset clears the backend of its last sessions, and gives it the present one's settings.
-//
-// Clearing everything costs as much as a short read. So that is left out where those sessions had the same settings, and ran only plain
-// commands and the server's own safe functions. journal/transaction-pool.md has the figures.
+// clearing is what DISCARD ALL does. That command can't be given an isolation level, and a default one may make it wait or fail.
+var clearing = [...]string{
+	"close all", "reset session authorization", "reset role", "reset all", "deallocate all", "unlisten *",
+	"select pg_catalog.pg_advisory_unlock_all()", "discard plans", "discard temp", "discard sequences",
+}
+
+// reset clears the backend of its last session, whatever that did, and gives it the present one's settings.
 func (s *Session) reset() {
 	l := s.loan
-	var commands []string
-	name, _ := valueOf(l.reported, applicationName)
-	thorough := l.doubted || !slices.Equal(l.settings, s.state.settings)
-	if thorough && l.turn != 0 {
-		// A backend that comes back should have none of the last four. They are cleared in case its session was misjudged.
-		commands, name = append(commands, "reset session authorization", "reset role", "reset all", "discard sequences",
-			"close all", "unlisten *", "discard temp", "select pg_catalog.pg_advisory_unlock_all()"), l.firstName
-	} else if l.drew {
-		commands = append(commands, "discard sequences")
-	}
-	_, hasUnnamed := l.statements[""]
-	unlike := l.varied || thorough && !slices.Equal(parsing(l.settings), parsing(s.state.settings))
-	// The server keeps some plans that a new backend would make differently, as after a change of a column's type.
-	rights := s.kind.pool.all.rights.Load()
-	old := l.rights != rights || l.changes != s.kind.pool.all.Changes.count.Load()
-	if (unlike || l.became) && l.planned || l.folded || old && l.turn != 0 {
-		commands, l.planned, l.folded = append(commands, "discard plans"), false, false
-	}
-	if l.rights = rights; l.code != nil {
-		l.changes = l.code.shown
-	}
-	if delete(l.statements, ""); unlike && len(l.statements) > 0 {
-		commands = append(commands, "deallocate all")
-		clear(l.statements)
-	}
-	_, renamed := valueOf(s.state.settings, applicationName)
-	if wanted := cmp.Or(s.client.Application, l.firstName); name != wanted && !renamed {
-		commands = append(commands, "set application_name = "+quoteName(wanted))
-	}
-	if len(commands) > 0 || thorough {
-		l.execute("begin isolation level read committed") // the last session's default might make it wait for other transactions
-		for _, command := range commands {
+	l.execute("begin isolation level read committed")
+	if l.shared = l.turn != 0; l.shared {
+		for _, command := range clearing {
 			l.execute(command)
 		}
-		for i := 0; thorough && i < len(s.state.settings); i++ {
-			l.set(s.state.settings[i])
-		}
-		l.execute("commit")
 	}
-	for name, identity := range l.statements {
-		if st := s.state.statements[name]; st == nil || st.identity() != identity {
-			l.send(ownReset, nil, 'C', "S", name, "\x00")
-			delete(l.statements, name)
+	if _, renamed := valueOf(s.state.settings, applicationName); !renamed && cmp.Or(s.client.Application, l.firstName) != l.firstName {
+		l.execute("set application_name = " + quoteName(s.client.Application))
+	}
+	for _, name := range s.state.custom {
+		if _, own := valueOf(s.state.settings, name); !own && !slices.Contains(l.custom, name) {
+			l.execute("select coalesce(pg_catalog.current_setting($1, true), pg_catalog.set_config($1, null, false))", name)
 		}
 	}
-	if l.resetting = len(l.toServer) > 0 || hasUnnamed; l.resetting {
-		l.send(ownLastReset, nil, 'C', "S\x00")
+	for _, set := range s.state.settings {
+		if set.name == "role" && s.state.roleID != "" {
+			l.execute("select pg_catalog.set_config('role', pg_catalog.pg_get_userbyid($1), false)", s.state.roleID)
+		} else {
+			l.execute("select pg_catalog.set_config($1, $2, false)", set.name, set.value)
+		}
 	}
-	l.varied, l.became, l.doubted, l.drew, l.settings, l.custom = false, false, false, false, s.state.settings, s.state.custom
+	l.execute("commit")
+	l.send(ownReset, nil, 'C', "S\x00")
+	clear(l.statements)
+	l.key, l.custom = s.state.key(), s.state.custom
 }
 
-// parsing leaves out the settings that have no bearing on how a statement is parsed.
-func parsing(settings []setting) (kept []setting) {
-	for _, set := range settings {
-		var s scanner
-		if s.setting(set.name, true); s.has(varies | pins | becomes) {
-			kept = append(kept, set)
-		}
-	}
-	return kept
-}
-
-func (l *loan) set(set setting) {
-	l.execute("select pg_catalog.set_config($1, $2, false)", set.name, set.value)
+// probe ends a reset, or stands for one. A backend that ends before it has answered, as by idle_session_timeout, has run nothing.
+func (l *loan) probe() {
+	l.send(ownProbe, nil, 'C', "P\x00")
+	l.proof = awaited
 }
 
 // execute adds one statement to a reset.
@@ -105,10 +75,10 @@ func bindValues(parameters []string) string {
 // resetFailed ends the backend, which has run nothing of the client's, and tries the request on another.
 func (s *Session) resetFailed(said *Refusal) error {
 	s.input = append(s.loan.unproven, s.input...)
-	s.kind.pool.discard(s.endLoan())
+	s.replaceBackend()
 	switch s.failedResets++; {
 	case s.canceled:
-		return s.refuse(errCanceled)
+		return s.end(errCanceled)
 	case s.failedResets > maxFailedResets:
 		said.Said.Message = "this session's settings can't be given to a pooled backend: " + said.Said.Message
 		return s.end(said)
@@ -116,17 +86,17 @@ func (s *Session) resetFailed(said *Refusal) error {
 	return nil
 }
 
-// rename follows a request that has left the transaction with some status. Backends are shared among applications, so the name that RESET
+// rename follows a request that has been answered. Backends are shared among applications, so the name that RESET
 // gives is not that of the session's login. If that has happened, it begins to put that right, and reports so.
-func (s *Session) rename(status byte) bool {
+func (s *Session) rename() bool {
 	l := s.loan
-	if !l.effect.has(resets) || status == 'E' || !l.pipeline.Answered(l.readies) || l.failedQueries >= maxTries {
+	if !l.effect.has(resets) || l.aborted() || !l.pipeline.Answered(l.readies) || l.failedQueries >= maxTries {
 		return false
 	}
 	if name, _ := valueOf(l.reported, applicationName); name != l.firstName || name == cmp.Or(s.client.Application, name) {
 		return false
 	}
-	l.renamesIdle = status == 'I'
+	l.enter(renaming)
 	delete(l.statements, "")
 	l.send(ownRename, nil, 'Q', "set application_name = ", quoteName(s.client.Application), "\x00")
 	return true

@@ -1,14 +1,11 @@
 package pool
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
-	"errors"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -25,7 +22,9 @@ const (
 	keptBuffer = 64 << 10
 )
 
-var errCanceled = errors.New("canceling statement due to user request")
+var errCanceled error = &Refusal{pgproto3.ErrorResponse{
+	Code: queryCanceled, Message: "canceling statement due to user request", Detail: "It was waiting for a pooled backend, and has not run.",
+}}
 
 // CancelKey is the body of a pooled session's BackendKeyData.
 type CancelKey [pgwire.CancelKeyBytes]byte
@@ -77,12 +76,13 @@ type Session struct {
 	waiter *waiter
 	// loan is nil while it has no backend.
 	loan *loan
-	// refusing says that the present request has got an error from the port, and is dropped.
-	refusing bool
+	// again says that the present request has had a backend which could not serve it.
+	again bool
 	// canceled says that the client has asked for that since its last answer, and failedResets counts those of the present request.
 	canceled     bool
 	failedResets int
-	closed       bool
+	// left says that the client has sent Terminate.
+	left, closed bool
 }
 
 // Begin returns a new session, and the messages of its login from AuthenticationOk to BackendKeyData. It may wait for a first backend.
@@ -136,8 +136,11 @@ func (s *Session) Prepared(yield func(name, text string) bool) {
 
 // Idle reports whether the session has no backend, and no request.
 func (s *Session) Idle() bool {
-	return s.loan == nil && len(s.input) == 0 && s.passing == 0 && !s.refusing
+	return s.loan == nil && len(s.input) == 0 && s.passing == 0
 }
+
+// Left reports whether the client has sent Terminate, and Hear has been given all its answers.
+func (s *Session) Left() bool { return s.left }
 
 // Close ends the session, and any backend that it has. It may also be called once the pump has finished.
 func (s *Session) Close() {
@@ -202,9 +205,11 @@ func (s *Session) Interrupt() (mayBeSignalled bool) {
 	return false
 }
 
-// borrow gets the session a backend, or puts it in the queue, or refuses its request.
+// borrow gets the session a backend, or puts it in the queue, or ends it.
 func (s *Session) borrow() error {
-	w := &waiter{kind: s.kind, custom: s.state.custom, settings: s.state.settings, turn: s.turn, address: s.client.Address}
+	w := &waiter{kind: s.kind, custom: s.state.custom, key: s.state.key(), turn: s.turn, address: s.client.Address}
+	w.frees = s.endsPrepared()
+	w.first, s.again = s.again || w.frees, false
 	w.wake = func() { s.wake(w) }
 	if b, err := s.kind.pool.borrow(w); b != nil || err != nil {
 		return s.borrowed(b, err)
@@ -221,7 +226,7 @@ func (s *Session) wake(w *waiter) {
 		case s.closed:
 			return nil
 		case s.canceled:
-			err = s.refuse(errCanceled)
+			err = s.end(errCanceled)
 		default:
 			unused, err = nil, s.borrowed(w.backend, w.err)
 		}
@@ -237,24 +242,40 @@ func (s *Session) wake(w *waiter) {
 
 func (s *Session) borrowed(b *backend, err error) error {
 	if err != nil {
-		return s.refuse(err)
+		return s.end(err)
 	}
-	if b.turn != s.turn && s.kind.pool.all.Changes.hasOldTypes(b) {
-		s.kind.pool.discard(b)
-		return nil // the request asks for another
-	}
-	s.loan = &loan{backend: b, code: s.kind.pool.code.Load()}
+	g := s.kind.pool
+	l := &loan{backend: b, code: g.code.Load()}
+	s.loan = l
 	s.client.Pump.Lend(b.socket)
 	if s.client.Uses(b.pid); b.turn != s.turn || b.turn == 0 {
 		s.reset()
 	}
-	// Otherwise all that has come and gone since the last reading would count against this transaction.
-	if l := s.loan; s.kind.pool.all.Changes.addsTo(l.code) {
-		l.opening = true
-		s.readCode()
+	// Only newer code shows whether DDL has retired the backend. Without it, all that has come and gone would also count against this transaction.
+	if l.probe(); l.code == nil || l.code != g.current() || g.all.Changes.addsTo(l.code) {
+		s.readCode(opening)
+	} else {
+		s.begin()
 	}
-	s.loan.began = s.loan.code
 	return nil
+}
+
+// begin has the loan serve the client by the code that it has, unless that retires the backend.
+func (s *Session) begin() {
+	l := s.loan
+	if l.shared && l.predates(l.code) {
+		s.replaceBackend()
+		return
+	}
+	if l.began, l.verdict = l.code, provisional; l.turn == 0 && l.code != nil {
+		l.since = l.code.shown
+	}
+}
+
+// replaceBackend closes one that has run nothing of the present request, which then asks for another.
+func (s *Session) replaceBackend() {
+	s.kind.pool.discard(s.endLoan())
+	s.again = true
 }
 
 func (s *Session) endLoan() *backend {
@@ -265,59 +286,10 @@ func (s *Session) endLoan() *backend {
 	return b
 }
 
-// refuse fails the request at the start of the input, none of which has run.
-func (s *Session) refuse(why error) error {
-	failure := pgproto3.ErrorResponse{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: queryCanceled, Message: why.Error()}
-	if errors.Is(why, pgwire.ErrFull) {
-		failure.Code = pgwire.TooManyConnections
-	}
-	// A client that overlooked a failed BEGIN or SET, or has sent its next request already, would go on without that, so its session ends.
-	// So does one whose message has not come whole, since nothing can answer that yet.
-	if messageSize(s.input) > len(s.input) || !errors.Is(why, errCanceled) && failure.Code == queryCanceled || s.leadsOn() {
-		if errors.Is(why, errCanceled) {
-			why = &Refusal{failure}
-		}
-		return s.end(why)
-	}
-	// As on a server, a Bind that is already on its way must not run the statement that this request would have replaced.
-	if kind := s.input[0]; kind == 'Q' || kind == 'P' && bytes.HasPrefix(s.input[pgwire.HeaderBytes:], []byte{0}) {
-		s.state.drop("")
-	}
-	answer, _ := failure.Encode(nil) // it is short
-	s.refusing, s.canceled, s.failedResets = true, false, 0
-	if kind := s.input[0]; kind == 'Q' || kind == 'F' {
-		s.refusing, s.passing = false, messageSize(s.input)
-		answer = s.appendReady(answer, 'I')
-	}
-	return s.client.Hear(answer)
-}
-
-// end tells the client why its session ends, and returns that.
+// end tells the client why its session ends, and returns that. A request that gets no backend always ends so, since those behind it may rely on it.
 func (s *Session) end(why error) error {
 	s.client.Part(Farewell(why))
 	return why
-}
-
-// leadsOn reports whether the first message of the input may be part of a command on which later requests rely, such as BEGIN or SET.
-func (s *Session) leadsOn() bool {
-	body := string(s.input[pgwire.HeaderBytes:min(len(s.input), messageSize(s.input))])
-	first, rest, _ := strings.Cut(body, "\x00")
-	second, _, _ := strings.Cut(rest, "\x00")
-	switch s.input[0] {
-	case 'Q':
-		second = first
-	case 'P':
-	case 'B':
-		st := s.state.statements[cutName(second)]
-		if st == nil {
-			return true
-		}
-		second = st.text
-	default:
-		return true
-	}
-	e := s.kind.pool.code.Load().effectOf(second)
-	return e.has(begins|changes|pins) || len(e.bound) > 0
 }
 
 // report tells the client of the settings that differ from what it last heard.

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -58,6 +59,8 @@ type state struct {
 	// settings are in the order in which they can be given. They include the custom ones, whose names are also in custom.
 	settings []setting
 	custom   []string
+	// roleID is the OID of the role among the settings, since its name may pass to another.
+	roleID string
 	// reported is what the client has been told in ParameterStatus messages.
 	reported   []setting
 	statements map[string]*statement
@@ -94,6 +97,9 @@ func appendRecord(out []byte, kind byte, fields ...string) []byte {
 // zoneMark comes between a record's shape and its zone, if it has one.
 const zoneMark = "\x00in zone\x00"
 
+// roleMark and a roleID make the name in a closedRecord. No statement has such a name, so a port that does not know it loses nothing else.
+const roleMark = "\x00role "
+
 func (st *statement) appendTo(out []byte) []byte {
 	shape := st.shape
 	if st.zone != "" {
@@ -128,6 +134,8 @@ func (s *state) decode(p []byte) error {
 		case kind == preparedRecord && len(f) == 4:
 			shape, zone, _ := strings.Cut(f[3], zoneMark)
 			s.put(&statement{name: f[0], text: f[1], types: f[2], shape: shape, zone: zone})
+		case kind == closedRecord && len(f) == 1 && strings.HasPrefix(f[0], roleMark):
+			s.roleID = f[0][len(roleMark):]
 		case kind == closedRecord && len(f) == 1:
 			s.drop(f[0])
 		default:
@@ -142,6 +150,9 @@ func (s *state) encode() (out []byte) {
 	for _, set := range s.settings {
 		out = appendRecord(out, settingRecord, set.name, set.value)
 	}
+	if s.roleID != "" {
+		out = appendRecord(out, closedRecord, roleMark+s.roleID)
+	}
 	for _, name := range s.custom {
 		out = appendRecord(out, customRecord, name)
 	}
@@ -154,6 +165,19 @@ func (s *state) encode() (out []byte) {
 		}
 	}
 	return out
+}
+
+// key stands for the settings under which a backend compiles the database's functions, once and for all.
+func (s *state) key() (key string) {
+	for _, set := range s.settings {
+		switch {
+		case set.name == "role":
+			key += "role=" + cmp.Or(s.roleID, set.value) + "\x00"
+		case set.name == "search_path", set.name == "standard_conforming_strings" && set.value == "off", strings.HasPrefix(set.name, "plpgsql."):
+			key += set.name + "=" + set.value + "\x00"
+		}
+	}
+	return key
 }
 
 func (s *state) put(st *statement) {

@@ -14,8 +14,8 @@ import (
 	"cellmend/internal/postgres/pgwire"
 )
 
-// Prepared statements keep their names. A reset closes each one that the new session does not have in the same form, so a backend's
-// are always among its session's. One that the backend lacks is prepared again just before the message that needs it.
+// Prepared statements keep their names. A reset closes them all, so a backend's are always among its session's.
+// One that the backend lacks is prepared again just before the message that needs it.
 
 // manner is how a backend is given statements.
 type manner uint8
@@ -28,6 +28,8 @@ const (
 	forQuery
 	// apart ends with a Sync, so that the Query begins a transaction of its own.
 	apart
+	// lost says that the Query has got an error in place of its answer.
+	lost
 	inFull manner = 0
 )
 
@@ -54,7 +56,7 @@ func (s *Session) provide(names []string, how manner) (ready bool) {
 		l.flush()
 		return false
 	}
-	if l.aborted && how&(forQuery|placeholders) == 0 && missing[0].needsOnlyPlaceholder(how) {
+	if l.aborted() && how&(forQuery|placeholders) == 0 && missing[0].needsOnlyPlaceholder(how) {
 		return s.provide(names, placeholders)
 	}
 	for _, st := range missing {
@@ -77,7 +79,8 @@ func (s *Session) provide(names []string, how manner) (ready bool) {
 // load has the client's next message wait for the answers to the port's own.
 func (l *loan) load(how manner) {
 	l.flush()
-	l.loading, l.manner = true, how
+	l.manner = how
+	l.enter(loading)
 }
 
 // needsOnlyPlaceholder reports whether a failed transaction, which can prepare little else, would answer for one as it does for the statement.
@@ -123,12 +126,12 @@ func (s *Session) allows(st *statement, how manner) bool {
 	switch e := st.effectUnder(l.code); {
 	case e.has(showsOthers):
 		why = "the pg_stat_xact_ views would include other clients' transactions"
-	case e.has(readsResetName) || e.has(readsName) && l.reset:
+	case e.has(readsResetName) || e.has(readsName) && l.resetsName:
 		if name := s.client.Application; name != "" && name != l.firstName {
 			why = "application_name can't be read in the request that resets it"
 		}
 	}
-	if st.effect.has(catchesNoDraw) && !l.pinned && !l.effect.has(draws) && !st.effect.has(draws) {
+	if st.effect.has(catchesNoDraw) && !l.pinned() && !l.effect.has(draws) && !st.effect.has(draws) {
 		why = "code that catches the error of currval or lastval would miss the draws of earlier transactions"
 	}
 	if why == "" || l.pipeline.Heedless() {
@@ -150,6 +153,17 @@ func (l *loan) fail(said pgproto3.ErrorResponse) {
 	l.send(ownRefusal, nil, 'P', "cellmend\x00", "the pool refuses this\x00\x00\x00")
 }
 
+// hasSeveralCommands reports whether anything follows a text's first command.
+func hasSeveralCommands(text string) bool {
+	l := lexer{rest: text}
+	for last, t := l.next(), l.next(); t.kind != end; last, t = t, l.next() {
+		if last.is(";") && !t.is(";") {
+			return true
+		}
+	}
+	return false
+}
+
 // nextQuery returns the text of the whole Query with which the input begins.
 func (s *Session) nextQuery() string {
 	text, _, _ := bytes.Cut(s.input[pgwire.HeaderBytes:], []byte{0})
@@ -162,7 +176,8 @@ func (s *Session) endLostQuery(size int) {
 	l.send(ownSync, nil, 'S')
 	l.send(ownClose, &statement{}, 'C', "S\x00")
 	l.send(clientQuery, nil, 'S')
-	s.input, l.queryLost, l.asked, l.parsedUnnamed = s.input[size:], false, true, false
+	s.input, l.asked, l.unnamed = s.input[size:], true, nil
+	l.enter(serving)
 }
 
 // provideNamedIn notes that a statement is to run, and is provide for the prepared statements that its text may name or list.
@@ -180,7 +195,7 @@ func (s *Session) provideNamedIn(st *statement, isQuery bool) (ready bool) {
 		if name != "" && (e.has(listsStatements) || words[(&lexer{rest: `"` + name + `"`}).next().text]) {
 			if names = append(names, name); words["execute"] {
 				if l.run(named); len(named.effectUnder(l.code).bound) > 0 || named.effectUnder(l.code).has(namesStatements) {
-					l.effect.traits |= pins // its parameters come in no Bind, or it runs yet another
+					l.effect.pin("an EXECUTE of a statement that sets or executes something by name")
 				}
 			}
 		}
@@ -190,7 +205,7 @@ func (s *Session) provideNamedIn(st *statement, isQuery bool) (ready bool) {
 	}
 	if isQuery {
 		// A Sync of the port's own would end the client's request, if that has more than a Close.
-		if how |= forQuery; (!l.mixed || l.aborted) && (!l.pipeline.InBatch() || !l.asked || l.pipeline.HasOnlyClosed()) {
+		if how |= forQuery; (!l.mixed || l.aborted()) && (!l.pipeline.InBatch() || !l.asked || l.pipeline.HasOnlyClosed()) {
 			how |= apart
 		}
 	}
@@ -258,13 +273,13 @@ func (s *Session) described(step step, kind byte, body []byte) {
 func (s *Session) keep(st *statement) {
 	if s.state.size+st.size() > maxStatements {
 		s.forget(st.name) // the backend has it for good, so the port need not
-		s.loan.effect.traits |= pins
+		s.loan.effect.pin("too many prepared statements")
 		return
 	}
 	s.state.put(st)
 	s.loan.statements[st.name] = st.identity()
 	if l := s.loan; st.effectUnder(l.code).has(freezes) || l.unreported && l.effect.has(rezones) && st.hasDates(l.code) {
-		l.effect.traits |= pins // no other backend would read it as this one has
+		l.effect.pin("a prepared statement with a time that no other backend would read alike")
 	}
 }
 
@@ -293,7 +308,9 @@ func (s *Session) forget(name string) {
 // completed takes the tag of one of the client's commands.
 func (s *Session) completed(step step, tag []byte) {
 	l := s.loan
-	l.effect.traits, l.aborted = l.effect.traits|tagTraits(string(tag)), false
+	if l.effect.traits |= tagTraits(string(tag)); l.aborted() {
+		l.status = 'T'
+	}
 	l.unreported = l.unreported || string(tag) != "BEGIN\x00"
 	if l.effect.has(spoils) {
 		l.followOwnCode(strings.TrimSuffix(string(tag), "\x00"))
@@ -335,10 +352,10 @@ func deallocated(text string) (names []string) {
 // candidates returns the statements that a name may have once the server has caught up, the likeliest last. A Parse may yet fail.
 func (s *Session) candidates(name string) (found []*statement) {
 	l := s.loan
-	if st := s.state.statements[name]; st != nil && (name != "" || !l.parsedUnnamed) {
+	if st := s.state.statements[name]; st != nil && (name != "" || l.unnamed == nil) {
 		found = append(found, st)
 	}
-	if name == "" && l.parsedUnnamed {
+	if name == "" && l.unnamed != nil {
 		return append(found, l.unnamed)
 	}
 	for _, step := range l.steps {

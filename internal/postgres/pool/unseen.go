@@ -21,33 +21,6 @@ func (c *Changes) since(count uint64, database uint32) (after []*wal.CatalogChan
 	return after, c.forgottenAdd <= count
 }
 
-// hasOldTypes reports whether a table may have changed since a backend took a type from it. If not, it moves the backend's mark on.
-func (c *Changes) hasOldTypes(b *backend) bool {
-	if b.copiedBy == nil || b.copiedAt == c.count.Load() {
-		return false
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	known, since := b.copiedBy, b.copiedAt
-	after, _ := c.since(since, known.database)
-	b.copiedAt = c.count.Load()
-	return b.copiedAt-since > recentChanges || slices.ContainsFunc(after, func(change *wal.CatalogChange) bool {
-		return change.Unlisted || slices.ContainsFunc(change.Relations, func(id uint32) bool { return known.copied[known.relations[id]] })
-	})
-}
-
-// noteCopies follows a transaction that may have taken a variable's type from a column.
-func (l *loan) noteCopies() {
-	switch {
-	case l.began == nil:
-		l.spoiled = true
-	case l.copiedBy == nil:
-		l.copiedBy, l.copiedAt = l.began, l.began.shown
-	}
-	// The backend goes by the first such code, which must know of each table.
-	l.spoiled = l.spoiled || l.code != l.copiedBy && !maps.Equal(l.code.copied, l.copiedBy.copied)
-}
-
 // addsTo reports whether a route may have been added since some code was read.
 func (c *Changes) addsTo(known *code) bool { return known == nil || c.lastAdd.Load() > known.shown }
 
@@ -129,10 +102,10 @@ func (l *loan) followOwnCode(tag string) {
 	switch tag {
 	case "COMMIT", "COMMENT", "GRANT", "REVOKE":
 	case "CREATE EXTENSION", "ALTER EXTENSION":
-		l.effect.traits |= pins // its script has run already
+		l.effect.pin("an extension's script")
 	default:
 		if l.madeCode {
-			l.effect.traits |= pins
+			l.effect.pin("a function that its own transaction has made, and may have run")
 		}
 		l.madeCode = tag == "CREATE FUNCTION" || tag == "CREATE PROCEDURE"
 	}

@@ -67,7 +67,7 @@ func (s *portSession) endWait(admitted bool) error {
 	s.turnAway()
 	// A client that overlooked a failed BEGIN would go on outside its transaction, so its session ends. A login is too dear for that to be the rule.
 	// The BEGIN may have been prepared long ago.
-	if s.hints.ever&beginsBlock != 0 || !s.requests.Answered(s.answers.Readies+1) {
+	if s.hints.ever&beginsBlock != 0 || s.hasRequestBehind() {
 		s.refuse(errOverloaded)
 		return errOverloaded
 	}
@@ -76,6 +76,12 @@ func (s *portSession) endWait(admitted bool) error {
 	answer, _ = (&pgproto3.ReadyForQuery{TxStatus: 'I'}).Encode(answer)
 	s.requests.DropUnanswered()
 	return s.Answer(answer)
+}
+
+// hasRequestBehind reports whether the client has sent anything after its first unanswered request. That may rely on the first.
+func (s *portSession) hasRequestBehind() bool {
+	held, _ := s.policy.(*heldSession)
+	return !s.requests.Answered(s.answers.Readies+1) || held != nil && len(held.waiting) > 0 || s.client.Socket.Stirred()
 }
 
 // leave tells the door that the server has answered all that it was given, or that the session has ended.

@@ -1,6 +1,7 @@
 package port
 
 import (
+	"context"
 	"errors"
 	"net"
 	"sync"
@@ -16,6 +17,11 @@ import (
 	"cellmend/internal/postgres/pgwire"
 )
 
+// noPool has a port give its server one request at a time, as any port with an Usher does.
+type noPool struct{ Usher }
+
+func (noPool) Account(context.Context, Client) (*Account, error) { return nil, nil }
+
 func TestARequestThatTheDoorRefusesNeverReachesTheServer(t *testing.T) {
 	t.Parallel()
 	var crowded atomic.Bool
@@ -24,7 +30,7 @@ func TestARequestThatTheDoorRefusesNeverReachesTheServer(t *testing.T) {
 	meter, awaitVerdict := watchedMeter(t, arrival.Overloaded)
 	_, addr := serveAs(t, func(server net.Listener) *Port {
 		f := New(echo{listener: server}, nil)
-		f.Door, f.arrivals = d, meter
+		f.Door, f.arrivals, f.Usher = d, meter, noPool{}
 		return f
 	}, func(conn net.Conn) {
 		backend := pgproto3.NewBackend(conn, conn)
@@ -66,6 +72,17 @@ func TestARequestThatTheDoorRefusesNeverReachesTheServer(t *testing.T) {
 			}
 		})
 	}
+	asking.Go(func() {
+		conn, err := pgconn.Connect(t.Context(), "postgres://user@"+addr+"?sslmode=disable")
+		if err == nil {
+			defer conn.Close(t.Context())
+			conn.Frontend().Send(&pgproto3.Query{String: "set role other"})
+			err = conn.Exec(t.Context(), "delete from t").Close()
+		}
+		if refused, is := errors.AsType[*pgconn.PgError](err); !is || refused.Severity != "FATAL" {
+			t.Errorf("a request with another behind it was told %v", err)
+		}
+	})
 	asking.Wait()
 	awaitVerdict()
 	defer asking.Wait()

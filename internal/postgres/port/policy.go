@@ -1,6 +1,8 @@
 package port
 
 import (
+	"io"
+
 	"cellmend/internal/postgres/pgwire"
 	"cellmend/internal/readgate"
 	"cellmend/internal/transport/proxy"
@@ -64,8 +66,11 @@ func (s *portSession) ServerLeft(why error) error {
 	return nil
 }
 
-// Stepped implements proxy.Policy. A session that is out of step ends once its client has the answers from before that.
+// Stepped implements proxy.Policy. A session that is out of step, or has said farewell, ends once its client has the answers from before that.
 func (s *portSession) Stepped() error {
+	if s.pooled != nil && s.pooled.Left() && len(s.held.bytes) == 0 && !s.reader.waiting && !s.pump.AnswersQueued() {
+		return io.EOF
+	}
 	if !s.requests.Lost || len(s.held.bytes) > 0 {
 		return nil
 	}

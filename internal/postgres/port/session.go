@@ -49,6 +49,8 @@ type portSession struct {
 	firstAnswer []byte
 	// policy is the session itself, or a heldSession around it.
 	policy proxy.Policy
+	// vacate is set while a client that is not pooled counts towards the server's connections.
+	vacate func()
 	// pooled stands between the session and the server, if it has no backend of its own.
 	pooled *pool.Session
 }
@@ -106,6 +108,10 @@ func (s *portSession) end() {
 	s.arrived.Leave()
 	if s.leave(false); s.pooled != nil {
 		s.pooled.Close()
+	}
+	if s.vacate != nil {
+		s.vacate()
+		s.vacate = nil
 	}
 	if s.reader.endReading(); s.loggedOut != nil {
 		s.loggedOut()
@@ -193,6 +199,9 @@ func (s *portSession) open(packet []byte) (net.Conn, error) {
 	}
 	if s.login = (&loginReader{client: client}); account != nil {
 		return nil, s.openPooled(client, account, packet)
+	}
+	if !s.replicates && !s.answers.backup { // those have places of their own
+		s.vacate = s.port.Pools.Admit(s.ctx)
 	}
 	server, err := s.send(packet)
 	if err != nil {
