@@ -40,7 +40,8 @@ var noOtherFlushes = []string{"bgwriter_lru_maxpages=0", "autovacuum=off"}
 // stopFlushing stills a primary's WAL writer, and waits until all the WAL so far has a write quorum.
 func (n *node) stopFlushing() (resume func()) {
 	t := n.t
-	// Either of these would flush in its place.
+	// Any of these would flush in its place. A subscription's next report would then rightly wait for a write quorum, and hold its worker up.
+	eventually(t, "the checkpoint that follows the promotion has ended", n.engine.sequences.Load().HasCheckpointed)
 	eventually(t, "the worker that copied has ended", func() bool {
 		return n.inside("select count(*) from pg_stat_subscription where relid is not null") == "0"
 	})
