@@ -67,6 +67,8 @@ type Gate struct {
 	// serving is the part of a term in which a write quorum keeps confirming it, and leased is when the latest lease ends.
 	serving bool
 	leased  time.Time
+	// stood is when it asked the latest question to which a write quorum said that the term stands, though it gave no lease.
+	stood time.Time
 	// readsOnLease is the mode of the term that gave that lease.
 	readsOnLease bool
 	// asked says that a request has come since the lease was last extended.

@@ -23,7 +23,8 @@ type followers struct {
 	// heartbeat is how often their fetches renew the lease, or zero.
 	heartbeat               time.Duration
 	rounds, renewals, drops atomic.Int64
-	gone                    atomic.Bool
+	// Those that are gone fetch nothing. If they are only stalled, they still answer each round at once.
+	gone, stalled atomic.Bool
 }
 
 func (f *followers) Lease() time.Duration    { return testLease }
@@ -40,7 +41,9 @@ func (f *followers) ConfirmRead(timeout time.Duration) error {
 }
 
 func (f *followers) ConfirmTerm(time.Duration) (err error) {
-	f.rounds.Add(1)
+	if f.rounds.Add(1); f.stalled.Load() {
+		return nil
+	}
 	f.s.Outside(func() {
 		select {
 		case err = <-f.answers:
@@ -139,22 +142,23 @@ func TestReadsOnLeaseEndWithIt(t *testing.T) {
 }
 
 func TestClientsOutlastFollowersThatFetchNothingUntilTheTermIsInDoubt(t *testing.T) {
-	f := new(followers)
-	leading(t, f, func(t *testing.T, g *Gate, _ func()) {
-		f.gone.Store(true)
-		for range 4 {
-			f.answers <- nil
-			if time.Sleep(lastCheck + RenewEvery); f.drops.Load() > 0 || g.Clear(Ticket{}, Provisional) {
-				t.Fatalf("with its term confirmed and no lease, it dropped its clients %d times, or answered them", f.drops.Load())
+	for stall := 2 * time.Second; stall < 15*time.Second; stall += 330 * time.Millisecond {
+		f := new(followers)
+		leading(t, f, func(t *testing.T, g *Gate, _ func()) {
+			f.stalled.Store(true)
+			f.gone.Store(true)
+			if time.Sleep(stall); f.drops.Load() > 0 || g.Clear(Ticket{}, Provisional) {
+				t.Fatalf("after %v with its term confirmed and no lease, it dropped its clients %d times, or answered them", stall, f.drops.Load())
 			}
-		}
-		for want := range int64(2) {
-			f.answers <- errors.New("no answer")
-			if time.Sleep(lastCheck + RenewEvery); f.drops.Load() != want {
-				t.Errorf("after %d checks had failed, it had dropped its clients %d times", want+1, f.drops.Load())
+			f.stalled.Store(false)
+			if time.Sleep(ConfirmTimeout - 2*RenewEvery); f.drops.Load() > 0 {
+				t.Errorf("after a stall of %v, it dropped its clients early", stall)
 			}
-		}
-	})
+			if time.Sleep(3 * RenewEvery); f.drops.Load() != 1 {
+				t.Errorf("after a stall of %v and a cut of %v, it had dropped its clients %d times", stall, ConfirmTimeout+RenewEvery, f.drops.Load())
+			}
+		})
+	}
 }
 
 func TestHeartbeatsKeepAnIdlePrimarysLease(t *testing.T) {

@@ -3,7 +3,7 @@ package readgate
 import (
 	"cmp"
 	"context"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"cellmend/internal/sched"
@@ -17,9 +17,8 @@ const (
 	renewalsPerLease = 3
 	// ConfirmTimeout is how long a primary keeps its clients with no word from a write quorum.
 	ConfirmTimeout = 12 * RenewEvery
-	// lastCheck is the end of that time, in which it asks only whether its term still stands.
-	// A yes outlasts one more renewal that fails, since followers that are so slow may miss a check too.
-	lastCheck, checkLasts = ConfirmTimeout / 2, 3 * ConfirmTimeout / 2
+	// Once a renewal has taken firstCheck, it also asks whether its term still stands.
+	firstCheck = ConfirmTimeout / 2
 )
 
 // Serving reports whether the replica is a primary whose term a write quorum keeps confirming. It does not wait.
@@ -36,27 +35,28 @@ func (g *Gate) holdsLease() bool { return g.serving && sched.Passed(g.leased, ti
 // so that a deposed primary which nobody can fence does not hold on to them.
 func (g *Gate) keepLease(ctx context.Context) {
 	// heard is when it asked for its latest lease, or zero if it has dropped its clients since.
-	// stood is when a write quorum last said that the term stands, though it gave no lease.
-	var heard, stood time.Time
+	var heard time.Time
 	for {
-		var asked time.Time
-		if sched.Await(ctx, &g.moved, func() bool { asked = time.Now(); return !g.log.Suspended }) != nil || ctx.Err() != nil {
+		var asked, stood time.Time
+		if sched.Await(ctx, &g.moved, func() bool { asked, stood = time.Now(), g.stood; return !g.log.Suspended }) != nil || ctx.Err() != nil {
 			return
 		}
 		// An answer from before a suspension says nothing of the term after it.
 		overtaken := func() bool { return g.log.Suspended || g.log.Resumed.After(asked) }
-		stands := g.checkTermLate(ctx)
-		lease, readsOnLease := g.renew(ctx)
-		if stands() && lease == 0 {
-			stood = time.Now()
+		patience, checkAfter := ConfirmTimeout, firstCheck
+		if left := stood.Add(ConfirmTimeout).Sub(asked); stood.After(heard) && left > 0 {
+			patience, checkAfter = left, 0 // only the last check keeps the clients, and it lasts no longer
 		}
+		stopChecking := g.checkTerm(ctx, checkAfter)
+		lease, readsOnLease := g.renew(ctx, patience)
+		stopChecking()
 		renewed, lapsed := lease > 0, false
 		g.set(func() {
 			g.serving, g.leased = renewed && g.log.Leading && !overtaken(), asked.Add(lease)
 			g.readsOnLease = readsOnLease
 			// A fence ends the term a moment before it says whether clients may wait.
 			opening := !heard.After(g.log.Resumed) && time.Since(g.log.Resumed) < g.opts.OpeningPatience
-			lapsed = !overtaken() && !opening && time.Since(heard) >= ConfirmTimeout && time.Since(stood) >= checkLasts
+			lapsed = !overtaken() && !opening && time.Since(heard) >= ConfirmTimeout && time.Since(g.stood) >= ConfirmTimeout
 		})
 		g.opts.ServingChanged()
 		if renewed {
@@ -71,16 +71,20 @@ func (g *Gate) keepLease(ctx context.Context) {
 	}
 }
 
-// checkTermLate asks a write quorum whether the term stands, if a renewal that begins now is about to fail. The result gives the answer so far.
+// checkTerm begins after a delay to keep asking a write quorum whether the term stands, and notes each yes.
 // A renewal waits for the followers' next fetches, and so for their disks, which a bulk load can hold up for seconds. This question does not.
 // Its answer gives no lease, so the clients that it keeps hear nothing until there is one.
-func (g *Gate) checkTermLate(ctx context.Context) (stands func() bool) {
-	var confirmed atomic.Bool
-	check := time.AfterFunc(ConfirmTimeout-lastCheck, func() {
-		yes, _ := sched.Ask(ctx, g.opts.Sched, func() bool { return g.opts.Quorum.ConfirmTerm(lastCheck) == nil })
-		confirmed.Store(yes)
+func (g *Gate) checkTerm(ctx context.Context, delay time.Duration) (stop func()) {
+	checking, end := context.WithCancel(ctx)
+	timer := time.AfterFunc(delay, func() {
+		for again := true; again; again = sched.Rest(checking, RenewEvery) {
+			asked := time.Now()
+			if yes, _ := sched.Ask(ctx, g.opts.Sched, func() bool { return g.opts.Quorum.ConfirmTerm(ConfirmTimeout) == nil }); yes {
+				g.set(func() { g.stood = slices.MaxFunc([]time.Time{g.stood, asked}, time.Time.Compare) })
+			}
+		}
 	})
-	return func() bool { return !check.Stop() && confirmed.Load() }
+	return func() { timer.Stop(); end() }
 }
 
 // followFetches extends a lease that began at since, for as long as writes or heartbeats renew it in time. It returns when the last began.
@@ -106,13 +110,13 @@ func (g *Gate) followFetches(ctx context.Context, since time.Time, lease time.Du
 }
 
 // renew returns the lease that a write quorum's confirmation gives, or zero if there is none, and the mode of its term.
-func (g *Gate) renew(ctx context.Context) (lease time.Duration, readsOnLease bool) {
+func (g *Gate) renew(ctx context.Context, patience time.Duration) (lease time.Duration, readsOnLease bool) {
 	type grant struct {
 		lease        time.Duration
 		readsOnLease bool
 	}
 	given, _ := sched.Ask(ctx, g.opts.Sched, func() grant {
-		if g.opts.Quorum.ConfirmRead(ConfirmTimeout) != nil {
+		if g.opts.Quorum.ConfirmRead(patience) != nil {
 			return grant{}
 		}
 		return grant{g.opts.Quorum.Lease(), g.opts.Quorum.ReadsOnLease()}

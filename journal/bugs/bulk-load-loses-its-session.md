@@ -29,4 +29,7 @@ A model that had not written the code then tried PostgreSQL and MySQL, each with
 frozen followers, stalled disks on both followers, and such a stall followed by a cut. It found no stale read or lost write. Under the stall the sessions were kept, and unanswered once the lease was over.
 A cut alone ended them within 3.2 s, but one that followed the stall only after 7 s.
 
+That was because a yes came once in 3 s, and lasted for two renewals. The question is now asked four times a second while there is no lease, and the sessions end 3 s after the last yes.
+It costs those questions, and only while the followers' disks stall. The slow device was not tried again.
+
 `TestClientsOutlastFollowersThatFetchNothingUntilTheTermIsInDoubt` shows the rule.
