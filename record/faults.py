@@ -801,7 +801,11 @@ def crash_server(t, replica):
             if os.readlink(f"/proc/{server}/cwd").startswith(t.site.lab):
                 children = open(f"/proc/{server}/task/{server}/children").read().split()
                 t.note["at"] = now()
-                os.kill(int(random.choice(children + [server] * 5)), signal.SIGKILL)
+                victim = int(random.choice(children + [server] * 5))
+                with open(os.pidfd_open(victim)) as handle:  # its id could pass to a stranger between the check and the signal
+                    if not os.readlink(f"/proc/{victim}/cwd").startswith(t.site.lab):
+                        continue
+                    signal.pidfd_send_signal(handle.fileno(), signal.SIGKILL)
                 return t.w.log("inject", args=["kill-server", replica["name"]], t0=t.note["at"], t1=now(), hit=[replica["name"]], why="")
     raise LookupError("it has no server")
 

@@ -10,6 +10,8 @@
 //
 // A [Lull] lets the guard's routine checks of the server sleep until an event concerns them.
 //
+// [Signal] reaches a process that was listed earlier, and never a stranger that has its id by now.
+//
 // All but Spills goes by what the kernel says of the processes, and so needs no answer from the server.
 package child
 

@@ -28,6 +28,13 @@ func usedAndThreads(pid int) (own, ended time.Duration, threads int64) {
 	return time.Duration(user+system) * Tick, time.Duration(endedUser+endedSystem) * Tick, threads
 }
 
+// Parent returns the id of a process's parent, or 0 if it has gone.
+func Parent(pid int) int {
+	var parent int64
+	numbers(afterName(beginning(processDir(pid)+"/stat", make([]byte, 2*headBytes))), 1, &parent)
+	return int(parent)
+}
+
 // Children lists a process's children. It reads one small file for each of its threads, however many processes the machine has.
 func Children(pid int) (children []int) {
 	for _, id := range threads(pid) {

@@ -15,6 +15,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cellmend/internal/child"
+	"cellmend/internal/cpu"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/survey"
 	"cellmend/internal/postgres/wal"
@@ -83,8 +85,10 @@ func (a *Adoption) shutDown(ctx context.Context, conn *pgconn.PgConn, s *survey.
 	}
 	line, _, _ := strings.Cut(s.PidFile, "\n")
 	pid, err := strconv.Atoi(line)
-	if err == nil {
-		err = syscall.Kill(pid, syscall.SIGINT) // a fast shutdown, which sends the standbys all of its WAL
+	isServer := func() bool { lines, running := a.pidFile(); return running && lines[0] == line }
+	// A fast shutdown sends the standbys all of its WAL.
+	if err == nil && !child.Signal(pid, syscall.SIGINT, isServer) {
+		err = fmt.Errorf("the server's process %d has ended, or this user may not stop it", pid)
 	}
 	began, busy := time.Now(), time.Now()
 	for running := true; err == nil && running; _, running = a.pidFile() {
@@ -106,10 +110,11 @@ func (a *Adoption) shutDown(ctx context.Context, conn *pgconn.PgConn, s *survey.
 
 // signal signals a process if it is still the server's own, of that kind.
 func (a *Adoption) signal(pid, kind string, signal syscall.Signal) {
-	title, _ := os.ReadFile("/proc/" + pid + "/cmdline") // it may have ended
-	cwd, _ := os.Readlink("/proc/" + pid + "/cwd")
-	if id, err := strconv.Atoi(pid); err == nil && cwd == a.PGData && strings.Contains(string(title), kind) {
-		_ = syscall.Kill(id, signal) // as above
+	if id, err := strconv.Atoi(pid); err == nil {
+		child.Signal(id, signal, func() bool {
+			title, _ := os.ReadFile("/proc/" + pid + "/cmdline") // it may have ended
+			return cpu.WorkingDirectory(id) == a.PGData && strings.Contains(string(title), kind)
+		})
 	}
 }
 

@@ -39,7 +39,7 @@ func (g *syscallGate) openNothing(n notification) {
 // wakeArchiver has it look at its queue. One that is not running yet looks as it starts.
 func (p *Process) wakeArchiver() {
 	for _, c := range p.archivers() {
-		_ = syscall.Kill(c.PID, syscall.SIGUSR1) // it may have ended
+		p.signal(c.PID, syscall.SIGUSR1)
 	}
 }
 

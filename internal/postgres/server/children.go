@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"errors"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -45,8 +47,10 @@ func (p *Process) childIDs() (pids []int) {
 
 // roster remembers which children serve clients, so that a look at a server with thousands costs little more than at an idle one.
 type roster struct {
-	mu      sync.Mutex
-	serving map[int]bool
+	mu sync.Mutex
+	// serving is never modified. begun numbers the listings, and kept is the one that it comes from.
+	serving     map[int]bool
+	begun, kept uint64
 	// arrived says that a client has connected since the last roll call.
 	arrived atomic.Bool
 	// called has the children at that roll call, and own those of them that serve no client.
@@ -56,10 +60,11 @@ type roster struct {
 
 // children returns the server's own processes and the guard's sessions, and the ids of those that serve clients.
 func (p *Process) children() (staff []member, serving []int) {
+	// No lock is held meanwhile, since the reading of a title waits for a process that is changing its mappings, however starved that is.
 	p.roster.mu.Lock()
-	defer p.roster.mu.Unlock()
-	known := p.roster.serving
-	p.roster.serving = map[int]bool{}
+	p.roster.begun++
+	known, number, found := p.roster.serving, p.roster.begun, map[int]bool{}
+	p.roster.mu.Unlock()
 	for _, pid := range p.childIDs() {
 		if !known[pid] {
 			proc, err := procfs.NewProc(pid)
@@ -72,9 +77,22 @@ func (p *Process) children() (staff []member, serving []int) {
 				continue
 			}
 		}
-		serving, p.roster.serving[pid] = append(serving, pid), true
+		serving, found[pid] = append(serving, pid), true
+	}
+	p.roster.mu.Lock()
+	defer p.roster.mu.Unlock()
+	if number > p.roster.kept {
+		p.roster.serving, p.roster.kept = found, number
 	}
 	return staff, serving
+}
+
+// signal sends one to a process, and reports whether that was still one of the server's.
+func (p *Process) signal(pid int, signal syscall.Signal) bool {
+	return child.Signal(pid, signal, func() bool {
+		// Once the postmaster has been waited for, its id may be another's too.
+		return cpu.Parent(pid) == p.PID() && !errors.Is(p.cmd.Process.Signal(syscall.Signal(0)), os.ErrProcessDone)
+	})
 }
 
 // PID implements child.Server. It is the postmaster's.
@@ -131,7 +149,7 @@ func (p *Process) dismissWaitingLogins(before func()) {
 	for _, c := range p.staff() {
 		if strings.Contains(c.title, " "+GuardRole+" ") && strings.HasSuffix(c.title, " [local] startup waiting") {
 			before()
-			_ = syscall.Kill(c.PID, syscall.SIGTERM) // it may have ended
+			p.signal(c.PID, syscall.SIGTERM)
 		}
 	}
 }

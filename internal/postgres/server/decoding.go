@@ -104,7 +104,7 @@ func (p *Process) noteSlotUse(ctx context.Context, pid uint32, slot string) {
 	// The signal takes the process out of its call, which it then makes again. So a second signal must not follow.
 	var pending [4]byte
 	if readBackend(int(pid), v.cancelPending, pending[:]) != nil || pending == [4]byte{} {
-		_ = unix.Kill(int(pid), unix.SIGINT) // it may have ended
+		p.signal(int(pid), unix.SIGINT)
 	}
 }
 

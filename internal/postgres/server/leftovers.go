@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cellmend/internal/child"
 	"cellmend/internal/sched"
 )
 
@@ -78,13 +79,7 @@ func (d *Dir) killOccupants() error {
 			return nil
 		}
 		for _, pid := range pids {
-			// The search takes long, and the number may have passed to another shard's backend. A handle means one process for good.
-			if process, err := os.FindProcess(pid); err == nil {
-				if occupies(pid, home) {
-					_ = process.Kill() // the next pass checks
-				}
-				_ = process.Release()
-			}
+			child.Signal(pid, os.Kill, func() bool { return occupies(pid, home) }) // the next pass checks
 		}
 	}
 	return fmt.Errorf("a server process of %s did not end when it was killed", d.Name())

@@ -11,7 +11,7 @@ func (p *Process) EndClients() int {
 	}
 	_, serving := p.children()
 	for _, pid := range serving {
-		_ = syscall.Kill(pid, syscall.SIGTERM) // it may have ended
+		p.signal(pid, syscall.SIGTERM)
 	}
 	return len(serving)
 }

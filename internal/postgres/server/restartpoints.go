@@ -26,7 +26,7 @@ func (g *syscallGate) answerRestartpoint(n notification, openers *Openers) {
 	time.Sleep(wakeWriterAfter)
 	for _, m := range openers.process.staff() {
 		if strings.HasSuffix(m.title, " background writer") && !strings.Contains(m.title, "[local]") {
-			_ = syscall.Kill(m.PID, syscall.SIGUSR1) // it may have ended; the signal only sets its latch
+			openers.process.signal(m.PID, syscall.SIGUSR1) // the signal only sets its latch
 		}
 	}
 }

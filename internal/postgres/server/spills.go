@@ -31,5 +31,5 @@ func (d *Dir) Spills(data string) map[int]uint64 {
 // CancelStatement does what pg_cancel_backend does, with no session. It reports whether the process is one of the server's that serve clients.
 func (p *Process) CancelStatement(backend int) bool {
 	_, serving := p.children()
-	return slices.Contains(serving, backend) && syscall.Kill(backend, syscall.SIGINT) == nil
+	return slices.Contains(serving, backend) && p.signal(backend, syscall.SIGINT)
 }
