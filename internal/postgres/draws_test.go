@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"cellmend/internal/postgres/commitgate"
+	"cellmend/internal/postgres/wal"
 )
 
 // withAndWithoutBuffers runs a story on a primary that reads its server's WAL buffers, and on one that can't.
@@ -49,11 +50,11 @@ func TestSequenceValueIsNotGivenOutAgainAfterAFailover(t *testing.T) {
 	withAndWithoutBuffers(t, func(t *testing.T, a, b *node, stop func()) {
 		heard := map[string]int{}
 		for name, story := range stories {
-			holder, drawer, sequence := a.connect(), a.connect(), fmt.Sprint("s", len(heard))
+			holder, drawer, sequence := a.enter("postgres"), a.connect(), fmt.Sprint("s", len(heard))
 			named := strings.NewReplacer("SEQ", sequence).Replace
 			query(t, drawer, named("create sequence SEQ; "+story.before))
 			stop()
-			// The holder hears no value, so its own answer does not bring the record a quorum.
+			// The holder is past the front, so no answer of its own brings the record a quorum.
 			query(t, holder, named("begin; do $$ begin perform nextval('SEQ'); end $$; "+story.holderEnds))
 			drawn := begin(t, drawer, named(story.draw))
 			if time.Sleep(quiet); len(drawn) > 0 {
@@ -79,7 +80,7 @@ func TestSequenceValueIsNotGivenOutAgainAfterAFailover(t *testing.T) {
 }
 
 // With the stream stopped, an answer that waited for a quorum would never come.
-func TestOnlyValuesWaitAndOnlyForASequenceRecord(t *testing.T) {
+func TestAnswersDoNotWaitForAnOpenTransactionOrALoggedValue(t *testing.T) {
 	withAndWithoutBuffers(t, func(t *testing.T, a, _ *node, stop func()) {
 		reader, writer := a.connect(), a.connect()
 		// The first value that a sequence gives after a checkpoint has begun is always logged.
@@ -91,9 +92,59 @@ func TestOnlyValuesWaitAndOnlyForASequenceRecord(t *testing.T) {
 		if got := query(t, reader, "select nextval('s')"); got != "2" {
 			t.Errorf("the second value is %s", got)
 		}
-		query(t, writer, "insert into t select nextval('s') from generate_series(1, 100)")
 		query(t, reader, "begin; insert into t values ('w')")
 	})
+}
+
+// None of these answers has a value, and no commit of theirs waits in the server.
+func TestBareAnswerWaitsForWhateverItsRequestWrote(t *testing.T) {
+	const setval = "perform setval('s', 1000);"
+	requests := []string{
+		"set synchronous_commit = off; do $$ begin " + setval + " exception when undefined_table then null; end $$",
+		"begin; do $$ begin " + setval + " end $$",
+		"begin; insert into t select nextval('s') from generate_series(1, 100)",
+		"begin; select where setval('s', 2000) < 0; rollback",
+		"call mark()",
+		"do $$ begin perform pg_create_restore_point('point'); end $$",
+		"do $$ begin perform heap_force_kill('harmed', array['(0,1)'::tid]); end $$",
+	}
+	withAndWithoutBuffers(t, func(t *testing.T, a, b *node, stop func()) {
+		a.run("create extension pg_surgery; create sequence s; create table harmed as select 1",
+			"create procedure mark() language plpgsql as $$ begin perform pg_logical_emit_message(false, 'outbox', 'text'); end $$")
+		for _, request := range requests {
+			client := a.connect()
+			stop()
+			answer := begin(t, client, request)
+			if time.Sleep(quiet); len(answer) > 0 {
+				t.Errorf("%s was answered with no quorum", request)
+			}
+			if stop = replicate(a, b); <-answer != "" {
+				t.Errorf("%s failed", request)
+			}
+		}
+	})
+}
+
+// Every read would wait for the followers while one of these ran.
+func TestUpkeepMakesNoDraw(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	drawn := func() (at wal.LSN) {
+		must(t, a.engine.commits.AwaitWritten(t.Context()))
+		a.engine.get(func() { at = a.engine.relaying.drawn })
+		return at
+	}
+	// No stride of IDs may begin during the upkeep.
+	for a.run(insert("v")+fmt.Sprintf(" returning xmin::text::int %% %d < %[1]d - 100", wal.Stride)) != "t" {
+		continue
+	}
+	a.run("insert into t select generate_series(1, 5000)", "delete from t where v like '%1'")
+	before := drawn()
+	for _, upkeep := range []string{"create index concurrently on t (v)", "vacuum (freeze, analyze) t", "checkpoint", "select pg_switch_wal()", "vacuum full t"} {
+		if a.run(upkeep); drawn() != before {
+			t.Fatalf("%s made a draw", upkeep)
+		}
+	}
 }
 
 // behindTheStream stalls a primary's stream, and asks for a row behind more WAL than its buffers hold.

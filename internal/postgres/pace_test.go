@@ -44,7 +44,7 @@ func TestBulkLoadThatDrawsIsHeldBackWhileItsFollowerIsBehind(t *testing.T) {
 		before = drawn
 		return known && made > 0 && made < 200
 	})
-	query(t, other, "begin; insert into t select nextval('s'); rollback")
+	query(t, a.enter("postgres"), "begin; insert into t select nextval('s'); rollback") // past the front, which holds its answer
 	eventually(t, "the load is reported, so that the primary is not moved for it", func() bool {
 		must(t, b.pull(a))
 		must(t, a.do(func() error { a.engine.Commit(b.state().End.Index); return nil }))

@@ -242,7 +242,7 @@ func (p portReplica) awaitOpen(ctx context.Context, patience time.Duration) erro
 
 // awaitRelease waits until a client may hear all that its server had said before the call.
 func (p portReplica) awaitRelease(ctx context.Context, answer port.Answer) error {
-	primary, err := p.e.release(ctx, commitgate.Answer{Values: answer.Values, Begins: answer.Begins, Ticket: answer.Ticket, Need: answer.Need})
+	primary, err := p.e.release(ctx, commitgate.Answer{Values: answer.Values, Inert: answer.Inert, Ticket: answer.Ticket, Need: answer.Need})
 	if err != nil || !primary {
 		return err
 	}

@@ -20,8 +20,8 @@
 // For an ordinary commit, step 8 has nothing left to wait for. It exists for all that gets round step 3. Release waits for:
 //
 //   - each commit that the server shows without a write quorum, as after synchronous_commit = off (coverShown);
-//   - each record from which the answer's values may have been drawn: a sequence's, or the first of a stride of
-//     transaction IDs. Its transaction may never commit, and it may still be in the server's buffers (coverWAL);
+//   - each other record that is not known to be harmless (wal/harmless.go), such as a sequence's, a restore point, or the first of a stride
+//     of transaction IDs. These are called draws. Its transaction may never commit, and it may still be in the server's buffers (coverWAL);
 //   - the request's confirmation, since the primary may have been replaced while its machine was paused. Step 6 is one;
 //   - a lease, without which the primary soon drops its clients;
 //   - each commit whose wait was cancelled, which the server then reports as a success, and all that logical decoding

@@ -11,16 +11,20 @@ import (
 
 // Answer is something that the server has said, and that nobody outside has heard yet.
 type Answer struct {
-	// Values is false if it only says how a client's requests went.
+	// Values is false if it only says how a client's requests went, and so gives no transaction ID.
 	Values bool
-	// Begins says that it tells of nothing but the start of a transaction, and so rests on no record.
-	Begins bool
+	// Inert says that it is known to rest on no record, which is true of the answer to a BEGIN.
+	Inert bool
 	// Ticket is that of the request which it answers, and Need what it needs of the term.
 	Ticket readgate.Ticket
 	Need   readgate.Need
 	// confirms says that it is a subscription's, which tells of no subscription's commit that is yet to be flushed.
 	confirms bool
 }
+
+// mayRestOnDraws is false only for what gives no value and answers no request: a login, and a subscription's confirmation.
+// Nothing tells which session made a draw, and a bare command tag can acknowledge one, as when a procedure sets a sequence.
+func (a Answer) mayRestOnDraws() bool { return a.Values || a.Ticket != readgate.Ticket{} }
 
 // usualLead is more WAL than is on its way to the followers at one time, unless some is of a bulk load.
 const usualLead = 64 << 10
@@ -44,11 +48,11 @@ func (g *Gate) Release(ctx context.Context, answer Answer) (primary bool, err er
 }
 
 // coverWAL waits until the records that an answer may rest on have a write quorum: the commits that the server
-// shows, and with values the draws too. Such a record need not even have left the server's buffers.
+// shows, and the draws. Such a record need not even have left the server's buffers.
 func (g *Gate) coverWAL(ctx context.Context, answer Answer) error {
 	log, _ := g.now()
-	if !log.Led || answer.Begins {
-		return nil // a standby's server writes nothing, and a BEGIN has read nothing
+	if !log.Led || answer.Inert {
+		return nil // a standby's server writes nothing
 	}
 	// A session from before a suspension waits here until the server can be asked to flush.
 	if !g.Serving() {
@@ -78,7 +82,7 @@ func (g *Gate) coverWAL(ctx context.Context, answer Answer) error {
 			return err
 		}
 	}
-	if err := g.coverShown(ctx, unlogged, answer.confirms); err != nil || !answer.Values {
+	if err := g.coverShown(ctx, unlogged, answer.confirms); err != nil || !answer.mayRestOnDraws() {
 		return err
 	}
 	if drawn > unsure {
@@ -86,7 +90,6 @@ func (g *Gate) coverWAL(ctx context.Context, answer Answer) error {
 			return err
 		}
 	}
-	// One WAL record serves many of a sequence's values, and the transaction that made it may never commit.
 	log, _ = g.now()
 	return g.awaitCommit(ctx, min(drawn, log.Drawn))
 }

@@ -13,8 +13,8 @@ import (
 type Answer struct {
 	// Values is false if they only say how the client's requests went, and give nothing from the database.
 	Values bool
-	// Begins says that they tell of nothing but the start of a transaction.
-	Begins bool
+	// Inert says that they rest on no record. They tell only of a transaction's start, or are files of a backup that has yet to end.
+	Inert bool
 	// AltersSystem says that they acknowledge an ALTER SYSTEM.
 	AltersSystem bool
 	// Ticket is that of the latest request which they may answer, and Need what they need of the primary's term.
@@ -24,7 +24,9 @@ type Answer struct {
 
 // and describes a's bytes together with the later ones of b.
 func (a Answer) and(b Answer) Answer {
-	return Answer{Values: a.Values || b.Values, AltersSystem: a.AltersSystem || b.AltersSystem, Ticket: b.Ticket, Need: max(a.Need, b.Need)}
+	return Answer{
+		Values: a.Values || b.Values, Inert: a.Inert && b.Inert, AltersSystem: a.AltersSystem || b.AltersSystem, Ticket: b.Ticket, Need: max(a.Need, b.Need),
+	}
 }
 
 // Gate is a replica's say in one session. All methods but AwaitRelease run on the event loop, and must not wait.

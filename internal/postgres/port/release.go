@@ -35,9 +35,12 @@ func (s *portSession) pass(bytes []byte) error {
 		s.watchLogin(bytes)
 	}
 	answer := s.describe(bytes)
-	if len(s.held.bytes) > 0 {
+	switch held := len(s.held.bytes); {
+	case held > s.held.length:
 		s.held.later = s.held.later.and(answer)
-	} else if s.freeOrAwait(answer, len(bytes)) {
+	case held > 0:
+		s.held.later = answer
+	case s.freeOrAwait(answer, len(bytes)):
 		return s.toClient(bytes)
 	}
 	s.held.bytes = append(s.held.bytes, bytes...)
@@ -56,7 +59,8 @@ func (s *portSession) describe(bytes []byte) Answer {
 	if t.altersSystem = false; s.replicates || s.answers.backup {
 		answer.Need = readgate.Commit
 	}
-	answer.Begins = answer.Need == readgate.Provisional && !values && (string(bytes) == begun || string(bytes) == begunInSteps)
+	begins := answer.Need == readgate.Provisional && (string(bytes) == begun || string(bytes) == begunInSteps)
+	answer.Inert = !values && (begins || s.answers.backup)
 	s.forecast.answered(answer.Need)
 	if s.requests.Answered(s.answers.Readies) {
 		s.leave(!t.failed)

@@ -13,8 +13,7 @@ type Image struct {
 // begin at the boundary at. A page that is built in memory or copied from another file may have any LSN, and is left out.
 func (s SegmentSize) Images(records []byte, at LSN, visit func(Image)) {
 	s.each(records, at, func(r *record, c cursor, head fields) {
-		const hintInfo = 0xA0
-		if manager := r.header[recordManagerAt]; manager != heapManager && manager != heap2Manager && manager != btreeManager && !r.is(xlogManager, hintInfo) {
+		if manager := r.header[recordManagerAt]; manager != heapManager && manager != heap2Manager && manager != btreeManager && !r.is(xlogManager, hintImageInfo) {
 			return
 		}
 		var imaged []blockRef

@@ -4,12 +4,8 @@ package wal
 // stride counts as a draw, as one that moves a sequence does, and a promotion passes over the rest.
 const Stride = 1024
 
-const (
-	prepareInfo, messageManager     = 0x10, 21
-	backupEndInfo, restorePointInfo = 0x50, 0x70
-)
-
-// Drawing tells which of a run of records are draws: those that a client can learn of before any commit has waited for them. Its zero value is ready.
+// Drawing tells which of a run of records are draws: those that a client may rely on though no commit has waited for them.
+// That is every record that is not known to be harmless. Its zero value is ready.
 type Drawing struct {
 	// next is the first ID of the stride after the latest, once begun is set.
 	next    uint32
@@ -26,21 +22,7 @@ func (d *Drawing) draws(r *record, c cursor) bool {
 	if opens {
 		d.next, d.begun = id-id%Stride+Stride, true
 	}
-	switch r.header[recordManagerAt] {
-	case xlogManager: // the end of a backup, and a restore point, are promises about a restore
-		info := r.header[recordInfoAt] & 0xF0
-		return opens || info == backupEndInfo || info == restorePointInfo
-	case sequenceManager:
-		return true
-	case xactManager: // others can see a prepared transaction before its session has waited for a standby
-		return opens || r.header[recordInfoAt]&xactOperation == prepareInfo
-	case messageManager: // nothing waits for a message that is no part of a transaction
-		body := r.head(c)
-		body.skipHeaders()
-		body.take(4) // the database
-		return opens || body.take(1)[0] == 0
-	}
-	return opens
+	return opens || !r.harmless(c)
 }
 
 // Last returns the end of the last draw, or 0, and the commits, among the next whole records, which begin at the boundary at.

@@ -47,9 +47,8 @@ func (t *Traces) Note(s SegmentSize, records []byte, at LSN) (err error) {
 
 // traceable reports whether a record is known to change nothing on disk but the pages that it names, and the statuses of those that it ends.
 func (r *record) traceable(c cursor) bool {
-	// As in pg_control.h, xact.h and heapam_xlog.h.
+	// As in xact.h and heapam_xlog.h.
 	const (
-		nextOIDInfo, hintImageInfo        = 0x30, 0xA0
 		assignmentInfo, invalidationsInfo = 0x50, 0x60
 		heapOperation, heapTruncateInfo   = 0x70, 0x30
 		heapRewriteInfo                   = 0x00
