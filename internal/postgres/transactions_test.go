@@ -18,7 +18,7 @@ func TestTransactionIDIsNotGivenOutAgainAfterAFailover(t *testing.T) {
 	stop()
 	heard := query(t, conn, "begin; insert into t values ('lost') returning pg_current_xact_id()")
 	// No client hears of an ID that is further on than a promotion passes over.
-	query(t, other, strings.Repeat("begin; do $$ begin perform pg_current_xact_id(); end $$; rollback;", 2*wal.Stride))
+	query(t, a.enter("postgres"), strings.Repeat("begin; do $$ begin perform pg_current_xact_id(); end $$; rollback;", 2*wal.Stride))
 	far := begin(t, other, "begin; select pg_current_xact_id()")
 	if time.Sleep(quiet); len(far) > 0 {
 		t.Errorf("the ID %s was given with no quorum, after %s", <-far, heard)

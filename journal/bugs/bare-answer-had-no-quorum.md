@@ -23,7 +23,16 @@ Three things are known not to need that: the answer to a `BEGIN`, a login with n
 
 ## Cost
 
-COST
+These are shares of a plain server's rate with 16 clients, by `cases/slow/postgres-throughput --round-trips 0 --no-gateway --seconds 3 --scale 8`, on eight cores and a tmpfs.
+The builds ran in turn. The machine was quiet for the first two runs of the old build and the first of the new, and lost much of its time in the rest.
+
+| Load | Before | After |
+| --- | --- | --- |
+| single inserts that draw from a sequence | 0.55; 0.56; 0.48 | 0.54; 0.47; 0.50 |
+| five such inserts in a block | 0.43; 0.45; 0.36 | 0.37; 0.29; 0.31 |
+| TPC-B, which has no sequence | 0.42; 0.43; 0.42 | 0.45; 0.21; 0.42 |
+
+So a transaction of several such inserts is about a sixth slower.
 
 Some upkeep now counts as a draw, since its records can't be told from a write's: a concurrent index build under `wal_compression`, and the vacuum of an extension's index that uses generic WAL.
 Reads wait for the followers while one runs. That was not measured.
@@ -31,4 +40,4 @@ Reads wait for the followers while one runs. That was not measured.
 ## Tests
 
 `TestBareAnswerWaitsForWhateverItsRequestWrote` and `TestUpkeepMakesNoDraw`, and the cases `acknowledged-setval-is-lost` and `procedures-message-is-lost`.
-Three older tests made a draw through the port with no follower, and expected a bare answer. Two now make theirs past the port. The third no longer asserts that such an answer comes.
+Four older tests made a draw through the port with no follower, and expected a bare answer. Three now make theirs past the port. The fourth no longer asserts that such an answer comes.
