@@ -13,9 +13,11 @@ import (
 const (
 	// A login has been of use once its session has had enoughAnswers, or has lasted for longEnough.
 	enoughAnswers, longEnough = 8, 3 * time.Second
-	// A caller that has wasted leastWasted in a row gets one login in each wastedLoginEvery, until one is of use.
-	leastWasted, wastedLoginEvery = 4, 2 * time.Second
-	// No login waits for longer than wasteLasts, and a caller that has wasted none for so long is forgotten.
+	// Once a caller has wasted leastWasted in a row, its logins go on in rounds until one is of use. A whole pool at once reaches past
+	// the oldest requests in its queue, which a single connection never does. Each round waits twice as long as the last, up to longestRest.
+	leastWasted            = 4
+	firstRest, longestRest = 125 * time.Millisecond, 8 * time.Second
+	// A caller that has wasted no login for wasteLasts is forgotten.
 	wasteLasts = 10 * time.Second
 )
 
@@ -32,8 +34,9 @@ type waste struct {
 type wasteful struct {
 	// wasted counts those, and present its logins since that are waiting or are still on trial.
 	wasted, present int
-	// next is the earliest that one more may go on.
+	// next is when its latest round goes on, and rest how long the one after will wait.
 	next    time.Time
+	rest    time.Duration
 	lapse   *time.Timer
 	cleared chan struct{}
 }
@@ -47,32 +50,21 @@ func (w *waste) await(ctx context.Context, who caller) *trial {
 	if t.among = c; c != nil {
 		c.present++
 	}
-	paced := c != nil && c.wasted >= leastWasted && c.present > 1
-	if w.mu.Unlock(); !paced {
+	if c == nil || c.wasted < leastWasted || c.present == 1 {
+		w.mu.Unlock()
 		return t
 	}
-	ctx, cancel := context.WithTimeout(ctx, wasteLasts)
-	defer cancel()
-	for wait := w.takeTurn(c); wait > 0; wait = w.takeTurn(c) {
-		select {
-		case <-time.After(wait):
-		case <-c.cleared:
-			return t
-		case <-ctx.Done():
-			return t
-		}
+	if now := time.Now(); !now.Before(c.next) {
+		c.next, c.rest = now.Add(c.rest), min(2*c.rest, longestRest)
+	}
+	round := time.After(time.Until(c.next))
+	w.mu.Unlock()
+	select {
+	case <-round:
+	case <-c.cleared:
+	case <-ctx.Done():
 	}
 	return t
-}
-
-// takeTurn takes the caller's next turn if that has come, and otherwise says how far off it is.
-func (w *waste) takeTurn(c *wasteful) (wait time.Duration) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if wait = time.Until(c.next); wait <= 0 {
-		c.next = time.Now().Add(wastedLoginEvery)
-	}
-	return wait
 }
 
 // count notes a wasted login, and reports whether the caller's logins wait from now on.
@@ -84,7 +76,7 @@ func (w *waste) count(who caller) (begins bool) {
 		if w.callers == nil {
 			w.callers = map[caller]*wasteful{}
 		}
-		c = &wasteful{cleared: make(chan struct{}), lapse: time.AfterFunc(wasteLasts, func() { w.clear(who) })}
+		c = &wasteful{rest: firstRest, cleared: make(chan struct{}), lapse: time.AfterFunc(wasteLasts, func() { w.clear(who) })}
 		w.callers[who] = c
 	}
 	c.lapse.Reset(wasteLasts)

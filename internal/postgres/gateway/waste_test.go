@@ -52,7 +52,9 @@ func TestWastedLoginsWaitButNeverForLongAndHoldUpNobodyElse(t *testing.T) {
 		expect("the first logins", hasty, wasteIt, 0, 0, 0, 0)
 		expect("another shard's", caller{hasty.host, hasty.login, "s0002"}, wasteIt, 0, 0, 0)
 		expect("a lone one", hasty, wasteIt, 0)
-		expect("the next", hasty, wasteIt, 0, 0, 2*s, 4*s, 6*s, 8*s, 10*s, 10*s, 10*s)
+		for _, rest := range []time.Duration{s / 8, s / 4, s / 2, s, 2 * s, 4 * s, 8 * s, 8 * s} {
+			expect("the next round", hasty, wasteIt, 0, rest, rest, rest, rest)
+		}
 		expect("those beside one that was of use", hasty, func(session *trial) { giveUp(session, enoughAnswers, false) }, 0, time.Millisecond, time.Millisecond)
 		expect("later ones", hasty, wasteIt, 0, 0, 0, 0)
 		if time.Sleep(wasteLasts + s); w.count(hasty) || w.callers[hasty].wasted != 1 {
