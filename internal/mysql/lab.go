@@ -85,13 +85,15 @@ func SmallServer() []string {
 		"innodb_buffer_pool_size=64M", "innodb_log_buffer_size=4M", "innodb_redo_log_capacity=32M",
 		"innodb_use_native_aio=0", "innodb_read_io_threads=1", "innodb_write_io_threads=1", "innodb_purge_threads=1",
 		"innodb_page_cleaners=1", "innodb_doublewrite_pages=16", "innodb_log_writer_threads=0",
+		// The limit on a row's length needs one of the first kinds of memory to be counted.
+		"performance_schema_max_memory_classes=256",
 	}
 	const unneeded = `accounts_size hosts_size users_size digests_size error_size session_connect_attrs_size max_digest_length
 		events_stages_history_size events_statements_history_size events_transactions_history_size events_waits_history_size
 		events_stages_history_long_size events_statements_history_long_size events_transactions_history_long_size
 		events_waits_history_long_size max_table_instances max_file_instances max_cond_instances max_mutex_instances
 		max_rwlock_instances max_socket_instances max_program_instances max_prepared_statements_instances max_table_handles
-		max_index_stat max_table_lock_stat max_metadata_locks max_memory_classes max_stage_classes max_statement_classes
+		max_index_stat max_table_lock_stat max_metadata_locks max_stage_classes max_statement_classes
 		max_mutex_classes max_rwlock_classes max_cond_classes max_sql_text_length`
 	for size := range strings.FieldsSeq(unneeded) {
 		settings = append(settings, "performance_schema_"+size+"=0")

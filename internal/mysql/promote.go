@@ -16,6 +16,9 @@ func (w *watcher) promote() error {
 	if err := w.timed(w.allowWrites); err != nil {
 		return err
 	}
+	if err := w.timed(w.process.LimitRows); err != nil {
+		return err
+	}
 	if err := w.raiseCounters(); err != nil {
 		return err
 	}
