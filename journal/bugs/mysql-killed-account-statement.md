@@ -29,4 +29,10 @@ and text that it can't foresee counts as unsafe. Any other command runs to its e
 
 To hold a lock on `mysql.user` during each kill would need no reading of text, but would not cover a routine's grants. To reload the accounts after a kill would leave a moment in which they are wrong.
 
-`TestACommandThatIsNotSafeToKillRunsToItsEnd` shows it. A kill from elsewhere is [still open](../../docs/known-issues.md).
+`TestACommandThatIsNotSafeToKillRunsToItsEnd` shows it.
+
+## A client's own KILL
+
+That did the same harm, and was mended later. The port now keeps a `KILL` and a command on accounts or routines apart: whichever comes second waits for the first's answer, and is refused after 5 s.
+A `KILL` whose target is not a plain number counts as one of every session. Other commands that the port itself would not kill, such as an `OPTIMIZE`, can still be killed by a client.
+So can computed text, since a runaway query must be stoppable, and a statement on accounts within it is [still exposed](../../docs/known-issues.md). `TestAKillNeverMeetsAStatementOnAccounts` shows it.

@@ -3,6 +3,7 @@ package port
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"cellmend/internal/mysql/binlog"
@@ -147,6 +148,8 @@ func (s *session) textOf(command []byte, length int) (text string, enough bool) 
 		return "describe " + binlog.Table{Name: nameIn(command[1:])}.Quoted(), len(command) >= min(length, longHead)
 	case wire.ComExecute:
 		return cmp.Or(s.prepared[idIn(command)].Text, screen.Unknown), true
+	case wire.ComProcessKill:
+		return fmt.Sprint("kill ", idIn(command)), true
 	case wire.ComCloseStatement:
 		delete(s.prepared, idIn(command))
 	case wire.ComQuit:

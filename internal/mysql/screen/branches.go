@@ -55,6 +55,7 @@ func (s *Session) Branches() bool { return len(s.branches) > 0 }
 func (s *Session) Answered() (xids []binlog.XID) {
 	s.endTurn()
 	s.endSkipping()
+	s.endStake()
 	xids, s.branches = s.branches, nil
 	return xids
 }

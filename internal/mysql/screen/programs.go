@@ -47,7 +47,7 @@ func bodyLength(pieces []syntax.Phrase) (length int) {
 func withoutControl(piece syntax.Phrase) syntax.Phrase {
 	for i, token := range piece {
 		acts := token.Is("alter", "create", "drop", "truncate", "optimize", "repair", "analyze", "xa", "prepare", "execute", "call", "set",
-			"select", "insert", "update", "delete", "replace", "with", "fetch", "show", "grant", "revoke", "explain", "deallocate") ||
+			"select", "insert", "update", "delete", "replace", "with", "fetch", "show", "grant", "revoke", "explain", "deallocate", "rename", "kill") ||
 			token.Is("declare") && !piece.At(i+2).Is("handler")
 		// A condition may have a subquery, or call a function with such a name.
 		if acts && !piece.At(i-1).Is("(") && (i == 0 || !piece.At(i+1).Is("(")) {

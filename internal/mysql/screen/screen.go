@@ -37,6 +37,8 @@ type Screen struct {
 	standings, departed map[uint32]*standing
 	// spelledOut has the tables that each session's latest command creates from their whole definitions.
 	spelledOut map[uint32][]string
+	// stakes has those of the commands that are running, by their sessions.
+	stakes map[uint32]stake
 }
 
 // askedShape has nil until the answer has come.
@@ -46,7 +48,7 @@ type askedShape struct{ known *server.Shape }
 func Open(ctx context.Context, session *server.Session) (s *Screen, err error) {
 	s = &Screen{shapes: map[binlog.Table]*askedShape{}, foreseen: map[uint32]server.Client{}}
 	s.turn, s.spelledOut = make(chan struct{}, 1), map[uint32][]string{}
-	s.atlas.known = definitions{}
+	s.atlas.known, s.stakes = definitions{}, map[uint32]stake{}
 	for _, catalog := range []**server.Catalog{&s.forPort, &s.forCheck, &s.lookout} {
 		if *catalog, err = session.OpenCatalog(ctx); err != nil {
 			s.Close()

@@ -16,8 +16,8 @@ type Session struct {
 	// id is its server's for it.
 	id       uint32
 	follower bool
-	// hasTurn and skipping say that its present command has the Screen's turn, and its rowLocks.
-	hasTurn, skipping bool
+	// hasTurn, skipping and staked say that its present command has the Screen's turn, its rowLocks, and one of its stakes.
+	hasTurn, skipping, staked bool
 	// standing is changed only by the session's own methods, which may therefore read it with no lock.
 	standing *standing
 	// wrote says that its transaction may have written before its present command, and writes that this command may.
@@ -49,6 +49,7 @@ func (s *Screen) NewSession(id uint32, follower bool) *Session {
 func (s *Session) Close() {
 	s.endTurn()
 	s.endSkipping()
+	s.endStake()
 	s.screen.locked(func() {
 		delete(s.screen.foreseen, s.id)
 		delete(s.screen.spelledOut, s.id)
@@ -111,7 +112,7 @@ func mustBeWalked(text string) bool {
 			return true
 		case !first:
 		case token.Is("alter", "create", "drop", "truncate", "optimize", "repair", "prepare", "execute", "call", "xa", "analyze", Unknown),
-			token.Is("grant", "revoke", "rename"):
+			token.Is("grant", "revoke", "rename", "kill"):
 			return true
 		case !several && !token.Is("set"):
 			return false

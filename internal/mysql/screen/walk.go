@@ -36,6 +36,7 @@ type walk struct {
 	awaitedTurn bool
 	// skips says that it may notice a lock on a row.
 	skips bool
+	stake stake
 	// statements has all that it would run, and definitions those that define something, each in its pieces.
 	statements  []syntax.Phrase
 	definitions [][]syntax.Phrase
@@ -83,7 +84,10 @@ func (w *walk) command(command Prepared) error {
 	if err != nil {
 		return err
 	}
-	if err := w.judgeSettings(text, in.dialect); err != nil || !w.skips {
+	if err := w.judgeSettings(text, in.dialect); err != nil {
+		return err
+	}
+	if err := w.awaitStake(w.ctx, w.stake); err != nil || !w.skips {
 		return err
 	}
 	return w.awaitRowLocks(w.ctx)
@@ -145,6 +149,7 @@ func (w *walk) statement(statement syntax.Phrase, in *scope) error {
 		}
 	}
 	w.fragile = w.fragile || !isAtomic(statement, *in)
+	w.stake.note(statement)
 	w.redefines = w.redefines || verb.Is("create", "alter", "drop") && !rest.At(0).Is("temporary") && in.callers == nil
 	// What a procedure sets is counted with its CALL.
 	if !definesProgram(statement) && (in.callers == nil || !verb.Is("set")) {

@@ -26,6 +26,7 @@ const (
 	ComQuery           = 0x03
 	ComFieldList       = 0x04
 	ComStatistics      = 0x09
+	ComProcessKill     = 0x0c
 	ComPing            = 0x0e
 	ComChangeUser      = 0x11
 	ComBinlogDump      = 0x12
