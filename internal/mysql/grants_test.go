@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"cellmend/internal/mysql/mysqltest"
+	"cellmend/internal/mysql/server"
 )
 
 // mayRead reports whether an account with no password may read a table.
@@ -54,4 +55,35 @@ func TestAGrantThatSucceedsHasDoneWhatItSays(t *testing.T) {
 	await(t, "it is reported", alerted)
 	must(t, p.primary.send("revoke select on "+escaped+" from app"))
 	await(t, "it is gone", func() bool { return !alerted() })
+}
+
+func TestTheAdministratorCanRevokeWhatItHasGranted(t *testing.T) {
+	p := newPair(t)
+	const grant, grants = "grant select on d.* to clerk; grant insert, show_routine on *.* to clerk with grant option", "show grants for clerk"
+	p.primary.write("create user clerk")
+	for revoke, left := range map[string]string{
+		"revoke all privileges, grant option from clerk": "USAGE", "REVOKE ALL ON *.* FROM 'clerk'@'%';": "USAGE", "revoke insert on *.* from `clerk`": "SELECT",
+	} {
+		must(t, p.primary.send(grant, revoke, "insert into t values (2, 2)", "delete from t where id = 2"))
+		p.settle()
+		has := p.primary.ask(grants)
+		if p.follower.expect(grants, has); strings.Contains(has, "INSERT") || strings.Contains(has, "SELECT") != (left == "SELECT") {
+			t.Errorf("%s has left %s", revoke, has)
+		}
+	}
+	others := func() string {
+		return p.primary.ask("show grants for cellmend@localhost") + p.primary.ask("show grants for `mysql.sys`@localhost") + p.primary.ask("show grants")
+	}
+	before := others()
+	for _, whom := range []string{"cellmend@localhost", "clerk, `mysql.sys`@localhost", "clerk, current_user", "clerk, CURRENT_USER()", "nobody"} {
+		if err := p.primary.send("revoke all, grant option from " + whom); server.Refusal(err) == 0 {
+			t.Errorf("a REVOKE from %s ended with %v", whom, err)
+		}
+	}
+	if after := others(); after != before {
+		t.Errorf("the other accounts now have %s", after)
+	}
+	if err := p.primary.send("update mysql.user set super_priv = 'Y' where user = 'clerk'"); server.Refusal(err) == 0 {
+		t.Errorf("a write to the schema mysql ended with %v", err)
+	}
 }

@@ -132,6 +132,8 @@ func (b backend) Interrupt(ctx context.Context, id uint32) error {
 	return b.process.Exec(ctx, fmt.Sprint("kill query ", id))
 }
 
+func (b backend) Revoke(statement string) error { return b.process.ExecLogged(b.ctx, statement) }
+
 func (b backend) Kill(ctx context.Context, id uint32) error {
 	return b.process.Exec(ctx, fmt.Sprint("kill connection ", id))
 }

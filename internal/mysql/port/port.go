@@ -60,6 +60,8 @@ type Backend interface {
 	// LogBranches puts into the log those of some XA transactions that are prepared and have changed nothing.
 	// The session with the id has just run a command that may have prepared them.
 	LogBranches(ctx context.Context, id uint32, mayBeInTransaction bool, xids []binlog.XID) error
+	// Revoke runs a REVOKE with the guard's own privileges, and logs it. It goes on to its end even if the client leaves.
+	Revoke(statement string) error
 	// Purged returns the GTIDs that SendLog can no longer give. It does not wait.
 	Purged() string
 	// SendLog answers a command that asks for the binlog.

@@ -76,6 +76,10 @@ func (s *session) Answer(p []byte) error {
 	}
 	need := s.tracker.Answer(p)
 	s.notePrepared(p)
+	if s.revokeForAdmin(s.running, p) {
+		s.running = ""
+		return nil
+	}
 	p, need, err := s.undoFailed(s.explainSpill(p), need)
 	if err != nil || len(p) == 0 {
 		return err

@@ -30,6 +30,17 @@ func (s *Session) NewWriter() (*Writer, error) {
 // Close ends its connection.
 func (w *Writer) Close() { w.db.Close() }
 
+// ExecLogged runs a statement as a client would, so that it reaches the binlog. It has a connection of its own, since it may wait for a lock.
+func (s *Session) ExecLogged(ctx context.Context, statement string) error {
+	db, err := s.apart(map[string]string{"sql_log_bin": "1"})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	_, err = db.ExecContext(ctx, statement)
+	return err
+}
+
 // IdleTable is one that every server has, and that no client can change.
 func IdleTable() binlog.Table { return binlog.Table{Schema: "mysql", Name: "time_zone_transition"} }
 
