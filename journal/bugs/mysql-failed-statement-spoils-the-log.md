@@ -24,7 +24,7 @@ and compared the binlog with the rows. The source that we could read was older t
 | `CREATE TEMPORARY TABLE ... SELECT` with a function that writes | MySQL refuses it, with error 1746. |
 | A write to a table with no transactions | Those engines are disabled, for temporary tables too. With `performance_schema` the two agree. |
 | A trigger's savepoint with the name of its client's | No `ROLLBACK TO` was ever logged, so no follower can take one for the other. |
-| A handler in a function that hides a full binlog cache (error 1197), on 8.4 | The statement fails all the same, or the binlog has a torn event. Such a transaction can't be read, so it is never acknowledged. |
+| A handler in a function that hides a full binlog cache (error 1197), on 8.4 | The statement fails all the same, or the binlog has a torn event. That came once on a plain server, and in none of 11 tries on a shard. By our reading, the guard's checks of lengths and checksums would keep it from the log. |
 
 ## The fix
 

@@ -20,6 +20,8 @@ func defaultSettings() []string {
 		fmt.Sprint("open_files_limit=", files), fmt.Sprint("innodb_open_files=", files/2),
 		// A follower scans a table that has no key once for each changed row, and may never catch up.
 		"sql_require_primary_key=1",
+		// If such a table is allowed, a follower scans it once for each event, which MySQL ends at 8 KiB of rows.
+		fmt.Sprint("binlog_row_event_max_size=", 1<<20),
 		// Triggers and functions would otherwise need SUPER. They are safe, since the binlog has rows.
 		"log_bin_trust_function_creators=1",
 	}
@@ -43,7 +45,9 @@ func guardedSettings() []string {
 		"plugin_load=semisync_source.so;mysql_clone.so", "rpl_semi_sync_source=FORCE_PLUS_PERMANENT", "clone=FORCE_PLUS_PERMANENT",
 		// The guard's log is the durable one.
 		"sync_binlog=0", "sync_relay_log=0", "innodb_flush_log_at_trx_commit=2",
-		"binlog_expire_logs_auto_purge=0", "max_relay_log_size=16M", fmt.Sprint("max_binlog_cache_size=", binlog.MaxTransaction-1<<20),
+		"binlog_expire_logs_auto_purge=0", "max_relay_log_size=16M",
+		// The server may write one whole event past this limit, and adds the checksums later.
+		fmt.Sprint("max_binlog_cache_size=", binlog.MaxTransaction-4<<20),
 		// No other engine undoes a statement that never got its write quorum.
 		"disabled_storage_engines=MyISAM,MRG_MYISAM,MEMORY,CSV,ARCHIVE,BLACKHOLE,FEDERATED,NDBCLUSTER",
 		// From 9.6 a primary would run cascades in its SQL layer, which leaves out some that its followers run.
