@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cellmend/internal/postgres/pgwire"
+	"cellmend/internal/postgres/relogin"
 	"cellmend/internal/transport/proxy"
 )
 
@@ -111,6 +112,10 @@ func open(ctx context.Context, k *kind, login Login, reader *codeReader, query s
 		return nil, err
 	}
 	if err := login.Key.LogIn(conn); err != nil {
+		// A server with no connection left at all says so before it asks for a password.
+		if declined, ok := errors.AsType[*relogin.Declined](err); ok && declined.Said.Code == pgwire.TooManyConnections {
+			return nil, &Refusal{declined.Said}
+		}
 		return nil, err
 	}
 	server := pgproto3.NewFrontend(conn, conn)

@@ -252,8 +252,23 @@ func (p *Pools) greet(ctx context.Context, k *kind) ([]setting, error) {
 	if p.mu.Unlock(); greeting != nil {
 		return greeting, nil
 	}
-	done := make(chan struct{})
-	w := &waiter{kind: k, wake: func() { close(done) }}
+	return p.sample(ctx, &waiter{kind: k})
+}
+
+// hasLiveBackend reports whether the pool has one that has logged in, and is not known to have ended.
+func (g *pool) hasLiveBackend() bool {
+	g.all.mu.Lock()
+	defer g.all.mu.Unlock()
+	for len(g.idle) > 0 && g.idle[0].socket.Stirred() {
+		g.evict(0)
+	}
+	return g.backends > g.opening
+}
+
+// sample waits for a backend, and gives it straight back. It returns what a new one of that kind reports.
+func (p *Pools) sample(ctx context.Context, w *waiter) ([]setting, error) {
+	k, done := w.kind, make(chan struct{})
+	w.wake = func() { close(done) }
 	b, err := k.pool.borrow(w)
 	if b == nil && err == nil {
 		select {
@@ -270,7 +285,7 @@ func (p *Pools) greet(ctx context.Context, k *kind) ([]setting, error) {
 		return nil, err
 	}
 	p.mu.Lock()
-	greeting = k.greeting
+	greeting := k.greeting
 	if p.mu.Unlock(); greeting == nil {
 		greeting = with(b.reported, applicationName, b.firstName)
 	}

@@ -106,10 +106,15 @@ func (p *Pools) Begin(ctx context.Context, login Login, client Client) (*Session
 // Ready returns the end of a new session's login.
 func (s *Session) Ready() []byte { return s.appendReady(nil, 'I') }
 
-// Resume returns a session that a gateway has kept the state of.
-func (p *Pools) Resume(login Login, client Client, state []byte) (*Session, error) {
+// Resume returns a session that a gateway has kept the state of. It fails while the server is down, since the gateway can take
+// the session elsewhere only until it has passed a request on.
+func (p *Pools) Resume(ctx context.Context, login Login, client Client, state []byte) (*Session, error) {
 	s := p.newSession(login, client)
-	if err := s.state.decode(state); err != nil {
+	err := s.state.decode(state)
+	if g := s.kind.pool; err == nil && !g.hasLiveBackend() {
+		_, err = p.sample(ctx, &waiter{kind: s.kind, first: true, key: s.state.key(), custom: s.state.custom})
+	}
+	if err != nil {
 		s.Close()
 		return nil, err
 	}

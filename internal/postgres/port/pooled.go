@@ -173,7 +173,7 @@ func (s *portSession) resume(attachment pgwire.Attachment) error {
 	if err != nil {
 		return err
 	}
-	pooled, err := s.port.Pools.Resume(login, s.poolClient(client, pool.CancelKey(attachment.CancelKey)), attachment.State)
+	pooled, err := s.port.Pools.Resume(s.ctx, login, s.poolClient(client, pool.CancelKey(attachment.CancelKey)), attachment.State)
 	if err != nil {
 		return err
 	}

@@ -107,6 +107,11 @@ func exchange(server io.ReadWriter, message pgproto3.FrontendMessage, step uint3
 	return await(server, step)
 }
 
+// Declined is a server's refusal of a login, for a reason other than its credentials.
+type Declined struct{ Said pgproto3.ErrorResponse }
+
+func (d *Declined) Error() string { return d.Said.Message }
+
 // await reads a server's messages up to one step of the authentication, and returns its data.
 func await(server io.Reader, step uint32) ([]byte, error) {
 	for {
@@ -118,7 +123,7 @@ func await(server io.Reader, step uint32) ([]byte, error) {
 			if strings.HasPrefix(refusal.Code, invalidAuthorization) {
 				return nil, fmt.Errorf("%w (%s)", ErrRefused, refusal.Message)
 			}
-			return nil, errors.New(refusal.Message)
+			return nil, &Declined{refusal}
 		case kind == 'R' && len(body) >= 4 && binary.BigEndian.Uint32(body) == step:
 			return body[4:], nil
 		case admits(kind, body):
