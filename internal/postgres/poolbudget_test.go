@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -79,6 +80,30 @@ func TestAnIdleBackendMakesWayAtItsRolesLimit(t *testing.T) {
 	if got := outcome(t, a.pooled(""), "select 'served'"); got != "served" {
 		t.Errorf("a client that no idle backend fits got %q", got)
 	}
+}
+
+func TestPinnedSessionsLeaveThePoolItsShare(t *testing.T) {
+	t.Parallel()
+	a, _, admin, _ := newPooledPair(t, fewPlaces, "cellmend.pool_wait=20s")
+	query(t, admin, `create function audit() returns trigger language plpgsql as $$ begin execute 'select'; return null; end $$;
+		create trigger audit after insert on t execute function audit()`)
+	reader, written := a.pooled(""), 0
+	for n := range 25 {
+		conn := a.pooled("")
+		err := conn.ExecParams(t.Context(), "insert into t values ('row')", nil, nil, nil, nil).Read().Err
+		if err == nil {
+			written++
+			query(t, conn, "select") // the count of pinned sessions follows the answer
+		} else if firstOr(nil, err) != "53300" || !strings.Contains(err.Error(), "EXECUTE in PL/pgSQL") {
+			t.Fatalf("writer %d was told: %v", n, err)
+		}
+	}
+	if got := outcome(t, reader, "select count(*) from t"); got != fmt.Sprint(written) || written < 10 {
+		t.Errorf("after %d writes, a reader got %q", written, got)
+	}
+	eventually(t, "SQL shows why they are pinned", func() bool {
+		return outcome(t, admin, "select pg_read_file('../../pool-clients') like '%in the function audit%'") == "t"
+	})
 }
 
 // stopBackend pauses the only pooled backend, and returns its handle.

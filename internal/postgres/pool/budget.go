@@ -24,6 +24,7 @@ type budget struct {
 	places int
 	// pooled counts the backends in all pools, and leaving those that have been closed. others counts the pinned ones, and the clients that are not pooled.
 	pooled, leaving, others int
+	pinned                  int
 	// departures counts the places that have come free.
 	departures uint64
 	// short has the pools that wait for one, the earliest first.
@@ -65,6 +66,14 @@ func (g *pool) setCounted(b *backend, counted bool) {
 	g.count(b.kind, more)
 	g.stats.Pinned -= more
 	g.all.others -= more
+	g.all.pinned -= more
+}
+
+// mayPin reports whether one more session may keep a backend for good. Those must leave the pools their share.
+func (g *pool) mayPin() bool {
+	g.all.mu.Lock()
+	defer g.all.mu.Unlock()
+	return g.all.pinned < g.all.places-g.all.share()
 }
 
 // rivals returns which pools count towards the limit for which the server has refused one of this pool's logins.

@@ -111,9 +111,17 @@ func (s *Session) next() (moved bool, _ error) {
 	} else if l.proof == awaitedAlone {
 		return false, nil
 	}
+	wasPinning := l.effect.has(pins)
 	why, st, ready, err := s.judge(kind, s.input[pgwire.HeaderBytes:wanted], wanted == size)
-	if !ready || err != nil {
+	if err != nil {
 		return false, err
+	}
+	// An earlier message that has yet to be answered may commit, and its client must hear that.
+	if !wasPinning && l.effect.has(pins) && !l.pinned() && l.heldBy == "" && (!l.worked || l.pipeline.CaughtUp()) && !s.kind.pool.mayPin() {
+		return false, s.end(fmt.Errorf("%w are kept by pinned sessions, and this request would pin its session too, by %s", pgwire.ErrFull, l.effect.why))
+	}
+	if !ready {
+		return false, nil
 	}
 	ends := kind == 'S' || kind == 'Q' || kind == 'F'
 	l.mixed = l.mixed || ends && kind != 'S' && l.asked && l.pipeline.InBatch()

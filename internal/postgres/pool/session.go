@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"io"
 	"slices"
 
@@ -47,6 +48,8 @@ type Client struct {
 	Hear func([]byte) error
 	// Part takes the last message of a session that is ending.
 	Part func([]byte)
+	// TurnedAway is told when the session ends for want of a backend.
+	TurnedAway func()
 	// Uses is told of the session's present process, which is that of the Key while it has no backend.
 	Uses func(process uint32)
 	Key  CancelKey
@@ -293,6 +296,9 @@ func (s *Session) endLoan() *backend {
 
 // end tells the client why its session ends, and returns that. A request that gets no backend always ends so, since those behind it may rely on it.
 func (s *Session) end(why error) error {
+	if errors.Is(why, pgwire.ErrFull) {
+		s.client.TurnedAway()
+	}
 	s.client.Part(Farewell(why))
 	return why
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"cellmend/internal/arrival"
 	"cellmend/internal/postgres/pgwire"
 	"cellmend/internal/postgres/pool"
 	"cellmend/internal/postgres/relogin"
@@ -86,6 +87,7 @@ func (s *portSession) poolClient(client Client, key pool.CancelKey) pool.Client 
 	s.state.backend.Store(key.Process())
 	return pool.Client{
 		Pump: s.pump, Hear: s.policy.Answer, Part: s.partNow, Uses: s.state.backend.Store, Key: key,
+		TurnedAway:  func() { s.port.arrivals.Note(arrival.Full) },
 		Application: client.Parameters["application_name"], Address: client.Addr.String(), Asides: client.Gateway != nil,
 	}
 }
