@@ -95,8 +95,9 @@ func TestAPooledSessionGetsAPlainServersAnswerOrARefusal(t *testing.T) {
 		"a BEGIN that is refused":        "Q begin; table pg_stat_xact_user_tables, Q insert into t values ('alone') => 0A000 closed",
 		"a BEGIN that is lost": "Q create table lost ()|P p: table lost, S|Q drop table lost|" +
 			"Q begin; execute p, Q insert into t values ('alone') => 42P01 closed",
-		"the time with a blank":   "P p: select now() = ' now', S|B p, S => f",
-		"the time in a statement": "P p: select now() = 'now', S|B p, S => f",
+		"a FETCH from another cursor": "Q begin; declare c cursor for select 1|P p: fetch c, S|Q commit|Q begin; declare c cursor for select 'a'|B p, S => a",
+		"the time with a blank":       "P p: select now() = ' now', S|B p, S => f",
+		"the time in a statement":     "P p: select now() = 'now', S|B p, S => f",
 	} {
 		conn, other := a.pooled("application_name=mine"), a.pooled("")
 		for step := range strings.SplitSeq(steps, "|") {
@@ -145,6 +146,20 @@ func TestAPooledSessionEndsAtItsTerminateWithEveryAnswer(t *testing.T) {
 		got, idle := hearScript(t, conn, sendScript(t, conn, "Q "+sql+", X"))
 		if _, err := conn.Frontend().Receive(); got != "row" || !idle || !errors.Is(err, io.ErrUnexpectedEOF) {
 			t.Errorf("%q gave %q, and then %v", sql, got, err)
+		}
+	}
+}
+
+// asyncpg prepares so.
+func TestAClientThatRestsAfterAFlushNeedsNoBackend(t *testing.T) {
+	t.Parallel()
+	a, _, _, _ := newPooledPair(t, "cellmend.pool_wait=20s")
+	conn, other := a.pooled(""), a.pooled("")
+	for _, name := range []string{"p", ""} {
+		sendUntil[*pgproto3.RowDescription](t, conn, &pgproto3.Parse{Name: name, Query: "select 7"}, &pgproto3.Describe{ObjectType: 'S', Name: name}, &pgproto3.Flush{})
+		query(t, other, "select 1")
+		if got, _ := hearScript(t, conn, sendScript(t, conn, "B "+name+", S, Q select 8")); got != "7 8" || a.poolStats().Pinned > 0 {
+			t.Errorf("the statement %q then gave %q, with %+v", name, got, a.poolStats())
 		}
 	}
 }

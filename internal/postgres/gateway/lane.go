@@ -233,7 +233,8 @@ func (n *lane) grow(most int) {
 
 func (n *lane) boundLinks() (count int) {
 	for l := range n.links {
-		if l.session != nil && l.session.state.Bound {
+		// A driver may rest for ever after it has prepared a statement with no Sync.
+		if l.session != nil && (l.session.state.Bound || l.answers.Outside && l.requests.InBatch() && l.requests.CaughtUp()) {
 			count++
 		}
 	}

@@ -63,6 +63,7 @@ func (s *Session) Answer(p []byte) error {
 		if err := s.deliver(); err != nil {
 			return err
 		}
+		s.watchRest()
 	}
 	return s.advance()
 }
@@ -192,6 +193,9 @@ func (s *Session) ready(step step, body []byte, more bool) error {
 	switch step.purpose {
 	case ownSync:
 		return nil
+	case ownEnd:
+		l.enter(serving)
+		return s.finish(more)
 	case ownQuery:
 		was := l.phase
 		if s.endQuery(); was == opening {
@@ -238,10 +242,12 @@ func (s *Session) finish(more bool) error {
 	if why == "" && !s.charge() {
 		why = "large prepared statements"
 	}
+	abridged := l.abridged
 	l.kept, l.transaction, l.began = why != "", transaction{}, l.code
 	s.turn, s.canceled = g.all.turns.Add(1), false
-	l.turn = s.turn
-	l.toClient = s.appendReady(s.report(l.toClient, l.reported), 'I')
+	if l.turn = s.turn; !abridged {
+		l.toClient = s.appendReady(s.report(l.toClient, l.reported), 'I')
+	}
 	if err := s.deliver(); err != nil {
 		return err
 	}

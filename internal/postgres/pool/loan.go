@@ -21,6 +21,8 @@ const (
 	queryLost
 	// renaming gives the backend the session's application_name again.
 	renaming
+	// syncing ends a request that has only prepared statements, and whose client has fallen silent before its Sync.
+	syncing
 	// These come between a transaction's end and its ReadyForQuery. They wait for news of the catalog, for the code, and for the session's state.
 	hearing
 	reading
@@ -109,8 +111,10 @@ type transaction struct {
 	verdict  verdict
 	// heard says that Changes has been told of all that the server showed when the transaction was last judged.
 	heard bool
-	// asked says that the backend has been given a message of the client's.
-	asked bool
+	// asked says that the backend has been given a message of the client's, and worked that one does more than to prepare, describe or close.
+	asked, worked bool
+	// abridged says that the port has ended it, so that the client expects no ReadyForQuery.
+	abridged bool
 	// mixed says that a Query or a FunctionCall has come before the last request's Sync.
 	mixed bool
 	// madeCode says that the last command has made a function.
@@ -167,6 +171,7 @@ const (
 	ownReset
 	ownProbe
 	ownSync
+	ownEnd
 	ownQuery
 )
 

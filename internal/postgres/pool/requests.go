@@ -130,6 +130,7 @@ func (s *Session) next() (moved bool, _ error) {
 			l.proof = awaitedAlone
 		}
 	}
+	l.worked = l.worked || strings.IndexByte("PDCH", kind) < 0
 	if s.passing, l.asked, l.flushed = size, true, false; ends {
 		l.unnamed = nil
 	}

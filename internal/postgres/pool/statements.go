@@ -99,6 +99,12 @@ func (st *statement) needsOnlyPlaceholder(how manner) bool {
 		!slices.ContainsFunc([]string{"select", "values", "table", "with", "show", "fetch", "explain", "call", "execute", "("}, first.is)
 }
 
+// fetches reports whether a statement is a FETCH, whose columns are those of whichever cursor has its name.
+func (st *statement) fetches() bool {
+	first, _ := st.firstWords()
+	return first.is("fetch")
+}
+
 func (st *statement) firstWords() (first, second token) {
 	l := lexer{rest: st.text}
 	first = l.next()
@@ -176,7 +182,7 @@ func (s *Session) endLostQuery(size int) {
 	l.send(ownSync, nil, 'S')
 	l.send(ownClose, &statement{}, 'C', "S\x00")
 	l.send(clientQuery, nil, 'S')
-	s.input, l.asked, l.unnamed = s.input[size:], true, nil
+	s.input, l.asked, l.worked, l.unnamed = s.input[size:], true, true, nil
 	l.enter(serving)
 }
 
@@ -260,7 +266,7 @@ func (s *Session) described(step step, kind byte, body []byte) {
 	case step.purpose == ownDescribe:
 		st.shape, st.digest = shapeOf(kind, body)+s.reading(st), [sha256.Size]byte{}
 		s.keep(st)
-	case st.shape != "" && st.shape != shapeOf(kind, body)+s.reading(st):
+	case st.shape != "" && st.shape != shapeOf(kind, body)+s.reading(st) && !st.fetches():
 		// The client's own backend would have refused to run it, with this error. Drivers know it, and prepare again.
 		l.fail(pgproto3.ErrorResponse{Code: featureNotSupported, Message: "cached plan must not change result type", File: "plancache.c", Routine: "RevalidateCachedQuery"})
 		l.flush()
