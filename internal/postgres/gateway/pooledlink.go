@@ -44,7 +44,9 @@ type pooledLink struct {
 // attach asks the port to take a session, in place of any that the link has. That one is idle, and stays so with no link.
 func (l *pooledLink) attach(s *pooledSession) {
 	var message []byte
-	if l.session != nil {
+	if l.session == s {
+		message = pgwire.Aside(pgwire.DetachAside, pgwire.DetachBriefly)
+	} else if l.session != nil {
 		l.session.link, message = nil, pgwire.Aside(pgwire.DetachAside)
 	}
 	l.lane.occupy(l)

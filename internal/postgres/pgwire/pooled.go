@@ -13,8 +13,10 @@ const (
 	PooledAside = 'p'
 	// StateAside comes before a ReadyForQuery if a pooled session's state has changed. [PooledState.Take] reads it.
 	StateAside = 's'
-	// DetachAside frees a link of its idle session. It has no body, and gets no answer.
+	// DetachAside frees a link of its idle session. It gets no answer. Its body is empty, or DetachBriefly.
 	DetachAside = 'd'
+	// DetachBriefly says that the same session is attached again at once, so that it has been nowhere else meanwhile.
+	DetachBriefly = 1
 	// AttachAside gives a free link a session, whose requests may follow at once. [Attachment] is its body.
 	// The port sends it back with no body before it passes on any of them.
 	AttachAside = 'a'

@@ -124,6 +124,13 @@ func (p *Pools) Resume(ctx context.Context, login Login, client Client, state []
 	return s, nil
 }
 
+// Continue lets a resumed session have its last backend back with no reset. It must have had no other since it was the earlier session.
+func (s *Session) Continue(earlier *Session) {
+	if earlier.client.Key == s.client.Key {
+		s.turn = earlier.turn
+	}
+}
+
 func (p *Pools) newSession(login Login, client Client) *Session {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -27,6 +27,8 @@ type link struct {
 	// session is nil unless one is open. busy says that one is being judged, or that the link keeps backends warm.
 	session *portSession
 	busy    bool
+	// last is the session that has just been detached, if the next is the same one.
+	last *pool.Session
 	// early has what has come while one is being judged.
 	early []byte
 }
@@ -115,6 +117,9 @@ func (l *link) gather(p []byte) (rest []byte, _ error) {
 	case subject == pgwire.HoldAside:
 		return rest, nil
 	case subject == pgwire.DetachAside && l.session != nil && l.session.idle():
+		if aside[len(aside)-1] == pgwire.DetachBriefly {
+			l.last = l.session.pooled
+		}
 		l.endSession()
 		l.pump.Spare(true)
 		return rest, nil
@@ -176,6 +181,10 @@ func (s *portSession) warm(attachment pgwire.Attachment) error {
 
 // begin opens a session that has been judged, as if its login had just ended.
 func (l *link) begin(s *portSession) error {
+	if l.last != nil {
+		s.pooled.Continue(l.last)
+		l.last = nil
+	}
 	s.answers.greeting = false
 	s.requests.Hear([]byte(readyIdle))
 	s.answers.hasValues([]byte(readyIdle))
