@@ -217,7 +217,7 @@ func (p *agentProcess) assemble(stores *etcd.Stores, network transport.Network, 
 	p.session = store.Join(store.Options{
 		Sched: s, Fleet: p.config.Fleet, Agent: p.self, Notary: notary, Log: p.log,
 		Global: p.metrics.Store(console.GlobalStore, stores.Global), Cells: cells, GlobalAt: p.config.Global.Addrs(),
-		Place:         store.PlaceOf(p.config.Regions(), p.self.GetCell()),
+		Place: store.PlaceOf(p.config.Regions(), p.self.GetCell()), ExternalGlobal: p.config.Global.External != nil,
 		LoneCellStore: slices.ContainsFunc(p.config.Cells, func(c config.Cell) bool { return c.Name == p.self.GetCell() && len(c.Store.Members) == 1 }),
 	})
 	directory, cell, global := p.session.Directory(), p.session.Cell(), p.session.Global()

@@ -157,6 +157,12 @@ func mutants() []mutant {
 		{"restore-break", "the note of a restore that a later term change finishes", []edit{
 			{"internal/shard/breaks.go", "if last > LastBreak(old) &&", "if false &&"},
 		}},
+		{"doubt", "the reopening of a store that goes on with the vote of a member on an old disk", []edit{
+			{"internal/store/doubt.go", "if m == nil || m.awaitsReopening() ||", "if true || m.awaitsReopening() ||"},
+		}},
+		{"unwitnessed", "the need for replicas to rule out a later term, which an external store may have forgotten", []edit{
+			{"internal/repair/reopened.go", "return !p.unwitnessed ||", "return true ||"},
+		}},
 		{"vouch-unasked", "the need for an operator's word before a rebooted disk counts", []edit{
 			{"internal/repair/planner.go", "if len(p.Vouched) == 0 && !p.Spec.GetTrustReboots() {", "if len(p.Vouched) == 0 {\nreturn shard.ToVouch(p.Record, Answers(p.Answers).Fenceable())\n}\nif false {"},
 		}},

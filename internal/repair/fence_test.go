@@ -27,6 +27,8 @@ type obedientFleet struct {
 	refuses func(replica string, request transport.Message) bool
 }
 
+func (*obedientFleet) Doubts(uint64) store.Doubts { return store.Doubts{} }
+
 func (*obedientFleet) Epoch() uint64                                    { return 0 }
 func (*obedientFleet) Health() *api.StoreHealth                         { return &api.StoreHealth{Up: true} }
 func (f *obedientFleet) Reserve(store.Claim) (store.Reservation, error) { return grantedLock{}, nil }

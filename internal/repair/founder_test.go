@@ -43,6 +43,8 @@ type hostAnswer struct {
 	err     error
 }
 
+func (hostAnswer) Doubts(uint64) store.Doubts { return store.Doubts{} }
+
 func (hostAnswer) Epoch() uint64 { return 0 }
 
 func (h hostAnswer) Call(_ transport.Endpoint, _, answer transport.Message, _ time.Duration) error {

@@ -17,6 +17,8 @@ import (
 // unsharedFleet answers for replicas that would each lose something, and for a store that gives no lock.
 type unsharedFleet struct{ store.Global }
 
+func (unsharedFleet) Doubts(uint64) store.Doubts { return store.Doubts{} }
+
 func (unsharedFleet) Epoch() uint64 { return 0 }
 
 func (unsharedFleet) Reserve(store.Claim) (store.Reservation, error) {

@@ -33,6 +33,10 @@ type Plan struct {
 	vouched shard.Vouched
 	// trusts is set if that word is the spec's, which may be withdrawn.
 	trusts bool
+	// word is whose word there is that no disk was put back, whether or not the answers need it.
+	word word
+	// unwitnessed is set if the global store may have forgotten a record with no sign, so that the answers must rule one out.
+	unwitnessed bool
 
 	// fenced is set once the shard takes no writes for the sake of this plan, which admits its fallbacks.
 	fenced bool
@@ -147,7 +151,7 @@ func (p *Plan) covered(answers Answers) bool {
 		involved := p.Involved()
 		return shard.Count(involved, func(id string) bool { return answers.has(id) && !answers[id].GetHasClientData() }) == len(involved)
 	}
-	return p.heardEveryone(answers) && shard.Covered(p.Record, standing) && p.Waiver.keptBy(answers)
+	return p.heardEveryone(answers) && p.ruleOutLaterTerms(answers) && shard.Covered(p.Record, standing) && p.Waiver.keptBy(answers)
 }
 
 // complete reports whether a set holds all that step 3 must reach: a write
@@ -261,6 +265,8 @@ func (p *Plan) blocked(answers Answers) *Blocked {
 		why := "the replicas that answer may not hold every acknowledged write"
 		if !p.heardEveryone(answers) {
 			why += ", since the global store was reopened, and a record that it has forgotten could name any of the shard's replicas"
+		} else if !p.ruleOutLaterTerms(answers) {
+			why += ", since the others could have begun a later term, which an external global store may have forgotten"
 		}
 		return awaiting(why, func(a *api.Status) bool { return silenceAlone || !a.GetLostData() })
 	case len(p.Options) > 0 && !p.allJoiners(p.Options[0].Team.Cohort, answers.has):

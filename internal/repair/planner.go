@@ -142,6 +142,7 @@ func (p Planner) begin(f *fault.Finding, elective bool, team *Team) *Plan {
 	plan.seen, plan.Grace = p.Answers, p.Holds.grace(shard.Primary(p.Record))
 	plan.vouched = p.vouched()
 	plan.trusts = len(plan.vouched) > 0 && p.Spec.GetTrustReboots()
+	plan.word = p.word()
 	plan.evacuates = f.Remedy == fault.Depose && f.Ordered
 	if f.Streaks() && p.TermAge < p.Timing.Relapse() {
 		plan.Streak = p.Record.GetStreak() + 1
@@ -160,6 +161,19 @@ func (p Planner) vouched() shard.Vouched {
 		return needed
 	}
 	return p.Vouched
+}
+
+// word is whose word there is that no disk was put back. None counts once a replica has been shown to have gone back.
+func (p Planner) word() word {
+	switch {
+	case shard.Count(p.Record.GetCohort(), func(id string) bool { return p.Answers[id].GetWentBack() }) > 0:
+		return noWord
+	case len(p.Vouched) > 0:
+		return commandsWord
+	case p.Spec.GetTrustReboots():
+		return specsWord
+	}
+	return noWord
 }
 
 // Vouch plans a new term under the best member, on an operator's word for some runs.

@@ -28,14 +28,50 @@ type reopening struct {
 	placeless []string
 }
 
+// word is an operator's, that no disk was put back. It holds for those of the global store's members too.
+type word uint8
+
+const (
+	noWord word = iota
+	commandsWord
+	specsWord
+)
+
+// takeWord reports whether there is such a word, and has the plan rest on it.
+func (p *Plan) takeWord() bool {
+	p.trusts = p.trusts || p.word == specsWord
+	return p.word != noWord
+}
+
+// ruleOutLaterTerms is the test that an unwitnessed store calls for. A waiver gives up whatever the silent have.
+func (p *Plan) ruleOutLaterTerms(answers Answers) bool {
+	return !p.unwitnessed || p.Waiver != nil ||
+		shard.RuleOutLaterTerms(p.Record, func(id string) shard.Standing { return shard.StandingOf(answers[id]) })
+}
+
+// askAgain is step 0 once more. The quickest answers may not be those that the plan was made for, so each that came before is waited for.
+func (c *termChange) askAgain(replicas []*api.Member, timeout time.Duration) {
+	round := c.Ask(c.plan.Shard, replicas, timeout)
+	awaited := func(id string) bool { return c.seen.has(id) && !round.Answers.has(id) && round.Errors[id] == nil }
+	round.Await(timeout, func() bool { return c.plan.allows(round.Answers.Fenceable()) && shard.Count(replicas, awaited) == 0 })
+	round.Linger(c.grace())
+	c.seen = maps.Clone(round.Answers)
+}
+
 // askEveryone widens step 0 to all of the shard's replicas, if rule 6 applies.
 func (c *termChange) askEveryone(timeout time.Duration) *Blocked {
 	record, epoch := c.plan.Record, c.Global.Epoch()
+	doubts := c.Global.Doubts(record.GetTerm())
+	c.plan.unwitnessed = doubts.Unwitnessed && !c.plan.takeWord()
 	if !shard.ReopenedSince(record.GetTerm(), epoch) {
+		if !c.plan.ruleOutLaterTerms(c.seen.Fenceable()) {
+			c.askAgain(c.plan.Involved(), timeout)
+		}
 		return nil
 	}
-	if c.plan.promotes() {
-		c.newestIn = epoch // it gives up any record that the store has forgotten
+	// A promotion gives up any record that the store has forgotten.
+	if c.plan.promotes() || record != nil && doubts.Precaution && c.plan.takeWord() {
+		c.newestIn = epoch
 		return nil
 	}
 	registered, err := c.Global.Registered(c.plan.Shard)
@@ -54,17 +90,11 @@ func (c *termChange) askEveryone(timeout time.Duration) *Blocked {
 		}
 	}
 	c.plan.everyone = Union(c.plan.Involved(), withoutFormer(record, Members(registered), registered))
-	round := c.Ask(c.plan.Shard, c.plan.everyone, timeout)
-	// The quickest answers may not be those that the plan was made for, so each that came before is waited for.
-	awaited := func(id string) bool { return c.seen.has(id) && !round.Answers.has(id) && round.Errors[id] == nil }
-	round.Await(timeout, func() bool {
-		return c.plan.allows(round.Answers.Fenceable()) && shard.Count(c.plan.everyone, awaited) == 0
-	})
-	round.Linger(c.grace())
-	c.seen = maps.Clone(round.Answers)
-	if err == nil && record != nil && !c.plan.heardEveryone(c.seen.Fenceable()) {
+	c.askAgain(c.plan.everyone, timeout)
+	// Every cell's store must otherwise answer in any case, since a restored store may have a rival. A doubted one is the same store as before.
+	if record != nil && (err == nil && !c.plan.heardEveryone(c.seen.Fenceable()) || err != nil && doubts.Precaution) {
 		if c.unnoted = c.seen.confirm(record); c.unnoted || c.Global.Vouched(record, epoch) {
-			c.plan.everyone, c.newestIn = nil, epoch
+			c.plan.everyone, c.newestIn, unlisted = nil, epoch, nil
 		}
 	}
 	return unlisted

@@ -45,6 +45,8 @@ func (f *restoringFleet) Reserve(store.Claim) (store.Reservation, error) { retur
 func (f *restoringFleet) Commit(r *api.Record) error                     { f.committed = r; return nil }
 func (f *restoringFleet) Holder() string                                 { return "x" }
 
+func (*restoringFleet) Doubts(uint64) store.Doubts { return store.Doubts{} }
+
 func (f *restoringFleet) Epoch() uint64 { return f.epoch }
 
 func (*restoringFleet) Health() *api.StoreHealth { return &api.StoreHealth{Up: true} }

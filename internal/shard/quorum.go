@@ -139,6 +139,36 @@ func Covered(r *api.Record, standing func(id string) Standing) bool {
 	}
 }
 
+// RuleOutLaterTerms reports whether the answers would show a later record, with no help from the global store. If every term change
+// meets this test, each has fenced either enough followers for a failover, or the primary and so many that the rest are not enough.
+// Any two such sets meet. So the members that are silent, with any k that may have forgotten a fence, must be no such set.
+func RuleOutLaterTerms(r *api.Record, standing func(id string) Standing) bool {
+	silent := func(id string) bool { return standing(id) == Silent }
+	doubtful := func(id string) bool { return standing(id) == LostData || standing(id) == Unproven }
+	if Count(r.GetCohort(), silent) == 0 {
+		return true // nothing more can be asked
+	}
+	k, primary, eligible := K(r), r.GetPrimary(), Eligible(r)
+	followers := slices.DeleteFunc(slices.Clone(r.GetCohort()), func(m *api.Member) bool { return m.GetId() == primary })
+	// hidden counts the most of some members that could hide a fence, if so many of them have forgotten it.
+	hidden := func(members []*api.Member, forgot int) int {
+		return Count(members, silent) + min(forgot, Count(members, doubtful))
+	}
+	failsOver := func(ofEligible, ofFollowers int) bool {
+		return len(eligible)-ofEligible < k && 2*ofEligible > len(eligible) && ofFollowers > k
+	}
+	leavesFailover := func(forgot int) bool {
+		return failsOver(len(eligible)-hidden(eligible, forgot), len(followers)-hidden(followers, forgot))
+	}
+	switch {
+	case silent(primary):
+		return leavesFailover(k)
+	case doubtful(primary) && !leavesFailover(k-1):
+		return false
+	}
+	return !failsOver(hidden(eligible, k), hidden(followers, k))
+}
+
 // ReadsOnLease reports whether a record lets its replicas answer reads by their own clocks, with no other member's word.
 func ReadsOnLease(r *api.Record) bool { return r.GetPolicy().GetReads() == api.Reads_READS_LEASE }
 

@@ -28,31 +28,41 @@ func (v Vouched) Raise(own Standing, s *api.Status) Standing {
 
 // ToVouch returns the runs that an operator would have to vouch for, so that the answers cover a record.
 // It returns nil if they do as they are, or would not even then.
-func ToVouch(r *api.Record, answers map[string]*api.Status) (v Vouched) {
-	covered := func() bool {
-		return Covered(r, func(id string) Standing { return v.Raise(StandingAmong(r, answers, id), answers[id]) })
-	}
-	if r == nil || covered() {
+func ToVouch(r *api.Record, answers map[string]*api.Status) Vouched {
+	if r == nil || Vouched(nil).cover(r, answers) {
 		return nil
 	}
+	return allVouchable(r, answers)
+}
+
+func (v Vouched) cover(r *api.Record, answers map[string]*api.Status) bool {
+	return Covered(r, func(id string) Standing { return v.Raise(StandingAmong(r, answers, id), answers[id]) })
+}
+
+// allVouchable returns the runs that an operator could vouch for, if the answers would then cover a record.
+func allVouchable(r *api.Record, answers map[string]*api.Status) (v Vouched) {
 	for _, m := range r.GetCohort() {
 		if a := answers[m.GetId()]; vouchable(a) {
 			v = append(v, &api.Boot{Replica: m.GetId(), BootId: a.GetBootId()})
 		}
 	}
-	if !covered() {
+	if !v.cover(r, answers) {
 		return nil
 	}
 	return v
 }
 
-// ToVouchIn is ToVouch for an inspection.
+// ToVouchIn is ToVouch for an inspection. Answers that cover the record may still need a word if they can't rule out a later one.
 func ToVouchIn(shown *api.Inspection) Vouched {
 	answers := map[string]*api.Status{}
 	for _, s := range Answering(shown.GetReplicas()) {
 		answers[s.GetMember().GetId()] = s.GetStatus()
 	}
-	return ToVouch(shown.GetRecord(), answers)
+	r := shown.GetRecord()
+	if !RuleOutLaterTerms(r, func(id string) Standing { return StandingOf(answers[id]) }) {
+		return allVouchable(r, answers)
+	}
+	return ToVouch(r, answers)
 }
 
 // Replicas names the runs' replicas.

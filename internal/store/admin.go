@@ -195,6 +195,8 @@ func (a *Admin) prepare(unknown func(owner) error) error {
 		err = inStore("", err)
 	case m.id == restoredID:
 		_, err = a.Reopen("")
+	case m.doubted():
+		err = inStore("", errDoubted)
 	case a.home != "":
 		_, told, _ := a.remembered() // what comes next needs every cell anyway
 		err = a.checkHome(m, told)
@@ -295,7 +297,7 @@ func newest[T any, M messageOf[T]](a *Admin, prefix string) ([]M, error) {
 	if err != nil && !errors.Is(err, ErrUninitialised) {
 		return nil, err
 	}
-	if m == nil || m.epoch > 0 || m.id == restoredID {
+	if m == nil || m.epoch > 0 || m.awaitsReopening() {
 		sched.Each(a.s, a.cellNames, func(cell string) {
 			if mirror, err := a.list(cell, prefix); err == nil {
 				pairs = append(pairs, mirror[0]...)

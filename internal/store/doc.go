@@ -17,6 +17,7 @@
 //
 //	mark                        both    the epoch, identity, fleet and cell, which every transaction requires
 //	life                        both    a random name, given at the store's founding and after each restore
+//	doubt/NAME                  both    present once the members have marked the store for that doubt
 //	authority                   both    the fleet's certificate authorities, as of the latest backup
 //	edit                        global  changes with each write of apply, so that only one of two goes on
 //	grant/TOKEN                 global  an operator's signed Grant

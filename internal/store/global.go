@@ -18,6 +18,7 @@ type global struct {
 	holder    string
 	directory *directory
 	admin     *Admin
+	external  bool
 }
 
 // Health implements Global.

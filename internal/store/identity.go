@@ -102,9 +102,9 @@ func (o owner) nextID(s sched.Scheduler, old *storeIdentity, epoch uint64) strin
 		born = bornIn(old.id)
 	}
 	if o.cell != "" || born == 0 {
-		return randomID(s)
+		return randomID(s) + precautionAfter(old)
 	}
-	return fmt.Sprint(randomID(s), ".", born)
+	return fmt.Sprint(randomID(s), precautionAfter(old), ".", born)
 }
 
 // bornIn returns that epoch, or 0 if the id has none.

@@ -26,6 +26,9 @@ const LifeKey = Root + "life"
 // LifeValue is the value of LifeKey for a name.
 func LifeValue(name string) []byte { return encode(0, []byte(name)) }
 
+// DoubtNote is the write by which a store's members tell each other that they have marked it for a doubt.
+func DoubtNote(name string) Op { return Put(Root+"doubt/"+name, encode(0, nil)) }
+
 // Agents watch viewPrefix, so what changes with every repair is kept outside it.
 const (
 	markKey         = Root + "mark"

@@ -290,7 +290,7 @@ func (l *link) verify(asWrite bool) error {
 
 // usable reports whether a store is open, and is not known to have gone backward, missed an era or been superseded.
 func (l *link) usable(found *storeIdentity) bool {
-	return found != nil && found.id != restoredID && found.id != l.spoiled &&
+	return found != nil && !found.awaitsReopening() && found.id != l.spoiled &&
 		shard.Era(found.epoch) >= shard.Era(l.highestEpoch()) && !l.superseded(found)
 }
 
@@ -366,7 +366,7 @@ func (l *link) saw(m *storeIdentity, revision int64) {
 // reopen is rule 6, and also gives a cell's store its first mark.
 func (l *link) reopen(found *storeIdentity) error {
 	if l.guest && found != nil {
-		if found.id == restoredID {
+		if found.awaitsReopening() {
 			return ErrReopening
 		}
 		l.seen, l.spoiled = memory{}, "" // it takes the store as it is now, and registers again
@@ -391,7 +391,7 @@ func (l *link) reopen(found *storeIdentity) error {
 	}
 	m, err := l.owner.reopen(l.s, l.kv, found, highest, l.place)
 	if m != nil && used {
-		l.log.Warn("reopened a store that was restored or emptied", "epoch", m.epoch)
+		l.log.Warn("reopened a store that was restored or emptied, or may have lost writes", "epoch", m.epoch)
 	}
 	return err
 }

@@ -123,6 +123,13 @@ func (m *Memory) Restore(from *Snapshot) {
 	}
 }
 
+// Doubt marks the store, as its members do when it goes on with the vote of one that has rebooted.
+func (m *Memory) Doubt() {
+	if ops, _ := Doubt(m.data.value(markKey)); ops != nil {
+		m.commit(func() { m.run(ops) })
+	}
+}
+
 // Empty replaces the store with a new one.
 func (m *Memory) Empty() { m.Rewind(&Snapshot{newMemoryData()}) }
 

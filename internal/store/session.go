@@ -30,6 +30,8 @@ type Options struct {
 	Cells  map[string]KV
 	// GlobalAt is the global store's addresses.
 	GlobalAt []string
+	// ExternalGlobal is set if that is an operator's own etcd.
+	ExternalGlobal bool
 	// Place is that of the agent's region.
 	Place Place
 	// LoneCellStore is set if the store of the agent's cell has one member.
@@ -66,7 +68,7 @@ func Join(o Options) *Session {
 	c.history = &historyWriter{link: local, batcher: c.batcher, holder: holder}
 	g := &global{
 		link: remote, batcher: newTxnBatcher(remote, cmp.Or(o.InFlight, globalInFlight), cmp.Or(o.Pack, globalPack)), holder: holder,
-		directory: d, admin: NewAdmin(s, o.Fleet, o.Global, o.Cells).At(o.GlobalAt).From(o.Place),
+		directory: d, admin: NewAdmin(s, o.Fleet, o.Global, o.Cells).At(o.GlobalAt).From(o.Place), external: o.ExternalGlobal,
 	}
 	g.admin.timing, remote.fleet = policy, g.admin
 	local.onChange = func() {

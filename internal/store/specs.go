@@ -117,7 +117,7 @@ func (a *Admin) BeginEdit() (*Edit, error) {
 func (e *Edit) Epoch() uint64 { return e.mark.epoch }
 
 // Settled reports whether the store has every shard for sure: it has never been reopened, or an Edit has settled it since.
-func (e *Edit) Settled() bool { return e.settled == e.mark.epoch && e.mark.id != restoredID }
+func (e *Edit) Settled() bool { return e.settled == e.mark.epoch && !e.mark.awaitsReopening() }
 
 // Settle notes that every shard is accounted for.
 func (e *Edit) Settle() error {

@@ -166,6 +166,8 @@ type Global interface {
 	Rouse()
 	// Epoch is the store's as last seen, which each reopening raises. It does not yield.
 	Epoch() uint64
+	// Doubts says why the store may have forgotten a record after that of a term, though nothing shows that it has. It does not yield.
+	Doubts(term uint64) Doubts
 	// Reserve is step 1 of a term change.
 	Reserve(claim Claim) (Reservation, error)
 	// Registered lists a shard's replicas from every cell's store. If some do not
@@ -189,6 +191,14 @@ type Global interface {
 	Vouched(record *api.Record, epoch uint64) bool
 	// Host reads one host from the store of its cell, which may be any.
 	Host(cell, name string) (*api.Host, error)
+}
+
+// Doubts are the ways in which the old disk of one of its members may have taken the global store back.
+type Doubts struct {
+	// Precaution is set if the store has been reopened since, but only because a member that had rebooted could not be checked.
+	Precaution bool
+	// Unwitnessed is set for an operator's own etcd, whose members would give no sign.
+	Unwitnessed bool
 }
 
 // Claim asks for a shard's lock and its next term.

@@ -30,3 +30,5 @@ It leans on the words of raft's message, which the test pins. A member whose lea
 A member on an old disk votes if the leader is lost at the same time, and the store then loses the writes that only those two had. To keep a rebooted member from voting until all
 are present would stop a store for good after any power cut from which one member does not return. So it is left to vote, and the loss is treated as a restore:
 agents, cells and hosts each remember the store's latest write, and the store is reopened and refilled. `TestAStoreThatAMembersOlderDiskTakesBackIsReopenedAndRefilled` shows that.
+
+That failed when all who remembered the write were off: [a term was committed twice](term-committed-twice.md), and such a member no longer votes unnoticed.

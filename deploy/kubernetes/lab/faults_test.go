@@ -169,65 +169,54 @@ func TestMySQLOutlastsALostNodeAndADrain(t *testing.T) {
 	l.finish()
 }
 
-// The newest writes rest on the primary and one follower. That follower comes back on an older disk as the primary is lost.
-// If it voted, it and the other follower would elect a primary that lacks those writes.
+// One node is away, so the newest writes rest on the other two. Both lose power, and one comes back on an older disk, stores included.
+// If it voted, it and the node that was away would elect a primary that lacks those writes, or give a term twice.
 func TestANodeOnAnOlderDiskDoesNotVote(t *testing.T) {
+	t.Run("a follower was away", func(t *testing.T) { bootOlderDisk(t, false) })
+	t.Run("the primary was away", func(t *testing.T) { bootOlderDisk(t, true) })
+}
+
+func bootOlderDisk(t *testing.T, primaryAway bool) {
 	f := newCluster(t).install("postgres")
 	l := f.startLoad(f.pods("gateway", "status.podIP"))
 	shard := shards[0]
-	_, followers := f.members(shard)
-	reverted, absent := nodeOf(followers[0]), nodeOf(followers[1])
+	primary, followers := f.members(shard)
+	reverted, away, off := followers[0], followers[1], primary
+	if primaryAway {
+		away, off = off, away
+	}
 
-	// The copy has the pods' volumes too. It leaves the stores out, since an outdated member would prevent any failover by itself.
-	const older = "lib/kubelet/pods lib/cellmend/default/shop/host"
-	thaw := f.pauseHostContainer(followers[0])
-	f.run("tar -C %s --numeric-owner --ignore-failed-read -Scf %s/older.tar %s || [ $? = 1 ]", f.disk(reverted), f.own, older)
-	thaw()
-	f.await("health", f.healthy)
-	primary, _ := f.members(shard)
-	if leader := nodeOf(primary); leader == reverted || leader == absent {
+	// The copy has the pods' volumes too.
+	const older = "lib/kubelet lib/cellmend"
+	f.cut(nodeOf(reverted))
+	f.run("tar -C %s --numeric-owner -Scf %s/older.tar %s", f.disk(nodeOf(reverted)), f.own, older)
+	f.boot(nodeOf(reverted))
+	f.await("health", f.whole)
+	if now, _ := f.members(shard); now.GetId() != primary.GetId() {
 		t.Fatal("the primary has moved")
 	}
 
-	f.run("cluster run ip link set node%d down", absent)
+	f.run("cluster run ip link set node%d down", nodeOf(away))
 	l.awaitWrites(shard)
 	l.awaitWrites(shard)
-	f.cut(reverted)
-	f.cut(nodeOf(primary))
-	f.run("cd %s && rm -rf %s && tar --numeric-owner -xf %s/older.tar", f.disk(reverted), older, f.own)
-	f.run("cluster run ip link set node%d up", absent)
+	f.cut(nodeOf(reverted))
+	f.cut(nodeOf(off))
+	f.run("cd %s && rm -rf %s && tar --numeric-owner -xf %s/older.tar", f.disk(nodeOf(reverted)), older, f.own)
+	f.run("cluster run ip link set node%d up", nodeOf(away))
 	dark := time.Now()
-	f.boot(reverted)
+	f.boot(nodeOf(reverted))
 	f.await("the reverted replica, and the global store", func() bool {
-		return f.status(shard, followers[0]) != nil && f.status(shard, followers[1]).GetProven() && f.shard(shard).GetGlobalStore().GetUp()
+		return f.status(shard, reverted) != nil && f.status(shard, away).GetProven() && f.shard(shard).GetGlobalStore().GetUp()
 	})
 	for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(time.Second) {
-		if f.status(shard, followers[0]).GetProven() {
+		if f.status(shard, reverted).GetProven() {
 			t.Fatal("the reverted replica counts")
 		}
 	}
 	if now, _ := f.members(shard); now.GetId() != primary.GetId() || len(l.acksSince(shard, dark)) > 0 {
 		t.Errorf("the shard has gone on under %s", now.GetId())
 	}
-	f.boot(nodeOf(primary))
+	f.boot(nodeOf(off))
 	f.await("health", f.healthy)
 	l.finish()
-}
-
-// pauseHostContainer stops every process in a replica's container, so that a copy of its disk is of one moment.
-func (f *fleet) pauseHostContainer(replica *api.Member) (thaw func()) {
-	containerOf := func(pid int) string {
-		namespace, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/pid", pid)) // one that has ended has none
-		return namespace
-	}
-	container := containerOf(f.processes("cellmend-postgres replica", replica.GetId())[0])
-	signal := func(signal syscall.Signal) {
-		for _, pid := range f.processes() {
-			if containerOf(pid) == container {
-				_ = syscall.Kill(pid, signal) // likewise
-			}
-		}
-	}
-	signal(syscall.SIGSTOP)
-	return func() { signal(syscall.SIGCONT) }
 }

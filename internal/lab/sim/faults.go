@@ -83,7 +83,7 @@ const (
 func (a Action) onPacket() bool { return a == Delay || a == Repeat || a == Drop }
 
 func (a Action) goesBack() bool {
-	return slices.Contains([]Action{SwapDisk, OldDisk, OldMachine, GlobalRestore, CellRestore, ForgetOrders}, a)
+	return slices.Contains([]Action{SwapDisk, OldDisk, OldMachine, GlobalRestore, CellRestore, ForgetOrders, MemberAway}, a)
 }
 
 func (a Action) losesData() bool {
@@ -131,7 +131,7 @@ func (s strike) land() {
 	f.newFault()
 	var heal func()
 	f.disturb(func() {
-		for _, kind := range []func() func(){s.onReplica, s.onDisk, s.onData, s.onMachine, s.onAgent, s.onNetwork, s.onStore, s.onEveryStore, s.asOperator, s.asAilment, s.onLinks, s.onControl, s.onProcessors, s.onRegion, s.asBreaker, s.asCrash} {
+		for _, kind := range []func() func(){s.onReplica, s.onDisk, s.onData, s.onMachine, s.onAgent, s.onNetwork, s.onStore, s.onEveryStore, s.asOperator, s.asAilment, s.onLinks, s.onControl, s.onProcessors, s.onRegion, s.asBreaker, s.asCrash, s.onMembers} {
 			if undo := kind(); undo != nil {
 				heal = undo
 			}

@@ -36,6 +36,8 @@ type fleet struct {
 	processor *sched.Processor
 
 	global *simStore
+	// away is the cell whose member of that store is cut off, if one is.
+	away *awayMember
 	// epoch is the global store's.
 	epoch    uint64
 	cells    []*cell
@@ -186,6 +188,7 @@ func (a *agentNode) start() {
 		session := store.Join(store.Options{
 			Sched: p, Fleet: fleetName, Agent: self, Notary: transport.PlainNotary(peer),
 			Global: global.client(p, a.name), GlobalAt: []string{cmp.Or(global.addr, "global:1")}, Cells: f.cellStores(p, a.name),
+			ExternalGlobal: f.shape.ExternalStore,
 		})
 		a.agent = agent.New(agent.Options{
 			Sched: p, Fleet: fleetName, Self: self, Hosts: f.hosts(), Net: f.net.Dial(p, peer), Notary: transport.PlainNotary(peer),

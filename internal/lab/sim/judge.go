@@ -26,6 +26,8 @@ type judge struct {
 	holders map[uint64]string
 	lock    uint64
 	latest  uint64
+	// forgotten has the reservations that an external store has lost with no sign. It may give those terms again, but none may get two records.
+	forgotten map[termHolder]bool
 	// reservedAt is when each term was reserved, and bootedAt when each run finished its start, by its boot id.
 	reservedAt, bootedAt map[uint64]time.Duration
 	// startingAt has the first reservation that found a run still starting, with its boot id already where its host reads it.
@@ -62,6 +64,11 @@ type commit struct {
 	at     time.Time
 }
 
+type termHolder struct {
+	term   uint64
+	holder string
+}
+
 type replicaTerm struct {
 	replica string
 	term    uint64
@@ -70,8 +77,8 @@ type replicaTerm struct {
 func newJudge(sh *simShard) *judge {
 	return &judge{
 		verdict: sh.verdict, shard: sh, fencing: map[string]bool{}, firstFollowed: map[string]time.Time{},
-		restorations: map[uint64]*restoration{},
-		reservedAt:   map[uint64]time.Duration{}, bootedAt: map[uint64]time.Duration{}, startingAt: map[uint64]time.Duration{},
+		restorations: map[uint64]*restoration{}, forgotten: map[termHolder]bool{},
+		reservedAt: map[uint64]time.Duration{}, bootedAt: map[uint64]time.Duration{}, startingAt: map[uint64]time.Duration{},
 		holders: map[uint64]string{}, accepted: map[string]*api.Token{}, atHost: map[string]*api.Token{}, onDisk: map[replicaTerm]uint64{},
 	}
 }
@@ -129,7 +136,7 @@ func (j *judge) reserved(w store.Write, held uint64) {
 		return // the holder wrote its own lock again
 	}
 	j.notef("%s reserves term %s of %s", j.agentOf(w.Holder), shard.FormatTerm(w.Term), w.Shard)
-	if earlier, again := j.holders[w.Term]; again && earlier != w.Holder {
+	if earlier, again := j.holders[w.Term]; again && earlier != w.Holder && !j.forgotten[termHolder{w.Term, earlier}] {
 		j.fail(P4, "term %s was reserved by %s, and again by %s", shard.FormatTerm(w.Term), earlier, w.Holder)
 	}
 	if held != 0 {
@@ -338,7 +345,7 @@ func (j *judge) changed(line *api.Trace, highest map[string]*api.Token) {
 	if token.GetSeq() == 0 && j.lockedBeforeRun(line) {
 		j.fail(P2, "%s accepted %s, whose lock was taken before its run began", id, shard.FormatToken(token))
 	}
-	if token.GetSeq() == 0 && j.holders[token.GetTerm()] != token.GetHolder() {
+	if token.GetSeq() == 0 && j.holders[token.GetTerm()] != token.GetHolder() && !j.forgotten[termHolder{token.GetTerm(), token.GetHolder()}] {
 		j.fail(P4, "%s accepted %s of %s, who never had the global lock for it", id, shard.FormatToken(token), token.GetHolder())
 	}
 	if token.GetSeq() > 0 && !slices.ContainsFunc(j.shard.replica(id).machine.cell.agents, func(a *agentNode) bool { return a.name == j.agentOf(token.GetHolder()) }) {

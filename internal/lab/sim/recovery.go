@@ -192,8 +192,8 @@ func (sh *simShard) stranded() bool {
 	}
 	// After a reopening, a term change needs a proven answer from all but one.
 	reopened := shard.Epoch(record.GetTerm()) < sh.epoch
-	covered := shard.Covered(record, func(id string) shard.Standing { return shard.StandingOf(sh.replica(id).status()) })
-	return !covered || reopened && doubtful > 0
+	standing := func(id string) shard.Standing { return shard.StandingOf(sh.replica(id).status()) }
+	return !shard.Covered(record, standing) || reopened && doubtful > 0 || sh.shape.ExternalStore && !shard.RuleOutLaterTerms(record, standing)
 }
 
 // unhealthy says how the shard falls short of whole.

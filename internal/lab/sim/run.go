@@ -108,7 +108,7 @@ func Run(s Scenario, verbose bool) Result {
 		for _, sh := range f.shards[1:] {
 			sh.load.start(requestEvery)
 		}
-		if !s.Shape.Breaks {
+		if !s.Shape.Breaks && !s.Shape.NoOracle {
 			f.startOracles()
 		}
 		for _, e := range s.Events {

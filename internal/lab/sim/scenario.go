@@ -50,6 +50,10 @@ type Shape struct {
 	Adopts bool `json:",omitempty"`
 	// TrustReboots is that of the spec.
 	TrustReboots bool `json:",omitempty"`
+	// ExternalStore makes the global store an operator's own.
+	ExternalStore bool `json:",omitempty"`
+	// NoOracle lets a repair take until the faults have ended.
+	NoOracle bool `json:",omitempty"`
 	// Breaks gives the engine backups to restore.
 	Breaks bool `json:",omitempty"`
 	// Up to Latency is added to each packet, and about SyncTime to each sync.
@@ -137,6 +141,9 @@ func (s Shape) String() string {
 	}
 	if s.Spares {
 		text += ", spare hosts"
+	}
+	if s.ExternalStore {
+		text += ", an external global store"
 	}
 	if s.FullHosts {
 		text += ", full hosts"

@@ -12,6 +12,9 @@ const rackOfShards = 30
 
 // Generate makes the scenario of a seed.
 func Generate(seed uint64) Scenario {
+	if seed >= FirstMemberSeed {
+		return memberScenario(seed)
+	}
 	if seed >= FirstCrashSeed {
 		return crashScenario(seed)
 	}

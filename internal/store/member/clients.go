@@ -62,7 +62,7 @@ func underOneLeader(ctx context.Context, server *etcdserver.EtcdServer, run func
 }
 
 // clientServer serves etcd's gRPC API and the member's usage.
-func (m *member) clientServer(server *etcdserver.EtcdServer, peers *links, waiting, slow alarm) *grpc.Server {
+func (m *member) clientServer(server *etcdserver.EtcdServer, peers *links, doubts *doubts, waiting, slow alarm) *grpc.Server {
 	meter := &meter{run: m.self.Name + "#" + rand.Text()}
 	unary := func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		if err := m.admit(ctx, info.FullMethod, request); err != nil {
@@ -75,9 +75,15 @@ func (m *member) clientServer(server *etcdserver.EtcdServer, peers *links, waiti
 		defer waiting.after(m.Timing.Store().LeaderBeat()).Stop()
 		defer slow.after(cmp.Or(m.slowRequest, m.Timing.Store().Late())).Stop()
 		var response any
-		err := underOneLeader(ctx, server, func(ctx context.Context) (err error) {
-			response, err = handle(ctx, request)
-			return err
+		err := underOneLeader(ctx, server, func(ctx context.Context) error {
+			run := func() (err error) {
+				response, err = handle(ctx, request)
+				return err
+			}
+			if info.FullMethod == pb.KV_Txn_FullMethodName {
+				return doubts.unlessOpen(run)
+			}
+			return run()
 		})
 		if strings.HasPrefix(info.FullMethod, kvMethods) {
 			meter.count(request, response, time.Since(began))

@@ -59,6 +59,8 @@ type peerDoor struct {
 	empty atomic.Bool
 	// unelected is set if it started as a founder whose log has seen no election.
 	unelected bool
+	// waitingAt is where its log ends, if it has had to wait after a reboot.
+	waitingAt atomic.Pointer[logEnd]
 	running   atomic.Pointer[runningServer]
 	founded   atomic.Pointer[founding]
 	// amending is held while founded or the directory is changed, which they no longer are once the member has ended.
@@ -73,12 +75,13 @@ type peerDoor struct {
 type runningServer struct {
 	*etcdserver.EtcdServer
 	elector *elector
+	doubts  *doubts
 	peers   http.Handler
 }
 
-func (d *peerDoor) open(e *elector) {
+func (d *peerDoor) open(e *elector, doubts *doubts) {
 	server := e.server
-	d.running.Store(&runningServer{server, e, etcdhttp.NewPeerHandler(server.Logger(), server)})
+	d.running.Store(&runningServer{server, e, doubts, etcdhttp.NewPeerHandler(server.Logger(), server)})
 }
 
 // ServeHTTP implements http.Handler.
@@ -87,6 +90,7 @@ func (d *peerDoor) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	server := d.running.Load()
 	s := standing{founding: *d.founded.Load()}
 	s.greeting(callerOf(r), server != nil).put(w.Header())
+	w.Header().Set(stageHeader, d.stage(server))
 	switch {
 	case server == nil && (r.URL.Path != standingPath || !d.empty.Load()):
 		http.Error(w, "this member is starting", http.StatusServiceUnavailable)
@@ -98,6 +102,9 @@ func (d *peerDoor) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	case r.URL.Path == markPath:
 		serveMark(w, r, server.EtcdServer)
+		return
+	case r.URL.Path == doubtPath:
+		server.doubts.serve(w, r)
 		return
 	case r.URL.Path == secondPath:
 		server.elector.serveSecond(w, r)

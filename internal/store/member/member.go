@@ -3,12 +3,14 @@
 // Both of its ports take only the fleet's certificates, and each role gets only
 // what it needs. A member with no data never takes up an identity that may have
 // voted: it founds a store only when every other member agrees that it is new,
-// and otherwise has its old self removed and joins as a new member.
+// and otherwise has its old self removed and joins as a new member. One that has rebooted
+// votes only once the store can lose nothing by that, or else has the store reopened.
 package member
 
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -171,6 +173,14 @@ func Run(ctx context.Context, o Options) error {
 	} else if err != nil {
 		return m.setAside(err)
 	}
+	sure := door.empty.Load()
+	if !sure {
+		if sure, err = m.awaitSafeStart(ctx, asking, door); ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
 	clientPort, err := mtls.ListenTCP(ctx, m.self.Addr)
 	if err != nil {
 		return err
@@ -179,10 +189,19 @@ func Run(ctx context.Context, o Options) error {
 	short, broken := make(shortLog, 1), false
 	outlived, differs := make(alarm, 1), make(alarm, 1)
 	conflicts := new(conflict)
-	server, err := m.start(start, short, conflicts)
+	server, err := m.newServer(start, short, conflicts)
 	if err != nil {
 		return fmt.Errorf("starting from %s: %w", m.dir(), err)
 	}
+	doubts := &doubts{member: m, server: server, door: door, raised: make(alarm, 1)}
+	if !sure || m.stoppedInDoubt() {
+		if err := doubts.add(rand.Text()); err != nil {
+			server.Cleanup()
+			return err
+		}
+	}
+	witness := m.beginWitness()
+	server.Start()
 	defer func() {
 		if !broken { // stopping would wait for raft, which has ended
 			m.stop(server)
@@ -192,7 +211,7 @@ func Run(ctx context.Context, o Options) error {
 	go m.limitPeerSilence(ctx)
 	e := &elector{server: server, client: m.peerClient(m.Timing.FirstAnswer()), timing: m.Timing, log: m.Log}
 	defer e.client.CloseIdleConnections()
-	door.open(e)
+	door.open(e, doubts)
 	waiting, slow := make(alarm, 1), make(alarm, 1)
 	history := &historian{member: m, client: asking, server: server, door: door, conflict: conflicts}
 	var doubting sync.WaitGroup
@@ -202,9 +221,11 @@ func Run(ctx context.Context, o Options) error {
 	doubting.Go(func() { m.keepLife(ctx, server, door) })
 	doubting.Go(func() { m.watchLife(ctx, asking, door, outlived) })
 	doubting.Go(func() { history.watch(ctx, differs) })
+	doubting.Go(func() { doubts.settle(ctx, asking) })
+	doubting.Go(func() { witness.keep(ctx, server) })
 	defer doubting.Wait()
 	defer cancel()
-	clients := m.clientServer(server, &door.links, waiting, slow)
+	clients := m.clientServer(server, &door.links, doubts, waiting, slow)
 	go func() { failed <- clients.Serve(lobby.Listener(clientPort, maxHandshakes)) }()
 	defer clients.Stop()
 	if m.abrupt {
@@ -251,9 +272,9 @@ func (m *member) stop(server *etcdserver.EtcdServer) {
 	}
 }
 
-// start runs etcd's server without its embed package, which would neither dial
+// newServer makes etcd's server without its embed package, which would neither dial
 // peers from a loopback address nor let the ports check roles.
-func (m *member) start(b beginning, short shortLog, conflicts *conflict) (*etcdserver.EtcdServer, error) {
+func (m *member) newServer(b beginning, short shortLog, conflicts *conflict) (*etcdserver.EtcdServer, error) {
 	logs := zap.NewProductionConfig()
 	// etcd logs with its locks held, so it must not wait for a reader of standard error.
 	core := zapcore.NewCore(zapcore.NewJSONEncoder(logs.EncoderConfig), logqueue.New(os.Stderr), zap.ErrorLevel)
@@ -296,7 +317,6 @@ func (m *member) start(b beginning, short shortLog, conflicts *conflict) (*etcds
 	if len(b.peers) > 1 {
 		server.ForceSnapshot()
 	}
-	server.Start()
 	return server, nil
 }
 

@@ -45,23 +45,43 @@ func TrustOnlyFleet(o Options) error {
 // is cut twice, is mended with no cut, or is still cut as the server stops.
 type cuts struct {
 	mu     sync.Mutex
-	peers  map[types.ID]bool
+	peers  map[types.ID]cutReason
 	halted bool
 }
 
-func (c *cuts) set(server *etcdserver.EtcdServer, peer types.ID, cut bool) {
+// cutReason is a set of reasons to cut a peer off.
+type cutReason uint8
+
+const (
+	unvetted cutReason = 1 << iota
+	untold
+)
+
+func (c *cuts) set(server *etcdserver.EtcdServer, peer types.ID, why cutReason, cut bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.halted || c.peers[peer] == cut {
+	if c.halted {
 		return
 	}
 	if c.peers == nil {
-		c.peers = map[types.ID]bool{}
+		c.peers = map[types.ID]cutReason{}
 	}
-	if c.peers[peer] = cut; cut {
+	before := c.peers[peer]
+	if c.peers[peer] &^= why; cut {
+		c.peers[peer] |= why
+	}
+	switch {
+	case before == 0 && cut:
 		server.CutPeer(peer)
-	} else {
+	case before != 0 && c.peers[peer] == 0:
 		server.MendPeer(peer)
+	}
+}
+
+// mend ends one reason for every peer.
+func (c *cuts) mend(server *etcdserver.EtcdServer, why cutReason) {
+	for _, peer := range others(server) {
+		c.set(server, peer.id, why, false)
 	}
 }
 
@@ -69,8 +89,8 @@ func (c *cuts) set(server *etcdserver.EtcdServer, peer types.ID, cut bool) {
 func (c *cuts) halt(server *etcdserver.EtcdServer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for peer, cut := range c.peers {
-		if cut {
+	for peer, why := range c.peers {
+		if why != 0 {
 			server.MendPeer(peer)
 		}
 	}
@@ -93,14 +113,14 @@ func (m *member) vetPeers(ctx context.Context, server *etcdserver.EtcdServer) {
 			err := m.greet(ctx, peer.url)
 			if err == nil {
 				passed[peer.id] = listed
-				m.cuts.set(server, peer.id, false)
+				m.cuts.set(server, peer.id, unvetted, false)
 				continue
 			}
 			if passed[peer.id] >= 0 {
 				m.Log.Warn("ignoring a member until it shows a certificate that is not revoked", "member", peer.name, "error", err)
 			}
 			passed[peer.id] = -1
-			m.cuts.set(server, peer.id, true)
+			m.cuts.set(server, peer.id, unvetted, true)
 		}
 	}
 }

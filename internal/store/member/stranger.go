@@ -29,6 +29,8 @@ const lifeHeader, diskHeader, metHeader = "Cellmend-Life", "Cellmend-Disk", "Cel
 // greeting is what a member says of itself on each answer of its peer port. 0.2 says nothing.
 type greeting struct {
 	life, disk string
+	// stage is what peerDoor.stage says.
+	stage string
 	// met is set if it has let the asker in before, and then on askersDisk.
 	met        bool
 	askersDisk string
@@ -62,7 +64,7 @@ func askGreeting(ctx context.Context, client *http.Client, peer string) (g greet
 	}
 	response.Body.Close()
 	h := response.Header
-	return greeting{life: h.Get(lifeHeader), disk: h.Get(diskHeader), met: h.Values(metHeader) != nil, askersDisk: h.Get(metHeader)}, h.Values(diskHeader) != nil
+	return greeting{life: h.Get(lifeHeader), disk: h.Get(diskHeader), stage: h.Get(stageHeader), met: h.Values(metHeader) != nil, askersDisk: h.Get(metHeader)}, h.Values(diskHeader) != nil
 }
 
 // restoredSince reports whether a member has been restored since it ran in the other's life. One that comes late to its own has never run there.

@@ -96,6 +96,14 @@ func (f *Fleet) Stop(names ...string) (err error) {
 	return err
 }
 
+// Reboot has stopped members lose what they keep in memory.
+func (f *Fleet) Reboot(names ...string) (err error) {
+	for _, name := range names {
+		err = errors.Join(err, os.RemoveAll(f.Member(name).WitnessPath()))
+	}
+	return err
+}
+
 // Wipe empties stopped members' disks.
 func (f *Fleet) Wipe(names ...string) (err error) {
 	for _, name := range names {
@@ -141,6 +149,15 @@ func (f *Fleet) Close() (err error) {
 	}
 	for name := range f.running {
 		err = errors.Join(err, f.Stop(name))
+	}
+	stores := []config.Store{f.Config.Global}
+	for _, cell := range f.Config.Cells {
+		stores = append(stores, cell.Store)
+	}
+	for _, store := range stores {
+		for _, each := range store.Members {
+			err = errors.Join(err, f.Reboot(each.Name))
+		}
 	}
 	_ = f.network.Close() // a fleet may be closed twice
 	return err

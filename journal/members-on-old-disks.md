@@ -1,0 +1,44 @@
+# Stores' members on old disks
+
+[A term was committed twice](bugs/term-committed-twice.md), since raft lets a member vote that has forgotten what it acknowledged.
+
+## Options
+
+Only the last was built. The others were ruled out by argument.
+
+| Option | Why not |
+| --- | --- |
+| A rebooted member waits for all the others | One machine that stays down after a power cut would stop the store for good, and `vouch` with it. |
+| Replicas always rule out a later term, whatever the store | A shard with one dead machine would wait for an operator after any reboot of a follower, though the store had never blinked. Excluded followers and stand-ins would be of no use. This is kept for external stores, which offer nothing better. |
+| An agent trusts a store that it has heard without a gap | It rests on a clock, and a paused machine sees no gap. |
+| Reopen after every power cut | Every shard would then need its observers and every cell's store, even with all members back. |
+| Seal a doubted store as a restore does | Agents take a restored store for the operator's choice, so a lost region's store would come back to life after a power cut. |
+| Filter raft's votes by the candidate's log | etcd gives no hook. Starting only the longest logs has the same effect. |
+| **Check if possible, and otherwise reopen** | Chosen. Reopening already gives new terms, revisions and identities, and brings holds and specs back. |
+
+The witness is in `/dev/shm`, which needs no flag, and which a unit and a pod can both write. The kernel's boot id would miss a volume that is rolled back with no reboot.
+
+The first rule for external stores asked for a majority of the cohort. That would have stopped a failover when a cell with half of the members is lost, so it asks only for sets that meet.
+
+## Cost
+
+cases/fixed/stores-return-from-a-power-cut has three machines on loopback, with simdb. These are single runs on four busy cores, from the first boot to the first write.
+
+| After the power cut | Before | Now |
+| --- | --- | --- |
+| All three return | 1.0 s | 1.5 s, with no reopening |
+| The third returns 10 s late | 11.2 s | 11.3 s, with a reopening |
+| The third stays down, with `trust-reboots` | 1.2 s | 5.0 s, with a reopening |
+| The third stays down, by default | waits for `vouch` | the same |
+| One machine is dead, and a follower's then reboots with its member of the store | 2.5 s | **waits for the dead machine, or for `vouch`** |
+
+The last row is the price. What is left running sees exactly what it sees in the bug, so no rule can go on there and be safe.
+
+A store of one member is reopened after each reboot, and once at its upgrade. With an external global store the last row's wait applies wherever that store runs.
+
+## The simulation
+
+Of 500 seeds from 3000000000000, 54 fail without the mark, with a term reserved twice. Without the rule for external stores 17 fail, and the first eight have a term with two records.
+
+Two early failures were the simulation's own. It expected a shard with an external store to go on in the last row's state, and it let a member from before a restore vote, which real members refuse.
+A simulated store has no members, so the simulation tests what agents make of the mark. The members' own rules are tested only on real etcd.
