@@ -27,11 +27,7 @@ func newHoled(t *testing.T, statement string, unlogged bool) holed {
 	b.hasReplayed(a)
 	stop()
 	if unlogged {
-		var in *intake
-		a.engine.get(func() { in = a.engine.relaying.intake })
-		in.mu.Lock()
-		in.harm = errors.New("the test has stopped the log")
-		in.mu.Unlock()
+		a.failAppends()
 	}
 	b.catchUp(a)
 	a.apart(atOnce + statement)

@@ -23,8 +23,8 @@ type relaying struct {
 	resumed   time.Time
 	// relay is nil while there is no stream.
 	relay *stream.Relay
-	// flushed is the last record that the stream has brought, and received how far
-	// it has got, which may be within the next.
+	// flushed is the last record that the stream has brought, and received how far any stream has got, which may be within
+	// the next. That never falls, so streams that keep failing at one place show no progress.
 	flushed, received wal.LSN
 	// probed is how far the server had synced its WAL at the last probe.
 	probed server.Flush
@@ -141,7 +141,8 @@ func (in *intake) relay(ctx context.Context, conn *pgconn.PgConn, opened era) er
 	defer relay.Close()
 	defer context.AfterFunc(ctx, relay.Close)()
 	e.announce(func() {
-		e.server.relayFailures, e.relaying.relay, e.relaying.received, e.relaying.told = 0, relay, from, acknowledgement{}
+		e.server.relayFailures, e.relaying.relay, e.relaying.told = 0, relay, acknowledgement{}
+		e.relaying.received = max(e.relaying.received, from)
 	})
 	defer e.set(func() { e.relaying.relay = nil })
 	// An earlier stream may have ended before it passed on the latest commit.

@@ -265,7 +265,7 @@ func (r watchedReplica) Snapshot() (now supervisor.Snapshot) {
 			Led: book.Led, Promoting: s.promoting, Leading: e.leading, Unserved: e.leading && !serving && !e.relaying.suspended,
 			ReplayLimit: e.replayLimit, ResumeAt: s.resumeAt, Sent: s.sent, Flushed: s.flushed, Applied: s.Replayed, Withheld: s.feed.withholding,
 		}
-		if serving && e.relaying.relay != nil && !e.room.Holds() {
+		if serving && !e.room.Holds() {
 			now.Received, now.Commit, now.RelaySteps = e.relaying.received, e.streamedCommit(), e.relaying.steps
 		}
 	})

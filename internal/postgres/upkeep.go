@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,28 @@ func (e *Engine) holdLog() (release func()) {
 	return func() { e.get(func() { e.holds-- }) }
 }
 
+// checkLog takes the disk for damaged if the log has lost any of what the server's recovery would need.
+// Earlier segments serve only a late follower, the archive or a slot, and each of those deals with a loss when it reads them.
+func (h housekeeper) checkLog(v view) error {
+	e, from := h.e, v.Sealed
+	e.get(func() { from = cmp.Or(e.server.Redo, from) })
+	err := v.log.CheckPresent(from, v.end)
+	if !errors.Is(err, wal.ErrLost) {
+		return err
+	}
+	defer e.announce(func() {})
+	e.saving.Lock() // waits for a copy that is taking the log's place
+	defer e.saving.Unlock()
+	e.get(func() {
+		if e.rewrites != v.rewrites {
+			err = nil
+		} else {
+			e.disk = api.Disk_DISK_DAMAGED
+		}
+	})
+	return err
+}
+
 // tendLog bounds the scan at the next start, and trims what neither the server's
 // recovery, nor the archive, nor a logical slot, nor a late follower needs.
 func (h housekeeper) tendLog() error {
@@ -64,7 +87,7 @@ func (h housekeeper) tendLog() error {
 	if e.get(func() { v, damaged = e.view(), e.disk == api.Disk_DISK_DAMAGED }); v.ledger == nil || damaged {
 		return nil
 	}
-	if err := errors.Join(v.log.PrepareIfDue(), v.log.Sync()); err != nil {
+	if err := errors.Join(v.log.PrepareIfDue(), v.log.Sync(), h.checkLog(v)); err != nil {
 		return err
 	}
 	free := func() bool { return e.holds == 0 && e.rewrites == v.rewrites }

@@ -81,6 +81,8 @@ type progress struct {
 	recovery recovering
 	// A standby's WAL passes through receiver and replay, and a primary's through writer and sender.
 	receiver, replay, writer, sender stage
+	// acknowledged is the most that a primary has heard of. It forgets that whenever its stream ends, and hearing it again is no progress.
+	acknowledged wal.LSN
 	// due is the end of a record that replay had yet to reach when it last moved.
 	due wal.LSN
 	// busy says that WAL may have been held up in the server at the last probe, and limit is how far a standby was then to replay.
@@ -106,7 +108,8 @@ func (p *progress) note(o observation) (advanced bool) {
 	primary := o.answered && o.Promoted && o.Received > 0
 	p.writer.note(o.Written, primary, o.contended, passed)
 	unsent := o.Received < o.Written || o.acknowledged < o.Commit
-	p.sender.note(o.Received+o.acknowledged+wal.LSN(o.RelaySteps), primary && unsent, false, passed)
+	p.acknowledged = max(p.acknowledged, o.acknowledged)
+	p.sender.note(o.Received+p.acknowledged+wal.LSN(o.RelaySteps), primary && unsent, false, passed)
 	p.busy = primary && (unsent || o.contended)
 	if standby {
 		p.busy = o.Replayed < min(p.limit, o.ReplayLimit)
@@ -130,7 +133,7 @@ func (p *progress) inquire(seldom bool) bool {
 func (p *progress) stalled() error {
 	switch {
 	case p.sender.still > CommitLimit:
-		return errors.New("commits wait for the server's WAL sender, which is stuck")
+		return errors.New("commits wait for the server's WAL sender, which is stuck, or whose WAL the log can't take")
 	case p.writer.idle > CommitLimit:
 		return errors.New("commits wait inside the server, which writes no WAL")
 	}

@@ -35,7 +35,8 @@ type Snapshot struct {
 	Sent, Flushed, Applied wal.LSN
 	// Withheld says that the guard is leaving the WAL after Sent for later.
 	Withheld bool
-	// Received is how far a primary's stream has got, and Commit how much of that has a write quorum. Both are 0 unless commits should return.
+	// Received is how far a primary's streams have got, and Commit how much of that has a write quorum.
+	// Both are 0 unless commits should return. They do not depend on whether a stream is open just now.
 	Received, Commit wal.LSN
 	// RelaySteps rises while the guard, and not the server, holds that stream up.
 	RelaySteps uint64

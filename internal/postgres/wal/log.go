@@ -41,6 +41,8 @@ type Log struct {
 	syncing            sync.Mutex // orders Sync with Truncate
 	// lastSync is how long that took.
 	lastSync time.Duration
+	// checked is the earlier segment that CheckPresent last looked at.
+	checked LSN
 	// A sync must not keep a write waiting, so each has its own descriptor.
 	forWrites, forSyncs held
 	// tended is where the log ended when PrepareIfDue last looked.
