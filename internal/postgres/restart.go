@@ -175,14 +175,29 @@ func (p *promotion) requeueSegments(ctx context.Context) error {
 // awaitRecovery starts the server, and returns once that has replayed all of the log.
 func (p *promotion) awaitRecovery(ctx context.Context) error {
 	e, end := p.e, p.from.end
+	start, err := e.home.ReadStart(ctx, currentData)
+	if err != nil {
+		return err
+	}
+	// A recovery ends with a checkpoint, which is the first record that it writes. But a server that was shut down makes no recovery,
+	// and has all of the log if that ends with its checkpoint.
+	least := end
+	if start.Redo == start.Checkpoint && start.Checkpoint < end {
+		last, err := p.from.log.Records(start.Checkpoint, end, 1)
+		if err != nil {
+			return err
+		}
+		if start.Checkpoint+wal.LSN(len(last)) == end {
+			least = start.Redo
+		}
+	}
 	e.announce(func() { e.server = serverState{} })
 	e.supervision.start(e.life, runner{e}.supervise)
 	var s serverState
 	if err := e.awaitServer(ctx, func() bool { s = e.server; return s.Up }); err != nil {
 		return err
 	}
-	// A recovery ends with a checkpoint, which is the first record that it writes.
-	if p.process = s.process; !s.Promoted || s.Redo < end {
+	if p.process = s.process; !s.Promoted || s.Redo < least {
 		return fmt.Errorf("%w: at %s, and not %s", errShortRecovery, s.Redo, end)
 	}
 	return nil

@@ -57,6 +57,28 @@ func TestCrashedPrimaryGoesOnInItsTermWithCommitsThatOnlyTheLogHad(t *testing.T)
 	}
 }
 
+func TestPrimaryThatIsShutDownGoesOnInItsTermWithItsData(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	for i, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGTERM} {
+		a.run(insert("kept"))
+		must(t, syscall.Kill(postmaster(t, a), signal))
+		eventually(t, "it can be restarted", func() bool { return a.state().Restartable })
+		a.restartInPlace()
+		eventually(t, "the restart has ended", func() (ended bool) {
+			a.engine.get(func() { ended = a.engine.restart == notRestarting })
+			return ended
+		})
+		if why := a.state().Why(engine.Unready); why != "" {
+			t.Fatalf("after the signal %q, %s", signal, why)
+		}
+		if a.awaitRestarted(); a.run(countRows) != fmt.Sprint(i+1) {
+			t.Fatalf("after the signal %q it has %s rows", signal, a.run(countRows))
+		}
+	}
+	b.shows("kept kept")
+}
+
 func TestCrashedPrimaryShowsNothingUntilItsLogHasAWriteQuorum(t *testing.T) {
 	t.Parallel()
 	a, b, stop := newPair(t)

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -219,6 +220,14 @@ func (p *Process) Promote() error {
 		return err
 	}
 	return p.cmd.Process.Signal(syscall.SIGUSR1)
+}
+
+// Stopping reports whether the postmaster has been told to shut down, by anyone.
+func (p *Process) Stopping() bool {
+	const line = 7                                                         // LOCK_FILE_LINE_PM_STATUS, counted from 0
+	content, _ := p.home.ReadFile(filepath.Join(p.data, "postmaster.pid")) // one that has ended has none
+	lines := strings.Split(string(content), "\n")
+	return len(lines) > line && lines[line] == "stopping"
 }
 
 // Shutdown stops the server cleanly, with a checkpoint. After that it would wait only for archive_command, which

@@ -106,6 +106,14 @@ func endWith(fault Fault, why error) *ending { return &ending{fault, why} }
 
 // step probes once, publishes what that shows, and acts on it.
 func (w *watch) step(ctx context.Context) *ending {
+	// After a SIGTERM the server takes no login, and would wait for ever for the guard's own sessions to end.
+	if w.Process.Stopping() {
+		_ = w.Process.Shutdown(ctx) // whatever is left of it is killed
+		if ctx.Err() != nil {
+			return endWith("", ctx.Err())
+		}
+		return endWith(Exited, w.Process.LastWords())
+	}
 	r, err := w.examine(ctx)
 	s := &w.status
 	if s.LockedOut = server.LockedOut(err); err == nil {
