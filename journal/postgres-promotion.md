@@ -195,6 +195,13 @@ before and after a closing. We infer that the background writer had closed the f
 So the gate's test now waits 4 s after its restartpoints, which lets the guard read the file again. Its first try passed in 21 of 21 crowded runs. It no longer shows that a restartpoint leaves the proof standing.
 `TestAPromotionSparesALargeFileJustAfterRestartpoints` keeps the form that does, outside the gate. A form with no new restartpoint in each try never spared the file in one of 44 runs, probably for want of the lease.
 
+A later trace named who had closed the file, by `fanotify`, in four crowded runs. It bore the inference out in none of them. Each missed opening was a whole opening and closing between two looks, by a process that wrote a page out to free a buffer.
+That was the background writer, which closes its files in the same round if a restartpoint has just ended, or one of the guard's own sessions, which closes them with its transaction.
+Nothing in the events tells either from a stranger, so the form that overflows the buffers and does not rest misses by chance, whatever its limit. Such a miss costs only a reading.
+
+The gate's test is strict again in the part that the guard does promise. Its buffers hold the whole table, so only replay and restartpoints open the file. Once it has been spared, the routine readings are held, and three restartpoints in a row
+must each leave it spared at the first try, with no rest. That passed 24 of 24 crowded runs. The form that rests is now `TestAPromotionSparesALargeFileThatHasOverflowedTheBuffers`.
+
 What still stands in the way of an outage that never grows:
 
 - The kernel does not say who opened a file. An opening of the server's that ends before the guard has looked counts as a stranger's, and its segment must be read again.

@@ -20,8 +20,8 @@ import (
 const smallPages, largePages = 100, 4500
 
 // newPairWithWideTable also returns the standby's file of it.
-func newPairWithWideTable(t *testing.T, pages int) (a, b *node, stop func(), file string) {
-	a, b, stop = newPair(t, "autovacuum=off")
+func newPairWithWideTable(t *testing.T, pages int, settings ...string) (a, b *node, stop func(), file string) {
+	a, b, stop = newPair(t, append(settings, "autovacuum=off")...)
 	file = b.path(a.run("create table wide (n int, v text) with (fillfactor = 10)",
 		fmt.Sprintf("insert into wide select 0, repeat('x', 700) from generate_series(1, %d)", pages), "select pg_relation_filepath('wide')"))
 	b.settle(a, a.connect())
@@ -63,11 +63,12 @@ func (n *node) refusesToLeadUnspared(says string) {
 
 // newPairWithSparedTable returns once a promotion would leave some of the table unread, though the standby keeps writing it.
 //
-// At a restartpoint the server may close the file before the guard has seen it open. The guard then has to read it again, within rest.
+// A process that writes a page out to free a buffer may close the file before the guard has seen it open.
+// The guard then has to read it again, within rest.
 // Crowded cores make that likelier and each try slower, so the tries are counted. An idle machine makes as many within patience.
-func newPairWithSparedTable(t *testing.T, rest time.Duration) (a, b *node, stop func(), file string) {
+func newPairWithSparedTable(t *testing.T, rest time.Duration, settings ...string) (a, b *node, stop func(), file string) {
 	const tries = 10
-	a, b, stop, file = newPairWithWideTable(t, largePages)
+	a, b, stop, file = newPairWithWideTable(t, largePages, settings...)
 	for try := 0; !b.hasSpared(); try++ {
 		if try == tries {
 			t.Fatalf("none of %d promotions would have spared the table", tries)
@@ -89,7 +90,25 @@ func newPairWithSparedTable(t *testing.T, rest time.Duration) (a, b *node, stop 
 
 const aRest = 8 * integrity.LookEvery
 
+// The buffers hold the whole table, so only replay and restartpoints open its file, and the guard must see each of those openings.
+// The routine readings are held, so none can make up for one that it has missed.
 func TestAPromotionSparesALargeFileThatOnlyItsServerHasWritten(t *testing.T) {
+	t.Parallel()
+	a, b, _, _ := newPairWithSparedTable(t, 0, "shared_buffers=128MB")
+	defer b.holdLoop(server.ScrubLoop)()
+	for round := range 3 {
+		before := strings.Count(b.guardLog.String(), sparedWords)
+		overflowBuffers(a, b)
+		b.settle(a, a.connect())
+		overflowBuffers(a, b)
+		if must(t, b.engine.files.VerifyForPromotion(t.Context())); strings.Count(b.guardLog.String(), sparedWords) == before {
+			t.Fatalf("after %d restartpoints a promotion would not have spared the table", round+1)
+		}
+	}
+	must(t, b.engine.files.VerifyAfterCopy(t.Context()))
+}
+
+func TestAPromotionSparesALargeFileThatHasOverflowedTheBuffers(t *testing.T) {
 	t.Parallel()
 	_, b, _, _ := newPairWithSparedTable(t, aRest)
 	must(t, b.engine.files.VerifyAfterCopy(t.Context()))
