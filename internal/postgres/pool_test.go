@@ -73,6 +73,8 @@ func TestAPooledSessionKeepsItsStateAndNoOtherSeesIt(t *testing.T) {
 	}{
 		{"", "set work_mem = 777", "show work_mem", "777kB", "4MB", false},
 		{"", "set time zone 'Asia/Tokyo'", "select current_setting('timezone') = 'Asia/Tokyo'", "t", "f", false},
+		{"", "set jit = off; set enable_sort = off", "show jit", "off", "on", false},
+		{"", "set work_mem = 777", "show jit", "on", "on", false},
 		{"", "set role other", "select current_user", "other", "app", false},
 		{"", "set application_name = mine", "show application_name", "mine", "", false},
 		{"", "update pg_settings set setting = 777 where name = 'work_mem'", "show work_mem", "777kB", "4MB", false},

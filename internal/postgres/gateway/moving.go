@@ -364,6 +364,10 @@ func (s *movingSession) goOn() error {
 
 // leave moves a session that has lost its primary, if it can. One that is amid a transaction is left to close.
 func (s *movingSession) leave() {
+	if s.requests.Terminated {
+		s.beginClosing()
+		return
+	}
 	if s.state == nil {
 		if s.betweenTransactions() {
 			s.stay(s.stays)

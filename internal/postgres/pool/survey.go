@@ -21,11 +21,14 @@ const roleID = "pg_catalog.quote_ident(current_user)::pg_catalog.regrole::pg_cat
 //
 // A fraction is shown with only six digits. The server's own just weigh plans or pace work, but a library's may decide an answer.
 // Nothing shows where a custom setting's value came from, so each is reset until the query ends, and is the session's own if that changes it.
-const surveyQuery = ownTransaction + `with listed as (select name, setting, vartype, context, source from pg_catalog.pg_settings)
+// Under a setting such as enable_sort = off the server would spend half a second compiling the query, so jit is read first and turned off.
+const surveyQuery = ownTransaction + `select 'jit', '', pg_catalog.current_setting('jit'); set local jit = off;
+with listed as (select name, setting, vartype, context, source, reset_val from pg_catalog.pg_settings)
 select kind, name, value from (
 	select case when context <> 'user' and pg_catalog.current_setting('is_superuser') = 'off' or vartype = 'real' and pg_catalog.strpos(name, '.') > 0
 			then 'inexact' else 'setting' end, name, setting, case name when 'client_encoding' then 0 else 1 end
-		from listed where source = 'session' and name not in ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')
+		from listed where source = 'session' and name not in ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable', 'jit')
+	union all select 'default jit', name, reset_val, 1 from listed where name = 'jit'
 	union all select case when given in (select pg_catalog.lower(name) from listed) then 'defined'
 			when shown <> pg_catalog.set_config(given, null, true) then 'custom'
 			when shown = '' or exists (select from pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) fixed,
@@ -61,7 +64,7 @@ type survey struct {
 	// configured has the custom settings whose values are those of the server's configuration.
 	configured []string
 	role       role
-	user       string
+	user, jit  string
 	// pinnedBy and heldBy are as in a loan.
 	pinnedBy, heldBy string
 	spoiled          bool
@@ -78,6 +81,12 @@ func (v *survey) row(kind, name, value string) {
 		}
 		if v.size += len(name) + len(value); v.size > maxSettings {
 			v.pinnedBy = "settings that are too large"
+		}
+	case "jit":
+		v.jit = value
+	case "default jit":
+		if value != v.jit {
+			v.settings = append(v.settings, setting{name, v.jit})
 		}
 	case "configured":
 		v.configured = append(v.configured, name)

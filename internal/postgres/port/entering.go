@@ -9,6 +9,7 @@ import (
 
 	"cellmend/internal/postgres/door"
 	"cellmend/internal/postgres/pgwire"
+	"cellmend/internal/postgres/sessionstate"
 	"cellmend/internal/transport/proxy"
 )
 
@@ -17,6 +18,8 @@ var errOverloaded = fmt.Errorf("%w are busy: the server is overloaded, and this 
 // entering is a session's place at its port's door.
 type entering struct {
 	visitor door.Visitor
+	// exempt says that none of its requests waits, and surveyed that some may be a gateway's own.
+	exempt, surveyed bool
 	// inside says that the door counts a request of the session's, or will once it lets that in.
 	inside bool
 	// waiting has the requests that the door has not let in yet.
@@ -45,6 +48,8 @@ func (s *portSession) toServer(request []byte) error {
 	case d == nil || s.pooled != nil || e.inside || s.requests.Answered(s.answers.Readies):
 		return s.letIn(request)
 	}
+	// A gateway's survey is no work of the client's, so an overload must not end the session for it. The gateway bounds their rate.
+	e.visitor.Exempt = e.exempt || e.surveyed && sessionstate.IsOwn(request)
 	if e.inside = true; d.Enter(&e.visitor, s.answers.Outside && len(s.held.bytes) == 0) {
 		return s.letIn(request)
 	}

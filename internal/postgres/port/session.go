@@ -153,7 +153,7 @@ func (s *portSession) judge(client *Client, startup []byte) (packet []byte, err 
 	s.requests.BeginLogin()
 	s.answers.backup, s.answers.greeting = client.Parameters["replication"] == "true", true
 	s.replicates = client.Parameters["replication"] == "database"
-	s.entering.visitor.Exempt = neverWaits(*client)
+	s.entering.exempt, s.entering.surveyed = neverWaits(*client), client.Gateway != nil
 	client.Arrived = s.arrived
 	s.arrived.Pause() // a planned move reports its own hold
 	if !client.Warms {

@@ -29,7 +29,7 @@ select kind, name, value, types from (` + markRows + `) found (kind, name, value
 const sessionQuery = signature + `with own as (select name, setting, vartype from pg_catalog.pg_settings where source = 'session')
 select kind, name, pg_catalog.left(value, $2::pg_catalog.int4), types from (
 	select 'setting', name, setting, '', case name when 'client_encoding' then 0 else 1 end from own
-		where name not in ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')
+		where name not in ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable', 'jit')
 	union all select case when v <> pg_catalog.set_config(n, null, true) then 'setting'
 			when v = '' or exists (select from pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) given,
 					pg_catalog.pg_stat_get_activity(pg_catalog.pg_backend_pid())
@@ -139,7 +139,11 @@ select kind, '', pg_catalog.left(value, $2::pg_catalog.int4), '' from (
 // patience keeps a survey, and so its client, from waiting behind a lock on a table.
 const patience = signature + "select pg_catalog.set_config('lock_timeout', '100', true)"
 
-// uncompiled spares codeQuery the time of a compilation, which the planner's guess at its cost may call for.
+// jitQuery gives the row that sessionQuery leaves out.
+const jitQuery = signature + "select 'setting', name, setting, '' from pg_catalog.pg_settings where name = 'jit' and source = 'session'"
+
+// uncompiled spares the queries after it a compilation. The planner's guess at their cost may call for one, and under a setting such as
+// enable_seqscan = off that takes seconds.
 const uncompiled = signature + "select pg_catalog.set_config('jit', 'off', true)"
 
 // ownIsolation begins each of the gateway's transactions. Under the session's default, one might wait for those of other sessions.

@@ -61,7 +61,7 @@ type Server interface {
 // It returns the backend's marks. If it fails, the backend must not be used.
 func (s *State) Restore(server Server) (Marks, error) {
 	check := &Survey{tracker: new(Tracker), shapes: sha256.New()}
-	requests := encode(s.appendDescribe(appendQuery(s.requests(), sessionQuery, s.asked, strconv.Itoa(maxState))), &pgproto3.Sync{})
+	requests := encode(s.appendDescribe(appendSessionQuery(s.requests(), s.asked)), &pgproto3.Sync{})
 	if unnamed := new(pgproto3.Parse); len(s.unnamed) > 0 && unnamed.Decode(s.unnamed) == nil {
 		requests = encode(requests, unnamed)
 	}
@@ -154,6 +154,17 @@ func (s *State) appendDescribe(out []byte) []byte {
 
 // opening returns the first requests of a transaction.
 func opening() []byte { return appendQuery(nil, ownIsolation) }
+
+// IsOwn reports whether some requests begin as those of a survey or a Restore do.
+func IsOwn(requests []byte) bool { return bytes.HasPrefix(requests, []byte(ownStart)) }
+
+// ownStart is the Close of ownStatement.
+const ownStart = "C\x00\x00\x00" + string(rune(4+1+len(ownStatement)+1)) + "S" + ownStatement + "\x00"
+
+// appendSessionQuery reads the session's own value of jit before it turns that off.
+func appendSessionQuery(out []byte, names string) []byte {
+	return appendQuery(appendQuery(appendQuery(out, jitQuery), uncompiled), sessionQuery, names, strconv.Itoa(maxState))
+}
 
 // appendQuery runs one statement. It first closes the last, which an error may have left.
 func appendQuery(out []byte, query string, parameters ...string) []byte {

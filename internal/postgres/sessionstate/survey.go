@@ -70,7 +70,7 @@ func (t *Tracker) Mark() (*Survey, []byte) {
 		t.marks = s.state.marks
 		return nil
 	}
-	return s, encode(appendQuery(appendQuery(opening(), horizonQuery), marksQuery), &pgproto3.Sync{})
+	return s, encode(appendQuery(appendQuery(appendQuery(opening(), uncompiled), horizonQuery), marksQuery), &pgproto3.Sync{})
 }
 
 // Survey begins one, in a session that is between transactions. It takes the fate of the message that UnnamedAt gives,
@@ -94,7 +94,7 @@ func (s *Survey) TakeCodeChanges(list []byte) { s.codeChanges = string(list) }
 
 func (s *Survey) askSession() []byte {
 	s.next = s.askShapes
-	questions := appendQuery(opening(), sessionQuery, s.tracker.names.list(), strconv.Itoa(maxState))
+	questions := appendSessionQuery(opening(), s.tracker.names.list())
 	// This comes after the marks, so that a function which is dropped between the two shows in either.
 	if s.codeChanges != "" {
 		questions = appendQuery(questions, goneQuery, s.codeChanges)
