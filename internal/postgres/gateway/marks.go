@@ -14,6 +14,8 @@ const maxMarked = 1 << 14
 type markShelf struct {
 	mu    sync.Mutex
 	marks map[markKey]stampedMarks
+	// expressions has the latest that a session of each has read.
+	expressions map[markKey]sessionstate.Expressions
 	// readings has a context for each login whose marks a session is reading, which ends with that reading.
 	readings map[markKey]context.Context
 }

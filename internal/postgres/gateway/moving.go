@@ -30,6 +30,10 @@ type mover interface {
 	MarksAt(sessionstate.Stamp) (sessionstate.Marks, bool)
 	ShareMarks(sessionstate.Stamp, sessionstate.Marks)
 	ClaimMarks(reading context.Context) (other <-chan struct{})
+	// These three do the same for the database's Expressions, which any survey needs.
+	Expressions() sessionstate.Expressions
+	ShareExpressions(sessionstate.Expressions)
+	ClaimExpressions(reading context.Context) (other <-chan struct{})
 	// Move logs in at the shard's primary with a ticket, and gives the new backend a state. It may wait for that primary.
 	// In a planned move, planned is closed once the next primary is known. Otherwise it is nil.
 	Move(ctx context.Context, ticket []byte, state *sessionstate.State, planned <-chan struct{}) (newPlace, error)
@@ -89,6 +93,8 @@ type movingSession struct {
 	// marksDue says that it waits for the marks that another session is reading. endClaim is set once it has claimed them, or tried to.
 	marksDue bool
 	endClaim context.CancelFunc
+	// endReading is the same for the Expressions of the present survey.
+	endReading context.CancelFunc
 	// library is nil once the port has said, during the latest survey, that the backend has none which keeps the session from moving.
 	library error
 	// arrived says that the session has moved, and missesDraw that it has since asked for a draw which stayed behind.
@@ -182,6 +188,8 @@ func (s *movingSession) take(message []byte) error {
 		return s.tell(message)
 	case s.survey == nil || kind == 'A' || kind == 'S' || kind == 'Z' && s.requests.Doubtful > 0:
 		return s.tell(message)
+	case kind == 'Z' && s.survey.Expects(kind):
+		return s.takeReady()
 	default:
 		return s.takeFinding(kind, body)
 	}

@@ -120,7 +120,24 @@ select kind, '', pg_catalog.left(value, $2::pg_catalog.int4), '' from (
 		where source ~ 'set_config|synchronous_commit|seed|set[[:space:]]*(--|/[*])|set[[:space:]][^;=]*[.]|[''$;][[:space:]]*set[[:space:]]'
 	union all select distinct 'clause', pg_catalog.lower(pg_catalog.split_part(given, '=', 1))
 		from pg_catalog.pg_proc, pg_catalog.unnest(proconfig) given where oid >= 16384
-	union all select 'expression', pg_catalog.pg_get_ruledef(oid) from pg_catalog.pg_rewrite
+) found (kind, value)`
+
+// versionQuery gives a digest of the rows that expressionsQuery goes by. Any change to one gives it another xmin.
+const versionQuery = `select 'version', '', pg_catalog.concat(pg_catalog.count(*), ' ', pg_catalog.sum(pg_catalog.hashtextextended(id::pg_catalog.text, 0))), '' from (
+		select xmin from pg_catalog.pg_rewrite where oid >= 16384
+		union all select xmin from pg_catalog.pg_operator where oid >= 16384
+		union all select xmin from pg_catalog.pg_trigger where tgqual is not null
+		union all select xmin from pg_catalog.pg_policy
+		union all select xmin from pg_catalog.pg_attrdef
+		union all select xmin from pg_catalog.pg_constraint where conbin is not null
+		union all select xmin from pg_catalog.pg_type where typdefaultbin is not null
+		union all select xmin from pg_catalog.pg_proc where oid >= 16384 and proargdefaults is not null
+	) versions (id)`
+
+// expressionsQuery finds the database's stored expressions that call one of leavers, and their version. It is slow in a large schema.
+const expressionsQuery = signature + versionQuery + `
+union all select kind, '', pg_catalog.left(value, $1::pg_catalog.int4), '' from (
+	select 'expression', pg_catalog.pg_get_ruledef(oid) from pg_catalog.pg_rewrite
 		where oid >= 16384 and ev_action::pg_catalog.text ` + callsLeaver + `
 	union all select 'expression', pg_catalog.concat(oprcode, '(?') from pg_catalog.pg_operator
 		where oid >= 16384 and oprcode::pg_catalog.oid::pg_catalog.text ~ '^` + leavers + `$'

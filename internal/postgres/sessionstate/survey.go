@@ -58,6 +58,9 @@ type Survey struct {
 	// codeChanges is from the port's CodeLog, and codeGone says that what one of those made is no longer there.
 	codeChanges string
 	codeGone    bool
+	// expressions is the database's, as far as that has been read. stage says how far that is.
+	expressions Expressions
+	stage       stage
 	// horizon is from horizonQuery.
 	horizon string
 }
@@ -76,8 +79,8 @@ func (t *Tracker) Mark() (*Survey, []byte) {
 // Survey begins one, in a session that is between transactions. It takes the fate of the message that UnnamedAt gives,
 // and returns what to send the server. The database's code is read first, since that may name settings.
 func (t *Tracker) Survey(unnamed Fate) (*Survey, []byte) {
-	s := &Survey{tracker: t}
-	switch s.next = s.askSession; {
+	s := &Survey{tracker: t, stage: versionAsked}
+	switch s.next = s.askExpressions; {
 	case unnamed == Skipped:
 		s.stays = errUnnamedSkipped
 	case unnamed == Failed:
@@ -86,14 +89,15 @@ func (t *Tracker) Survey(unnamed Fate) (*Survey, []byte) {
 	default:
 		s.state.unnamed = bytes.Clone(t.unnamed)
 	}
-	return s, encode(appendQuery(appendQuery(opening(), uncompiled), codeQuery, t.calls.list(), strconv.Itoa(maxState)), &pgproto3.Sync{})
+	questions := appendQuery(appendQuery(opening(), uncompiled), codeQuery, t.calls.list(), strconv.Itoa(maxState))
+	return s, encode(appendQuery(questions, signature+versionQuery), &pgproto3.Sync{})
 }
 
 // TakeCodeChanges is given what CodeLog.Since lists for the session's login, before the server's first answer.
 func (s *Survey) TakeCodeChanges(list []byte) { s.codeChanges = string(list) }
 
 func (s *Survey) askSession() []byte {
-	s.next = s.askShapes
+	s.next, s.stage = s.askShapes, expressionsKnown
 	questions := appendSessionQuery(opening(), s.tracker.names.list())
 	// This comes after the marks, so that a function which is dropped between the two shows in either.
 	if s.codeChanges != "" {
@@ -174,6 +178,11 @@ func (s *Survey) takeRow(kind, name, value, types string) error {
 		s.state.marks.code = value
 	case "horizon":
 		s.horizon = value
+	case "version":
+		s.expressions.version = value
+	case "expression":
+		s.expressions.texts = append(s.expressions.texts, value)
+		return s.takeCode(kind, appendLower(nil, []byte(value)))
 	case "gone":
 		s.codeGone = true
 	case "defaults":
