@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,14 +24,19 @@ import (
 	"cellmend/internal/postgres/pgwire"
 )
 
-var pooledSeed = flag.Uint64("pooled-seed", 0, "the seed after which TestAPoolAnswersAsAPlainServerDoes begins")
+var pooledSeed = flag.Uint64("pooled-seed", 0, "the first seed of the tests that compare a pool with a plain server")
 
 // leastPooledProcess is the lowest number that a pooled session is told for its process. No real process has one so high.
 const leastPooledProcess = 1 << 30
 
-// pooledSchema has code that leaves state behind with no sign of that in a request.
-const pooledSchema = `create role other; create role app login password 'secret' in role other;
-	create table marks (seed int); create index on marks (seed); create view seen as select distinct seed from marks;
+const (
+	pooledRoles  = "create role other; create role app login password 'secret' in role other"
+	pooledLogin  = "user=app password=secret"
+	pooledSchema = pooledRoles + ";" + pooledObjects
+)
+
+// pooledObjects has code that leaves state behind with no sign of that in a request.
+const pooledObjects = `create table marks (seed int); create index on marks (seed); create view seen as select distinct seed from marks;
 	create sequence draws; create table watched (v int);
 	create function choose(v text) returns text language sql as $$ select set_config('app.tenant', v, false) $$;
 	create function lock() returns void language plpgsql as $$ begin perform pg_advisory_lock_shared(1); end $$;
@@ -40,6 +46,8 @@ const pooledSchema = `create role other; create role app login password 'secret'
 
 // TestAPoolAnswersAsAPlainServerDoes has many clients share three backends. Each also sends its messages to a session of its own on a
 // server's socket. They keep their sessions for several sequences, so that any state which is lost, or is another's, shows.
+//
+// A seed decides all that one session sends, and the flags alone decide each part's seeds. -pooled-seed replays a failure in the first part.
 func TestAPoolAnswersAsAPlainServerDoes(t *testing.T) {
 	t.Parallel()
 	topology, err := lab.Uniform(3, 2, 6)
@@ -54,14 +62,13 @@ func TestAPoolAnswersAsAPlainServerDoes(t *testing.T) {
 	for _, name := range []string{"s0001", "s0002"} {
 		d.psql(t, name, pooledSchema)
 	}
-	const login = "user=app password=secret"
+	const login = pooledLogin
 	var hosts, ports []string
 	for _, m := range d.record(t, "s0001").GetCohort() {
 		host, port, _ := net.SplitHostPort(m.GetDbAddr())
 		hosts, ports = append(hosts, host), append(ports, port)
 	}
-	c := &pooledComparison{}
-	c.seed.Store(*pooledSeed)
+	c := &pooledComparison{first: *pooledSeed}
 	direct := d.conninfo("postgres", login, "target_session_attrs=primary", "host="+strings.Join(hosts, ","), "port="+strings.Join(ports, ","))
 	never := func() bool { return false }
 	// Only a standby's port gives its pool all of a pipeline at once.
@@ -89,11 +96,11 @@ func TestAPoolAnswersAsAPlainServerDoes(t *testing.T) {
 	go func() { ended <- c.run(t, d.conninfo("s0001", login), moving.Load) }()
 	defer func() { moving.Store(false); must(t, <-ended) }()
 	awaitMore := func() {
-		for goal := c.seed.Load() + 300; c.seed.Load() < goal && len(ended) == 0; {
+		for goal := c.sent.Load() + 300; c.sent.Load() < goal && len(ended) == 0; {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}
-	for n := 0; n < 1 || c.seed.Load() < *pooledSeed+2**sequences && len(ended) == 0; n++ {
+	for n := 0; n < 1 || c.sent.Load() < 2**sequences && len(ended) == 0; n++ {
 		d.switchOver(t, "--grace", "1m")
 		awaitMore()
 		c.kills.Add(1)
@@ -110,66 +117,68 @@ func TestAPoolAnswersAsAPlainServerDoes(t *testing.T) {
 type pooledComparison struct {
 	plain  string
 	faults bool
-	seed   atomic.Uint64
+	// first is the next part's first seed, and sent counts the sequences.
+	first uint64
+	sent  atomic.Uint64
 	// kills is odd from before a primary is killed until the shard is healthy.
 	kills atomic.Uint64
 }
 
+const sequencesEach = 8
+
+// run gives each client its own share of the next seeds. For as long as goOn says so, it goes through those again.
 func (c *pooledComparison) run(t *testing.T, pooled string, goOn func() bool) error {
 	running, ctx := errgroup.WithContext(t.Context())
-	first := c.seed.Load()
-	more := func() bool { return ctx.Err() == nil && (c.seed.Load() < first+*sequences/2 || goOn()) }
+	each := max(1, (*sequences/2+comparers*sequencesEach-1)/(comparers*sequencesEach))
+	first, before := c.first, c.sent.Load()
+	c.first += each * comparers
 	var cut atomic.Uint64
-	running.Go(func() error { cancelAtRandom(ctx, pooled, more); return nil })
-	for n := range comparers {
+	var cancelling sync.WaitGroup
+	cancelling.Go(func() { cancelAtRandom(ctx, pooled) })
+	for n := range uint64(comparers) {
 		running.Go(func() error {
-			name := fmt.Sprintf(" application_name=client%d", n)
-			for more() {
-				if err := c.compareSession(ctx, &rawSession{conninfo: c.plain + name}, &rawSession{conninfo: pooled + name}, &cut); err != nil {
-					return err
+			for i := uint64(0); ctx.Err() == nil && (i < each || goOn()); i++ {
+				seed := first + i%each*comparers + n
+				if err := c.compareSession(ctx, seed, pooled, &cut); err != nil {
+					return fmt.Errorf("with the seed %d:\n%w", seed, err)
 				}
 			}
 			return nil
 		})
 	}
 	err := running.Wait()
-	t.Logf("of %d sequences, %d were ended by the gateway or the port", c.seed.Load()-first, cut.Load())
-	if err == nil && cut.Load() > (c.seed.Load()-first)/10 {
+	cancelling.Wait()
+	sent := c.sent.Load() - before
+	t.Logf("of %d sequences, %d were ended by the gateway or the port", sent, cut.Load())
+	if err == nil && cut.Load() > sent/10 {
 		return errors.New("too few sequences were compared to their ends")
 	}
 	return err
 }
 
-func (c *pooledComparison) compareSession(ctx context.Context, plain, pooled *rawSession, cut *atomic.Uint64) error {
-	const sequencesEach = 8
+func (c *pooledComparison) compareSession(ctx context.Context, seed uint64, conninfo string, cut *atomic.Uint64) error {
+	name := fmt.Sprint(" application_name=client", seed%comparers)
+	plain, pooled := &rawSession{conninfo: c.plain + name}, &rawSession{conninfo: conninfo + name}
 	defer plain.close()
 	defer pooled.close()
 	var history string
-	for range sequencesEach {
-		sent := newPooledSequence(c.seed.Add(1))
-		history += fmt.Sprintf("seed %d: %s\n", sent.seed, sent)
+	for n := range uint64(sequencesEach) {
+		sent := newPooledSequence(seed*sequencesEach+n, c.sent.Add(1))
+		history += fmt.Sprintln(sent)
 		kills := c.kills.Load()
 		want, err := plain.exchange(ctx, sent.messages, nil)
 		got, failure := pooled.exchange(ctx, sent.messages, sent.pauses)
-		killed := kills%2 == 1 || kills != c.kills.Load()
 		if _, refused := errors.AsType[*pgconn.ConnectError](failure); refused && c.faults {
 			return nil
 		}
-		if slices.Contains(want.said, "EXX000") {
-			cut.Add(1)
-			return nil // the plain server has met a bug of its own, as 18 does after a Query amid a pipeline
-		}
-		agree := 0
-		for agree < min(len(got.said), len(want.said)) && got.said[agree] == want.said[agree] {
-			agree++
-		}
-		excused := want.ended || killed || c.faults && got.fatal == pgwire.AdminShutdown || sent.omitsSync && slices.Contains(want.said, "G")
-		switch err = errors.Join(err, failure); {
-		case err != nil, got.ended && (!excused || agree < len(got.said)), !got.ended && !slices.Equal(got.said, want.said):
-			return errors.Join(err, fmt.Errorf("%sthey differ at %d\n got %+v\nwant %+v", history, agree, got, want))
+		killed := kills%2 == 1 || kills != c.kills.Load()
+		over, difference := judgePooled(sent, got, want, killed || c.faults && got.fatal == pgwire.AdminShutdown)
+		switch err = errors.Join(err, failure, difference); {
+		case err != nil:
+			return fmt.Errorf("%s%w", history, err)
 		case pooled.process < leastPooledProcess:
 			return errors.New("a session was not pooled")
-		case got.ended && !want.ended:
+		case over && !want.ended:
 			cut.Add(1)
 			return nil
 		}
@@ -177,11 +186,27 @@ func (c *pooledComparison) compareSession(ctx context.Context, plain, pooled *ra
 	return nil
 }
 
+// judgePooled fails unless a pooled session has heard the same, or the start of that if it had cause to end. It reports whether the comparison is over.
+func judgePooled(sent *sequence, got, want transcript, mayEnd bool) (over bool, _ error) {
+	if slices.Contains(want.said, "EXX000") {
+		return true, nil // the plain server has met a bug of its own, as 18 does after a Query amid a pipeline
+	}
+	agree := 0
+	for agree < min(len(got.said), len(want.said)) && got.said[agree] == want.said[agree] {
+		agree++
+	}
+	excused := want.ended || mayEnd || sent.omitsSync && slices.Contains(want.said, "G")
+	if got.ended && (!excused || agree < len(got.said)) || !got.ended && !slices.Equal(got.said, want.said) {
+		return true, fmt.Errorf("they differ at %d\n got %+v\nwant %+v", agree, got, want)
+	}
+	return got.ended, nil
+}
+
 // cancelAtRandom is a pooled client whose cancels come just about when its statements end. No other client may get one.
-func cancelAtRandom(ctx context.Context, conninfo string, goOn func() bool) {
-	for goOn() {
+func cancelAtRandom(ctx context.Context, conninfo string) {
+	for ctx.Err() == nil {
 		conn, err := pgconn.Connect(ctx, conninfo)
-		for err == nil && goOn() && !conn.IsClosed() {
+		for err == nil && ctx.Err() == nil && !conn.IsClosed() {
 			answer := conn.Exec(ctx, fmt.Sprintf("select pg_sleep(%f)", rand.Float64()/50))
 			_, _ = conn.CancelRequest(ctx), answer.Close() // either may fail
 			time.Sleep(10 * time.Millisecond)
@@ -192,8 +217,9 @@ func cancelAtRandom(ctx context.Context, conninfo string, goOn func() bool) {
 	}
 }
 
-func newPooledSequence(seed uint64) *sequence {
-	s := &sequence{Rand: rand.New(rand.NewPCG(seed, 1)), seed: seed, pauses: map[int]time.Duration{}}
+// newPooledSequence returns one whose rows have the value mark.
+func newPooledSequence(seed, mark uint64) *sequence {
+	s := &sequence{Rand: rand.New(rand.NewPCG(seed, 1)), seed: mark, pauses: map[int]time.Duration{}}
 	for range 1 + s.IntN(10) {
 		switch n := s.IntN(100); {
 		case n < 2:
@@ -219,9 +245,16 @@ func newPooledSequence(seed uint64) *sequence {
 		}
 	}
 	s.add(&pgproto3.CopyFail{}, &pgproto3.Sync{}, &pgproto3.Query{String: "rollback"})
-	s.add(&pgproto3.Parse{Name: "last", Query: "select '" + lastRow + "'"}, &pgproto3.Bind{PreparedStatement: "last"}, &pgproto3.Execute{})
-	s.add(&pgproto3.Close{ObjectType: 'S', Name: "last"}, &pgproto3.Sync{})
+	s.add(lastRequest()...)
 	return s
+}
+
+// lastRequest ends a sequence, and leaves the unnamed statement as it is.
+func lastRequest() []pgproto3.FrontendMessage {
+	return []pgproto3.FrontendMessage{
+		&pgproto3.Parse{Name: "last", Query: "select '" + lastRow + "'"}, &pgproto3.Bind{PreparedStatement: "last"}, &pgproto3.Execute{},
+		&pgproto3.Close{ObjectType: 'S', Name: "last"}, &pgproto3.Sync{},
+	}
 }
 
 func (s *sequence) setting() string {

@@ -234,8 +234,10 @@ type transcript struct {
 // rawSession logs in again whenever it has been ended.
 type rawSession struct {
 	conninfo string
-	conn     net.Conn
-	answers  *pgproto3.Frontend
+	// login is kept after the session has ended, so that a cancel needs no lock.
+	login   *pgconn.PgConn
+	conn    net.Conn
+	answers *pgproto3.Frontend
 	// zone is the TimeZone that it was last told of, and process the one in its key.
 	zone    string
 	process uint32
@@ -247,13 +249,20 @@ func (r *rawSession) close() {
 	}
 }
 
+func (r *rawSession) open(ctx context.Context) error {
+	if r.conn != nil {
+		return nil
+	}
+	conn, err := pgconn.Connect(ctx, r.conninfo)
+	if err == nil {
+		r.login, r.conn, r.answers, r.zone, r.process = conn, conn.Conn(), conn.Frontend(), conn.ParameterStatus("TimeZone"), conn.PID()
+	}
+	return err
+}
+
 func (r *rawSession) exchange(ctx context.Context, sent []pgproto3.FrontendMessage, pauses map[int]time.Duration) (transcript, error) {
-	if r.conn == nil {
-		conn, err := pgconn.Connect(ctx, r.conninfo)
-		if err != nil {
-			return transcript{}, err
-		}
-		r.conn, r.answers, r.zone, r.process = conn.Conn(), conn.Frontend(), conn.ParameterStatus("TimeZone"), conn.PID()
+	if err := r.open(ctx); err != nil {
+		return transcript{}, err
 	}
 	_ = r.conn.SetDeadline(time.Now().Add(patience))
 	var sending sync.WaitGroup
