@@ -22,6 +22,8 @@ The pool shared unless it found a reason not to. But a backend's state is an ope
 - **A function spoils its backend if its text has a name that types in several schemas have.** The check's trial spoiled it for any function, once any two tables shared a name.
   An `audit.orders` beside `public.orders` would then have cost a new backend for each write with a trigger. Nothing reads declarations any longer.
 - **DDL also retires a session's own backend, if that has ever changed hands.** Otherwise the session's first call of a function would find the type that an earlier session had compiled.
+- **`%TYPE` spoils a backend.** We first left that to the retiring after DDL. The new generator's seed 143 then pinned a session to a backend in which another had compiled such a function, and altered the column.
+  The session got 1 for 1.1111. Ending pinned sessions at each DDL would have cost listeners their connections, so the cost is a new backend after each such transaction.
 - **`IMMUTABLE` functions are still traced, for indexes, partition keys and domains only.** The check advised calling that the user's error. It takes two lines, and no reset clears those caches.
 - **Only a library's fraction pins.** `SET random_page_cost = 1.1` is common, and the server's own fractions change no answer.
 - **The role's OID travels in a record that earlier ports skip,** so a session can fall back to one during a roll. It goes by the name there, as it did.

@@ -49,6 +49,10 @@ func TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother(t *testing.T)
 		{"a type that another session compiled", `create table tolls (v numeric(9)); create function toll() returns text language plpgsql as $$
 			declare v tolls.v%type := 1.55; begin return v; end $$`,
 			"a select toll() => 2|b select 1 => 1|x alter table tolls alter v type numeric(9, 2)|b select toll() => 1.55", ""},
+		{"such a type and a pinned session", "",
+			"a select toll() => 1.55|b select setseed(0)|x alter table tolls alter v type numeric(9, 1)|b select toll() => 1.6", ""},
+		{"such a type and an open transaction", "",
+			"a select toll() => 1.6|b begin|x alter table tolls alter v type numeric(9)|b select toll() => 2|b commit", ""},
 		{"the time with a blank", "create function blank() returns bool language plpgsql as $$ begin return now() = ' now'; end $$",
 			"a select blank() => t|c select blank() => t", ""},
 		{"a renamed role", "create role acme; grant acme to app",

@@ -194,6 +194,11 @@ func (s *scanner) read(l lexer, inCode bool, depth int) {
 				s.traits |= changes
 				s.visit(anyDDL)
 			}
+		case "type":
+			// The backend keeps the column's present type. DDL may come when its next session is pinned, or amid a transaction, and so can't leave it.
+			if inCode && last.is("%") {
+				s.traits |= spoils
+			}
 		case "hold":
 			if last.is("with") {
 				s.traits |= changes
