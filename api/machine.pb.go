@@ -391,7 +391,9 @@ type Machine struct {
 	// A want of processors is taken for the cause of whatever is slow there. A move would take the load along, or the shortage may pass.
 	Starved bool `protobuf:"varint,9,opt,name=starved,proto3" json:"starved,omitempty"`
 	// The hot replica that has long kept it full, while most machines have room. Its other primaries are to leave.
-	CrowdedBy     string `protobuf:"bytes,30,opt,name=crowded_by,json=crowdedBy,proto3" json:"crowded_by,omitempty"`
+	CrowdedBy string `protobuf:"bytes,30,opt,name=crowded_by,json=crowdedBy,proto3" json:"crowded_by,omitempty"`
+	// While its primaries are to leave: the thousandths of a processor that a machine must have to spare to take each, by replica.
+	RoomNeeded    map[string]uint32 `protobuf:"bytes,31,rep,name=room_needed,json=roomNeeded,proto3" json:"room_needed,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +496,13 @@ func (x *Machine) GetCrowdedBy() string {
 		return x.CrowdedBy
 	}
 	return ""
+}
+
+func (x *Machine) GetRoomNeeded() map[string]uint32 {
+	if x != nil {
+		return x.RoomNeeded
+	}
+	return nil
 }
 
 // MachineLoad is a machine's use over about the last second.
@@ -810,7 +819,7 @@ const file_machine_proto_rawDesc = "" +
 	"\boutgrown\x18\x03 \x03(\tR\boutgrown\x1a=\n" +
 	"\x0fMillicoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xdc\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe2\x03\n" +
 	"\aMachine\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12/\n" +
@@ -822,7 +831,12 @@ const file_machine_proto_rawDesc = "" +
 	"\breplicas\x18\b \x01(\v2\x19.cellmend.v1.ReplicaTallyR\breplicas\x12\x18\n" +
 	"\astarved\x18\t \x01(\bR\astarved\x12\x1d\n" +
 	"\n" +
-	"crowded_by\x18\x1e \x01(\tR\tcrowdedBy\"\x95\x02\n" +
+	"crowded_by\x18\x1e \x01(\tR\tcrowdedBy\x12E\n" +
+	"\vroom_needed\x18\x1f \x03(\v2$.cellmend.v1.Machine.RoomNeededEntryR\n" +
+	"roomNeeded\x1a=\n" +
+	"\x0fRoomNeededEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x95\x02\n" +
 	"\vMachineLoad\x12!\n" +
 	"\fidle_percent\x18\x01 \x01(\rR\vidlePercent\x12%\n" +
 	"\x0estolen_percent\x18\x02 \x01(\rR\rstolenPercent\x12<\n" +
@@ -864,7 +878,7 @@ func file_machine_proto_rawDescGZIP() []byte {
 }
 
 var file_machine_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_machine_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_machine_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_machine_proto_goTypes = []any{
 	(MachineState)(0),         // 0: cellmend.v1.MachineState
 	(*MachineUseRequest)(nil), // 1: cellmend.v1.MachineUseRequest
@@ -877,6 +891,7 @@ var file_machine_proto_goTypes = []any{
 	(*MachinesRequest)(nil),   // 8: cellmend.v1.MachinesRequest
 	(*Machines)(nil),          // 9: cellmend.v1.Machines
 	nil,                       // 10: cellmend.v1.ReplicaCosts.MillicoresEntry
+	nil,                       // 11: cellmend.v1.Machine.RoomNeededEntry
 }
 var file_machine_proto_depIdxs = []int32{
 	3,  // 0: cellmend.v1.MachineUse.capacity:type_name -> cellmend.v1.Capacity
@@ -885,13 +900,14 @@ var file_machine_proto_depIdxs = []int32{
 	0,  // 3: cellmend.v1.Machine.state:type_name -> cellmend.v1.MachineState
 	6,  // 4: cellmend.v1.Machine.load:type_name -> cellmend.v1.MachineLoad
 	7,  // 5: cellmend.v1.Machine.replicas:type_name -> cellmend.v1.ReplicaTally
-	3,  // 6: cellmend.v1.MachineLoad.capacity:type_name -> cellmend.v1.Capacity
-	5,  // 7: cellmend.v1.Machines.machines:type_name -> cellmend.v1.Machine
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 6: cellmend.v1.Machine.room_needed:type_name -> cellmend.v1.Machine.RoomNeededEntry
+	3,  // 7: cellmend.v1.MachineLoad.capacity:type_name -> cellmend.v1.Capacity
+	5,  // 8: cellmend.v1.Machines.machines:type_name -> cellmend.v1.Machine
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_machine_proto_init() }
@@ -905,7 +921,7 @@ func file_machine_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_machine_proto_rawDesc), len(file_machine_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

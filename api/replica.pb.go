@@ -460,8 +460,10 @@ type Vitals struct {
 	SyncLate bool `protobuf:"varint,141,opt,name=sync_late,json=syncLate,proto3" json:"sync_late,omitempty"`
 	// Its guard has lately spent much of its time in the queue for a processor, as one with little to do does not.
 	Queued bool `protobuf:"varint,142,opt,name=queued,proto3" json:"queued,omitempty"`
-	// From a primary: writes have not been coming for the last few seconds without a pause. An older release never says so.
-	Idle          bool `protobuf:"varint,160,opt,name=idle,proto3" json:"idle,omitempty"`
+	// From a primary: clients' requests have not been coming for the last few seconds without a pause. An older release never says so.
+	Idle bool `protobuf:"varint,160,opt,name=idle,proto3" json:"idle,omitempty"`
+	// From a primary: none at all has come for as long.
+	Unused        bool `protobuf:"varint,170,opt,name=unused,proto3" json:"unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +627,13 @@ func (x *Vitals) GetQueued() bool {
 func (x *Vitals) GetIdle() bool {
 	if x != nil {
 		return x.Idle
+	}
+	return false
+}
+
+func (x *Vitals) GetUnused() bool {
+	if x != nil {
+		return x.Unused
 	}
 	return false
 }
@@ -1823,6 +1832,10 @@ type StatusRequest struct {
 	VerdictWaitMs uint32 `protobuf:"varint,20,opt,name=verdict_wait_ms,json=verdictWaitMs,proto3" json:"verdict_wait_ms,omitempty"`
 	// From an agent: a term change could run now, so for a while a primary may bench the followers that are away.
 	MayBench bool `protobuf:"varint,22,opt,name=may_bench,json=mayBench,proto3" json:"may_bench,omitempty"`
+	// In place of may_bench, while a shortage could make a follower look away: for so long a primary keeps
+	// its bench, but may add to it only these followers.
+	KeepBenchMs  uint32   `protobuf:"varint,170,opt,name=keep_bench_ms,json=keepBenchMs,proto3" json:"keep_bench_ms,omitempty"`
+	MayBenchOnly []string `protobuf:"bytes,171,rep,name=may_bench_only,json=mayBenchOnly,proto3" json:"may_bench_only,omitempty"`
 	// From an agent of the replica's cell: the identity of that cell's store, and what it has just read there.
 	CellStore uint64  `protobuf:"fixed64,23,opt,name=cell_store,json=cellStore,proto3" json:"cell_store,omitempty"`
 	Recall    *Recall `protobuf:"bytes,24,opt,name=recall,proto3" json:"recall,omitempty"`
@@ -1945,6 +1958,20 @@ func (x *StatusRequest) GetMayBench() bool {
 		return x.MayBench
 	}
 	return false
+}
+
+func (x *StatusRequest) GetKeepBenchMs() uint32 {
+	if x != nil {
+		return x.KeepBenchMs
+	}
+	return 0
+}
+
+func (x *StatusRequest) GetMayBenchOnly() []string {
+	if x != nil {
+		return x.MayBenchOnly
+	}
+	return nil
 }
 
 func (x *StatusRequest) GetCellStore() uint64 {
@@ -2598,7 +2625,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x04Link\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12*\n" +
 	"\x11round_trip_micros\x18\x02 \x01(\rR\x0froundTripMicros\x12\x1b\n" +
-	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\x8d\x05\n" +
+	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\xa6\x05\n" +
 	"\x06Vitals\x12\x1f\n" +
 	"\vsync_micros\x18\x01 \x01(\rR\n" +
 	"syncMicros\x12#\n" +
@@ -2622,7 +2649,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x13slowest_sync_micros\x18\x8c\x01 \x01(\rR\x11slowestSyncMicros\x12\x1c\n" +
 	"\tsync_late\x18\x8d\x01 \x01(\bR\bsyncLate\x12\x17\n" +
 	"\x06queued\x18\x8e\x01 \x01(\bR\x06queued\x12\x13\n" +
-	"\x04idle\x18\xa0\x01 \x01(\bR\x04idle\"M\n" +
+	"\x04idle\x18\xa0\x01 \x01(\bR\x04idle\x12\x17\n" +
+	"\x06unused\x18\xaa\x01 \x01(\bR\x06unused\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x99\x17\n" +
@@ -2744,7 +2772,7 @@ const file_replica_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12(\n" +
 	"\x05token\x18\x03 \x01(\v2\x12.cellmend.v1.TokenR\x05token\x121\n" +
-	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\xa3\x05\n" +
+	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\xef\x05\n" +
 	"\rStatusRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -2756,7 +2784,9 @@ const file_replica_proto_rawDesc = "" +
 	"\x0fprimary_answers\x18\b \x01(\bR\x0eprimaryAnswers\x12*\n" +
 	"\x11round_trip_micros\x18\x15 \x01(\rR\x0froundTripMicros\x12&\n" +
 	"\x0fverdict_wait_ms\x18\x14 \x01(\rR\rverdictWaitMs\x12\x1b\n" +
-	"\tmay_bench\x18\x16 \x01(\bR\bmayBench\x12\x1d\n" +
+	"\tmay_bench\x18\x16 \x01(\bR\bmayBench\x12#\n" +
+	"\rkeep_bench_ms\x18\xaa\x01 \x01(\rR\vkeepBenchMs\x12%\n" +
+	"\x0emay_bench_only\x18\xab\x01 \x03(\tR\fmayBenchOnly\x12\x1d\n" +
 	"\n" +
 	"cell_store\x18\x17 \x01(\x06R\tcellStore\x12+\n" +
 	"\x06recall\x18\x18 \x01(\v2\x13.cellmend.v1.RecallR\x06recall\x12\x1a\n" +

@@ -88,6 +88,7 @@ func (m *Vitals) CloneVT() *Vitals {
 	r.SyncLate = m.SyncLate
 	r.Queued = m.Queued
 	r.Idle = m.Idle
+	r.Unused = m.Unused
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -377,6 +378,7 @@ func (m *StatusRequest) CloneVT() *StatusRequest {
 	r.RoundTripMicros = m.RoundTripMicros
 	r.VerdictWaitMs = m.VerdictWaitMs
 	r.MayBench = m.MayBench
+	r.KeepBenchMs = m.KeepBenchMs
 	r.CellStore = m.CellStore
 	r.Recall = m.Recall.CloneVT()
 	r.Unshared = m.Unshared
@@ -390,6 +392,11 @@ func (m *StatusRequest) CloneVT() *StatusRequest {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Heard = tmpContainer
+	}
+	if rhs := m.MayBenchOnly; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MayBenchOnly = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -701,6 +708,9 @@ func (this *Vitals) EqualVT(that *Vitals) bool {
 		return false
 	}
 	if this.Idle != that.Idle {
+		return false
+	}
+	if this.Unused != that.Unused {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1283,6 +1293,18 @@ func (this *StatusRequest) EqualVT(that *StatusRequest) bool {
 	if this.WantsWaitNotes != that.WantsWaitNotes {
 		return false
 	}
+	if this.KeepBenchMs != that.KeepBenchMs {
+		return false
+	}
+	if len(this.MayBenchOnly) != len(that.MayBenchOnly) {
+		return false
+	}
+	for i, vx := range this.MayBenchOnly {
+		vy := that.MayBenchOnly[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1703,6 +1725,18 @@ func (m *Vitals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unused {
+		i--
+		if m.Unused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Idle {
 		i--
@@ -3080,6 +3114,24 @@ func (m *StatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MayBenchOnly) > 0 {
+		for iNdEx := len(m.MayBenchOnly) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MayBenchOnly[iNdEx])
+			copy(dAtA[i:], m.MayBenchOnly[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MayBenchOnly[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0xda
+		}
+	}
+	if m.KeepBenchMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepBenchMs))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.WantsWaitNotes {
 		i--
 		if m.WantsWaitNotes {
@@ -3905,6 +3957,9 @@ func (m *Vitals) SizeVT() (n int) {
 	if m.Idle {
 		n += 3
 	}
+	if m.Unused {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4413,6 +4468,15 @@ func (m *StatusRequest) SizeVT() (n int) {
 	}
 	if m.WantsWaitNotes {
 		n += 3
+	}
+	if m.KeepBenchMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepBenchMs))
+	}
+	if len(m.MayBenchOnly) > 0 {
+		for _, s := range m.MayBenchOnly {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5358,6 +5422,26 @@ func (m *Vitals) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Idle = bool(v != 0)
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8812,6 +8896,57 @@ func (m *StatusRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WantsWaitNotes = bool(v != 0)
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepBenchMs", wireType)
+			}
+			m.KeepBenchMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepBenchMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 171:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBenchOnly", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MayBenchOnly = append(m.MayBenchOnly, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,7 +39,7 @@ Followers on a full machine take no larger batches than any spare, and ports ref
 | Bound a machine's count of primaries | Not built. Idle time bounds it already, and [placement](scatter.md) now spreads a drain. |
 | **Move only a primary with a steady load of writes, off a machine whose work waits** | Chosen. The destination must also lose at most half as much. |
 
-A primary that only answers reads therefore stays, and a drain begins about 5 s after its load does.
+A drain begins about 5 s after its load does. [Reads now count too](bugs/drain-overloads-its-refuge.md).
 
 ## The runs
 

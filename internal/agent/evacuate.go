@@ -85,9 +85,14 @@ func (r *repairer) heldBack() bool {
 // evacuate places the replica's replacement, and reports whether it did. Only a machine that is well and has slack is worth the copy.
 func (r *repairer) evacuate(from *api.Machine) bool {
 	a, name, id := r.shard.agent, r.shard.name, r.member().GetId()
+	var cost uint32
+	if measured := a.verdicts.Millicores(r.member()); measured != nil {
+		cost = *measured
+	}
 	hosts := slices.DeleteFunc(a.placer.spareHosts(r.registration, false), func(h store.HostState) bool {
 		m := a.verdicts.Of(h.Host.GetName())
-		return m.GetState() != api.MachineState_MACHINE_WELL || fault.Stolen(m) || !fault.HasSlack(m)
+		_, emptiedLately := a.verdicts.Emptied(h.Host.GetName())
+		return emptiedLately || !fault.HasRoom(m, cost) || !fault.HasSlack(m)
 	})
 	if len(hosts) == 0 || !r.mayBeEvacuated() {
 		return false

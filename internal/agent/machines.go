@@ -98,11 +98,6 @@ func (seen *inspection) electiveDestination(finding *fault.Finding, plan *repair
 	return shard.Primary(next).GetHost()
 }
 
-// strained reports whether some member's machine is full or sick.
-func (s *shardWatch) strained() bool {
-	return slices.ContainsFunc(s.record().GetCohort(), func(m *api.Member) bool { return fault.Strained(s.agent.verdicts.Of(m.GetHost())) })
-}
-
 // slack is how much later than usual the replica's answers may be.
 func (r *replicaWatch) slack() time.Duration {
 	return r.shard.agent.verdicts.Slack(r.member().GetHost())

@@ -73,7 +73,7 @@ func (p *placer) sortHosts(old *api.Registration, requested bool) (spare []store
 }
 
 // place places a replica's replacement on the host whose replicas weigh least, of those that may take it.
-// One that is full or sick, has a slow disk or has no slack comes after the others, and one that has lately refused comes last.
+// One that is full or sick, has a slow disk, has no slack or was emptied as sick comes after the others, and one that has lately refused comes last.
 func (p *placer) place(entry *api.Repair, target repair.Target, requested bool) error {
 	return p.placeAmong(p.spareHosts(target.Registration, requested), entry, target, requested)
 }
@@ -92,14 +92,19 @@ func (p *placer) placeAmong(hosts []store.HostState, entry *api.Repair, target r
 		}
 		return time.Time{}
 	}
+	// Under a heavy load every machine may be unfit. One that is sick or robbed has often been emptied, and is the worst though it weighs least.
+	ailing := func(h store.HostState) bool {
+		m := a.verdicts.Of(h.Host.GetName())
+		_, emptiedLately := a.verdicts.Emptied(h.Host.GetName())
+		return emptiedLately || m.GetState() == api.MachineState_MACHINE_SICK || m.GetStarved() && fault.Stolen(m)
+	}
 	fit := func(h store.HostState) bool {
 		m := a.verdicts.Of(h.Host.GetName())
 		return !fault.Strained(m) && 2*m.GetReplicas().GetSlowDisks() <= m.GetReplicas().GetAnswering()
 	}
-	// Under a heavy load every machine may be unfit. One that is sick or robbed has often been emptied, and is the worst though it weighs least.
-	ailing := func(h store.HostState) bool {
-		m := a.verdicts.Of(h.Host.GetName())
-		return m.GetState() == api.MachineState_MACHINE_SICK || m.GetStarved() && fault.Stolen(m)
+	tried := func(h store.HostState) bool {
+		emptied, _ := a.verdicts.Emptied(h.Host.GetName())
+		return !emptied
 	}
 	slack := func(h store.HostState) bool {
 		m := a.verdicts.Of(h.Host.GetName())
@@ -108,9 +113,10 @@ func (p *placer) placeAmong(hosts []store.HostState, entry *api.Repair, target r
 	host := slices.MinFunc(hosts, func(x, y store.HostState) int {
 		return cmp.Or(
 			refused(x).Compare(refused(y)),
-			shard.Prefer(fit(x), fit(y)),
 			shard.Prefer(!ailing(x), !ailing(y)),
+			shard.Prefer(fit(x), fit(y)),
 			shard.Prefer(slack(x), slack(y)),
+			shard.Prefer(tried(x), tried(y)),
 			cmp.Compare(load(x), load(y)),
 			shard.CompareRank(name, x.Host.GetName(), y.Host.GetName()),
 		)

@@ -129,7 +129,7 @@ func (r *replicaWatch) search() (connected bool, pause time.Duration) {
 func (r *replicaWatch) ask(wait, quiet time.Duration) (connected bool, pause time.Duration) {
 	a := r.shard.agent
 	request := &api.StatusRequest{Target: r.identity(), FailoverAfterMs: uint32(fault.FailoverAfter(a.Timing, r.shard.spec()).Milliseconds())}
-	request.MayBench = r.shard.mayRenew() && a.delay.ChangeSlack() == 0 && !r.shard.strained() // a follower that is starved is not away
+	r.giveLeave(request)
 	request.CellStore = a.Cell.Identity()
 	if wait > 0 {
 		request.BootId, request.Version, request.WaitMs = r.status.GetBootId(), r.status.GetVersion(), uint32(wait.Milliseconds())

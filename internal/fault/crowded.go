@@ -22,9 +22,8 @@ func HasSlack(m *api.Machine) bool {
 // crowdedOut reports whether the primary is to leave a hot neighbour. The hot one stays, since it would fill the next machine too.
 // A primary that has lately been moved for its machine's sake stays as well, so that none goes back and forth.
 func (s *Shard) crowdedOut() bool {
-	hot, cause := s.primaryMachine().GetCrowdedBy(), s.Record.GetCause()
-	movedLately := (cause == MachineCrowded || cause == MachineSick) && s.TermAge < s.Timing.Machine().SickRelapse()
-	return hot != "" && hot != s.Record.GetPrimary() && !movedLately
+	hot := s.primaryMachine().GetCrowdedBy()
+	return hot != "" && hot != s.Record.GetPrimary() && s.mayLeave(MachineCrowded, MachineSick)
 }
 
 // quieterPlaces lists the members that could lead at once from a machine with slack. None is outside the preferred cells.

@@ -18,8 +18,8 @@ const (
 	BusyPercent = 10
 	// StolenPercent is the share of that time from which a hypervisor's taking it counts as a trouble.
 	StolenPercent = 20
-	// fewestDisks replicas must find their syncs slow before their machine is blamed. Fewer are judged each by itself.
-	fewestDisks = 3
+	// FewestDisks replicas must find their syncs slow before their machine is blamed. Fewer are judged each by itself.
+	FewestDisks = 3
 )
 
 // Busy reports whether a machine has been measured to have next to no idle time.
@@ -46,12 +46,14 @@ func Strained(m *api.Machine) bool {
 // MostDisksSlow reports whether slow syncs are the rule on a machine, and so no fault of one replica's.
 func MostDisksSlow(m *api.Machine) bool {
 	slow := m.GetReplicas().GetSlowDisks()
-	return slow >= fewestDisks && 2*slow > m.GetReplicas().GetAnswering()
+	return slow >= FewestDisks && 2*slow > m.GetReplicas().GetAnswering()
 }
 
-// hasRoom reports whether a machine is known to be fit for more primaries.
-func hasRoom(m *api.Machine) bool {
-	return m.GetState() == api.MachineState_MACHINE_WELL && m.GetLoad() != nil && !Short(m)
+// HasRoom reports whether a machine is known to be well, and would not be busy with so many more thousandths of a processor in use.
+func HasRoom(m *api.Machine, millicores uint32) bool {
+	load := m.GetLoad()
+	spare := 10 * (int64(load.GetIdlePercent()) - BusyPercent) * int64(max(load.GetCapacity().GetProcessors(), 1))
+	return m.GetState() == api.MachineState_MACHINE_WELL && !Stolen(m) && spare > int64(millicores)
 }
 
 // Machine returns the verdict on a member's machine, or nil. The member may be nil.
@@ -82,7 +84,7 @@ func (s *Shard) sharesSlowDisk() bool {
 
 // CommonSync returns the time that more than half of a primary's neighbours took to sync, or zero if they are too few to say. It sorts the times.
 func CommonSync(neighbours []time.Duration) time.Duration {
-	if slices.Sort(neighbours); len(neighbours)+1 < fewestDisks {
+	if slices.Sort(neighbours); len(neighbours)+1 < FewestDisks {
 		return 0
 	}
 	return neighbours[(len(neighbours)-1)/2]
@@ -94,9 +96,13 @@ func (s *Shard) BlamesDisk(f *Finding) bool {
 }
 
 // evacuated reports whether the primary is to leave a sick machine. One that has lately left another may bring the trouble with it.
-// One that is idle loses nothing by a want of processors, which may be over by the time that it has work.
+// One that has no clients loses nothing by staying, and the trouble may be over by the time that it has some.
 func (s *Shard) evacuated() bool {
-	m := s.primaryMachine()
-	harmed := !s.primary().GetVitals().GetIdle() || MostDisksSlow(m) && !Stolen(m)
-	return m.GetDraining() && harmed && (s.Record.GetCause() != MachineSick || s.TermAge >= s.Timing.Machine().SickRelapse())
+	return s.primaryMachine().GetDraining() && s.mayLeave(MachineSick)
+}
+
+// mayLeave reports whether the primary has clients who would gain by a move, and has not lately been moved for one of some causes.
+func (s *Shard) mayLeave(causes ...string) bool {
+	movedLately := slices.Contains(causes, s.Record.GetCause()) && s.TermAge < s.Timing.Machine().SickRelapse()
+	return !s.primary().GetVitals().GetIdle() && !movedLately
 }

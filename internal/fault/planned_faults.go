@@ -58,7 +58,7 @@ func plannedFaults(p timing.Policy) Faults {
 		},
 		{
 			Name: MachineSick, Scope: wide, Remedy: Depose, leaders: relief.refuges,
-			Test:   "the primary's machine is sick and is being drained, and another member's machine is well and has room",
+			Test:   "the primary's machine is sick and is being drained, and another member's machine is well and has room for this primary's load",
 			Advice: "The evidence has what was measured. Nothing moves back by itself: once the machine is well, `cellmend rebalance`.",
 			ofShard: func(s *Shard) string {
 				return when(len(relief{s}.refuges()) > 0, s.primaryMachine().GetHost()+" is sick: "+s.primaryMachine().GetEvidence())

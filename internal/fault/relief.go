@@ -148,9 +148,10 @@ func (s relief) notStalled() []string {
 
 // notSlow lists the members that would be much quicker than both the primary's commits and its own forecast.
 // Commits that are slow while its disk and links are quick show too much load, which would move with the primary.
+// A primary that nobody uses stays until somebody does.
 func (s relief) notSlow() []string {
 	starved := s.primaryMachine().GetStarved()
-	if s.primary().GetFlow() != api.Flow_FLOW_SLOW || crowded(s.primary()) || starved && s.sharesSlowDisk() {
+	if s.primary().GetFlow() != api.Flow_FLOW_SLOW || s.primary().GetVitals().GetUnused() || crowded(s.primary()) || starved && s.sharesSlowDisk() {
 		return nil
 	}
 	primary, commit := s.Record.GetPrimary(), micros(s.primary().GetVitals().GetCommitMicros())
@@ -222,8 +223,9 @@ func (s relief) welcoming() []string {
 		// Every commit of a sick primary waits for a sick machine already, and a follower has far less to do there.
 		return follows && !SlowDisk(s.Timing, a) && (!sick(id) || sick(s.Record.GetPrimary()))
 	}
+	cost := s.primaryMachine().GetRoomNeeded()[s.Record.GetPrimary()]
 	return s.members(func(id string, a *api.Status) bool {
-		welcome := hasRoom(s.machineOf(id)) && !slices.Contains(s.Leaving, id) && !s.network().mayKeepClientsOut(id)
+		welcome := HasRoom(s.machineOf(id), cost) && !slices.Contains(s.Leaving, id) && !s.network().mayKeepClientsOut(id)
 		return welcome && sound(id) && canLead(a) && shard.HasQuorum(s.under(id), sound)
 	})
 }

@@ -47,6 +47,13 @@ func (g *Guard) ConfirmRead(timeout time.Duration) error {
 	return g.leader.ConfirmRead(timeout)
 }
 
+// NoteRequests implements engine.RequestWatcher.
+func (g *Guard) NoteRequests() {
+	if g.leader != nil {
+		g.leader.NoteRequests()
+	}
+}
+
 // ConfirmTerm implements engine.Gate.
 func (g *Guard) ConfirmTerm(timeout time.Duration) error {
 	if g.leader == nil {

@@ -167,7 +167,7 @@ func (r *reporter) vitals(state engine.State) *api.Vitals {
 	if r.leader != nil {
 		vitals.CommitMicros = env.Micros(max(r.leader.CommitTime(), sync))
 		vitals.UnheardMs, vitals.Idle = env.Millis(r.leader.QuorumUnheard()), r.leader.Idle()
-		vitals.QuietRoundTripMicros = env.Micros(r.leader.QuietRoundTrip())
+		vitals.QuietRoundTripMicros, vitals.Unused = env.Micros(r.leader.QuietRoundTrip()), r.leader.Unused()
 	} else if r.promise.Record().GetPrimary() != r.ID() {
 		r.follower.DescribeLag(vitals)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"cellmend/internal/sched"
@@ -31,6 +32,8 @@ type rounds struct {
 	// running is set while keepConfirming is there to call the waiters. A session has one at most.
 	running bool
 	waiters waiters
+	// nextRequest, if set, is closed when one comes.
+	nextRequest chan struct{}
 }
 
 type waiter struct {
@@ -43,6 +46,10 @@ func (g *Gate) Ticket() Ticket {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.asked = true
+	if r := &g.rounds; r.nextRequest != nil {
+		close(r.nextRequest)
+		r.nextRequest = nil
+	}
 	return Ticket{round: g.rounds.begun + 1, end: g.log.End}
 }
 
@@ -90,6 +97,9 @@ func (g *Gate) Notify(ticket Ticket, need Need, resume func()) bool {
 // keepConfirming runs the rounds that answers want.
 func (g *Gate) keepConfirming(ctx context.Context) {
 	r := &g.rounds
+	var telling sync.WaitGroup
+	defer telling.Wait()
+	telling.Go(func() { g.tellOfRequests(ctx) })
 	g.set(func() { r.running = true })
 	sched.Ask(ctx, g.opts.Sched, func() struct{} {
 		(&askers{Gate: g, count: 1}).keepAsking(ctx, true)

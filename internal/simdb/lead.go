@@ -6,6 +6,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/command"
+	"cellmend/internal/engine"
 	"cellmend/internal/sched"
 )
 
@@ -180,6 +181,9 @@ func (db *DB) DoAll(requests []command.Request, replies []command.Reply) {
 	// A read's value is taken at its place in the log, perhaps before this
 	// confirmation. That is safe: no later term can have committed by then.
 	var unconfirmed error
+	if watcher, watches := db.gate.(engine.RequestWatcher); reads && watches {
+		watcher.NoteRequests()
+	}
 	if reads && !db.leased() {
 		unconfirmed = db.gate.ConfirmRead(left())
 	}

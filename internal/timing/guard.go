@@ -254,11 +254,11 @@ func (t Guard) GiveWay() time.Duration { return t.policy.Answer() }
 // ExclusionLeave is how long an agent's leave to exclude followers lasts. It outlasts the time between two of its requests.
 func (t Guard) ExclusionLeave() time.Duration { return t.usual.Watch() * 3 / 2 }
 
-// Steady is how long writes must have been coming, with no gap longer than WriteGap, for a primary not to count as idle.
+// Steady is how long requests must have been coming, with no gap longer than WriteGap, for a primary not to count as idle.
 func (t Guard) Steady() time.Duration { return 5 * t.usual.Pause }
 
-// WriteGap is that gap.
-func (t Guard) WriteGap() time.Duration { return 2 * t.policy.Pause }
+// WriteGap is that gap. A shortage does not stretch it, or a few requests would pass for a load on the very machines that are drained.
+func (t Guard) WriteGap() time.Duration { return 2 * t.usual.Pause }
 
 // Away is how long a primary hears nothing of a follower before it calls it, and excludes it if that fails.
 func (t Guard) Away() time.Duration { return t.policy.Pause }

@@ -33,6 +33,7 @@ func (t Machine) SickLingers() time.Duration { return t.policy.Repair }
 func (t Machine) StaysSick() time.Duration { return 2 * t.policy.Repair }
 
 // SickRelapse is how long a primary that has left a sick machine stays where it went. If that sickens too, the load is the likely cause.
+// A machine that was emptied as sick is avoided for as long.
 func (t Machine) SickRelapse() time.Duration { return 20 * t.policy.Repair }
 
 // SlackLasts is how long an agent goes by the slack that a replica last reported.

@@ -9,6 +9,7 @@
 //   - A silent machine's host does not answer. That deposes nobody, since its replicas may be well.
 //   - Any other is well.
 //
+// A primary leaves a sick or crowded machine only for one that has room for its measured cost (room.go).
 // Moves that can wait share a budget for each destination (budget.go).
 //
 // A verdict decides only when a repair is tried. Locks, tokens, fences and quorums stay with each shard, so agents

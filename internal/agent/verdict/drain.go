@@ -52,3 +52,10 @@ func (ms *Machines) SickFor(host string) time.Duration {
 	}
 	return sick.last.Sub(sick.first)
 }
+
+// Emptied reports whether a machine of the agent's cell lost its replicas while it was sick, and has too few to show whether it still is.
+// Lately says that it is not worth trying yet.
+func (ms *Machines) Emptied(host string) (emptied, lately bool) {
+	p := &ms.machine(host).past
+	return p.emptied, p.emptied && p.sick.within(ms.Timing.Machine().SickRelapse(), ms.Sched.Now())
+}

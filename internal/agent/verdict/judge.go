@@ -47,9 +47,11 @@ func robbed(m *api.Machine) bool {
 func feels(m *api.Machine) bool { return hurt(m) || fault.Busy(m) || m.GetLoad().GetLateMs() >= feltMs }
 
 // diskAils reports whether most of a machine's replicas wait long for its disk, and neither their load nor a want of processors explains it.
-func diskAils(m *api.Machine) bool {
+// On a machine that is being emptied, the last few are believed too.
+func diskAils(m *api.Machine, emptying bool) bool {
+	slow := fault.MostDisksSlow(m) || emptying && 2*m.GetReplicas().GetSlowDisks() > m.GetReplicas().GetAnswering()
 	diskItself := !fault.Short(m) || m.GetLoad().GetDiskPressurePercent() >= pressedPercent
-	return fault.MostDisksSlow(m) && m.GetReplicas().GetCrowded() == 0 && diskItself
+	return slow && m.GetReplicas().GetCrowded() == 0 && diskItself
 }
 
 // norm is how the fleet's measured machines fare, by which each is judged.
@@ -77,11 +79,11 @@ func normOf(fleet []*api.Machine) norm {
 
 // ails reports whether a machine has a trouble that its primaries would leave behind, since most machines have far less of it.
 // A theft is one only if it has lately been felt.
-func (n norm) ails(m *api.Machine, felt bool, t timing.Policy) bool {
+func (n norm) ails(m *api.Machine, felt, emptying bool, t timing.Policy) bool {
 	load, sync := m.GetLoad(), m.GetReplicas().GetSyncMicros()
 	robbedMost := fault.Stolen(m) && load.GetStolenPercent() > 2*n.stolenPercent || stops(m) && load.GetLateMs() > 4*n.lateMs
 	slowest := sync/4 > n.syncMicros && time.Duration(sync)*time.Microsecond > t.Guard(0).SlowCommit()
-	return robbed(m) && robbedMost && felt || diskAils(m) && slowest
+	return robbed(m) && robbedMost && felt || diskAils(m, emptying) && slowest
 }
 
 // spell is a time through which something held, but for short breaks.
@@ -116,13 +118,16 @@ type past struct {
 	hot     string
 	// These are of what was concluded.
 	full, starved, sick spell
+	// emptied is set from when a sick machine has too few replicas to be judged by, until it has enough again.
+	emptied bool
 }
 
 // judge adds the verdict to the evidence on a machine whose host answers.
 func (p *past) judge(m *api.Machine, fleet norm, t timing.Policy, now time.Time) {
 	p.busy.note(fault.Busy(m), now, 3*t.Machine().Look())
 	p.felt.note(feels(m), now, t.Machine().FullLingers())
-	p.ailing.note(fleet.ails(m, p.felt.within(t.Machine().FullLingers(), now), t), now, 3*t.Machine().Look())
+	emptying := p.sick.within(t.Machine().SickLingers(), now) && p.sick.last.Sub(p.sick.first) >= t.Machine().StaysSick()
+	p.ailing.note(fleet.ails(m, p.felt.within(t.Machine().FullLingers(), now), emptying, t), now, 3*t.Machine().Look())
 	p.overloaded.note(overloaded(m), now, 3*t.Machine().Look())
 	p.sick.note(p.ailing.lasted(t.Machine().SickAfter(), now), now, t.Machine().SickLingers())
 	// If most machines cope with as much, load is not the cause. It may be the network, which each shard's own test finds.
@@ -139,6 +144,7 @@ func (p *past) judge(m *api.Machine, fleet norm, t timing.Policy, now time.Time)
 	default:
 		m.State = api.MachineState_MACHINE_WELL
 	}
+	p.emptied = (p.emptied || m.GetState() == api.MachineState_MACHINE_SICK) && m.GetReplicas().GetAnswering() < fault.FewestDisks
 }
 
 // evidence words the measurements that bear on a verdict.

@@ -76,6 +76,8 @@ type machine struct {
 	// draining is set while its primaries are to leave, and drain while they are leaving.
 	draining bool
 	drain    *Drain
+	// leaving is by replica.
+	leaving map[string]leaver
 }
 
 // New starts to judge the machines.
@@ -158,6 +160,7 @@ func (ms *Machines) judge(own []*api.Machine) {
 		}
 		hasTurn = !ms.tendDrain(m, hasTurn) && hasTurn
 		v.CrowdedBy = ms.crowdedBy(m, fleetIsRoomy, now)
+		v.RoomNeeded = ms.roomNeeded(m, now)
 		if v.GetState() != before.GetState() || v.GetDraining() != before.GetDraining() || v.GetCrowdedBy() != before.GetCrowdedBy() || v.GetStarved() != before.GetStarved() {
 			ms.Parent.Changed(v)
 			ms.changed.Broadcast()

@@ -12,6 +12,7 @@
 package exclusion
 
 import (
+	"slices"
 	"time"
 
 	"cellmend/api"
@@ -32,6 +33,9 @@ type Notes struct {
 	revocation *api.Recall
 	// allowedUntil is when the agents' leave to exclude followers runs out.
 	allowedUntil time.Time
+	// During a shortage the leave is narrower: until keptUntil, exclusions stand, and only the followers in allowed may be added.
+	keptUntil time.Time
+	allowed   []string
 	// stores has the identity of each cell's store, as last heard in any term. One that is out
 	// of date only keeps an exclusion from being believed. storesVersion rises with each change.
 	stores        map[string]uint64
@@ -81,10 +85,20 @@ func (n *Notes) HearAgent(cell string, request *api.StatusRequest) {
 	if request.GetMayBench() {
 		n.allowedUntil = n.Sched.Now().Add(n.Timing.ExclusionLeave())
 	}
+	if keep := time.Duration(request.GetKeepBenchMs()) * time.Millisecond; keep > 0 {
+		n.keptUntil, n.allowed = n.Sched.Now().Add(keep), request.GetMayBenchOnly()
+	}
 }
 
-// Allowed reports whether a primary may exclude followers at an instant.
-func (n *Notes) Allowed(now time.Time) bool { return now.Before(n.allowedUntil) }
+// Allowed reports whether a primary may exclude a follower at an instant.
+func (n *Notes) Allowed(id string, now time.Time) bool {
+	return now.Before(n.allowedUntil) || now.Before(n.keptUntil) && slices.Contains(n.allowed, id)
+}
+
+// Stand reports whether the exclusions that a primary has made may stand at an instant.
+func (n *Notes) Stand(now time.Time) bool {
+	return now.Before(n.allowedUntil) || now.Before(n.keptUntil)
+}
 
 // Revocation is the latest that this run has been given, or nil.
 func (n *Notes) Revocation() *api.Recall {

@@ -50,12 +50,12 @@ func (x *exclusions) setList(replicas []string, index uint64) {
 // review calls the followers that may be away, and those that hold a list which keeps another from counting.
 // It clears the list once the agents' leave has run out. It returns how soon it should run again.
 func (x *exclusions) review(now time.Time) (nap time.Duration) {
-	allowed, nap := x.Notes.Allowed(now), x.Timing.Look()
-	if !allowed && len(x.list.GetReplicas()) > 0 {
+	nap = x.Timing.Look()
+	if !x.Notes.Stand(now) && len(x.list.GetReplicas()) > 0 {
 		x.setList(nil, 0)
 	}
 	for _, f := range x.eligible {
-		mayBeAway := allowed && !f.listed && !x.excluded(f.member.GetId())
+		mayBeAway := x.Notes.Allowed(f.member.GetId(), now) && !f.listed && !x.excluded(f.member.GetId())
 		misinformed := slices.ContainsFunc(f.believes, func(id string) bool { return !x.excluded(id) })
 		if !mayBeAway && !misinformed {
 			continue
@@ -80,7 +80,7 @@ func (x *exclusions) call(f *follower) {
 	switch away := err != nil && f.fetching == 0 && f.heard.Equal(heard); {
 	case !f.deaf && request.GetBenchFloor() == x.list.GetNumber():
 		x.believe(f, slices.DeleteFunc(slices.Clone(f.believes), func(other string) bool { return !x.excluded(other) }))
-	case away && !x.excluded(id) && x.Notes.Allowed(x.Sched.Now()) && !x.PausedSince(f.called):
+	case away && !x.excluded(id) && x.Notes.Allowed(id, x.Sched.Now()) && !x.PausedSince(f.called):
 		stores, _ := x.Notes.Stores()
 		f.counts, f.withheld, f.excludedUnder = false, time.Time{}, stores[f.member.GetCell()]
 		f.irrevocable = f.irrevocable || f.excludedUnder == 0

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/guard/env"
 	"cellmend/internal/guard/health"
 	"cellmend/internal/guard/transfer"
 )
@@ -16,8 +17,10 @@ type meter struct {
 	// timed is the index being timed, which arrived at timedSince. That is zero if none waits.
 	timed      uint64
 	timedSince time.Time
-	// endSince is when the last entry arrived, and steadySince when the first did after the last gap.
-	endSince, steadySince time.Time
+	// endSince is when the last entry arrived.
+	endSince time.Time
+	// asked is when an entry or a read last did, and steadySince when the first did after the last gap.
+	asked, steadySince time.Time
 	// moves counts what has brought the oldest waiting write or read nearer its answer.
 	moves uint64
 	stall health.Stall
@@ -38,12 +41,24 @@ func (m *meter) moved() {
 	m.Flow.Rejudge()
 }
 
-func (m *meter) entryArrived() {
-	now := m.Sched.Now()
-	if now.Sub(m.endSince) > m.Timing.WriteGap() {
+// unasked is how long it has had no work from clients. One that waits for a slow commit sends nothing meanwhile, so that time does not count.
+func (m *meter) unasked(now time.Time) time.Duration {
+	if !m.timedSince.IsZero() {
+		return 0
+	}
+	return now.Sub(env.Latest(m.asked, m.latency.Ended()))
+}
+
+func (m *meter) requestArrived(now time.Time) {
+	if m.unasked(now) > m.Timing.WriteGap() {
 		m.steadySince = now
 	}
-	m.endSince = now
+	m.asked = now
+}
+
+func (m *meter) entryArrived() {
+	m.endSince = m.Sched.Now()
+	m.requestArrived(m.endSince)
 	// The term's first entry waits for followers to be attached, which is no slowness.
 	if m.timedSince.IsZero() && m.Serving() {
 		m.timed, m.timedSince = m.end, m.endSince

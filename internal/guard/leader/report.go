@@ -75,11 +75,17 @@ func (l *Leader) CommitTime() time.Duration {
 	return max(l.meter.latency.Steadily(l.Timing), l.meter.loss.wait, l.Waited(l.meter.timedSince))
 }
 
-// Idle reports whether it lacks a steady load of writes. The few that set a shard up, or that test it, are none.
+// NoteRequests is that of engine.RequestWatcher.
+func (l *Leader) NoteRequests() { l.meter.requestArrived(l.Sched.Now()) }
+
+// Idle reports whether it lacks a steady load of writes or reads. The few that set a shard up, or that test it, are none.
 func (l *Leader) Idle() bool {
 	m := &l.meter
-	return l.Sched.Now().Sub(m.endSince) > l.Timing.WriteGap() || m.endSince.Sub(m.steadySince) < l.Timing.Steady()
+	return m.unasked(l.Sched.Now()) > l.Timing.WriteGap() || m.asked.Sub(m.steadySince) < l.Timing.Steady()
 }
+
+// Unused reports whether it has lately had no request at all, so that no client has felt its speed.
+func (l *Leader) Unused() bool { return l.meter.unasked(l.Sched.Now()) > l.Timing.Steady() }
 
 // StillFor is how long its commits, or its write quorum, have stood still.
 func (l *Leader) StillFor() time.Duration {

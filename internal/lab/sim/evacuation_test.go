@@ -92,3 +92,20 @@ func TestLostHostsReplicasGoToAnOverloadedMachineBeforeARobbedOne(t *testing.T) 
 		s.expect(s.membersOn(robbed) == 0, "the robbed machine took %d", s.membersOn(robbed))
 	})
 }
+
+func TestMachineThatWasEmptiedForItsDiskIsGivenNoFollowers(t *testing.T) {
+	t.Parallel()
+	tell(t, sickFleet(), func(s story) {
+		for _, sh := range s.shards {
+			sh.load.start(500 * time.Millisecond)
+		}
+		first := s.replica("b1").machine
+		second := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.cell == first.cell && m != first })]
+		s.slowDisks(first.placed(), 300*time.Millisecond)
+		s.until(2*time.Minute, "the first is emptied", func() bool { return s.membersOn(first) == 0 })
+		s.addHost("b1", "b-host3")
+		s.slowDisks(second.placed(), 300*time.Millisecond)
+		s.until(2*time.Minute, "the second is emptied", func() bool { return s.membersOn(second) == 0 })
+		s.expect(s.membersOn(first) == 0, "the first was given %d", s.membersOn(first))
+	})
+}

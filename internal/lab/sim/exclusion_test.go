@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"cellmend/internal/fault"
 	"cellmend/internal/transport"
 )
 
@@ -224,4 +225,46 @@ func TestFollowersThatComeAndGoKeepThePromises(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestShortageEndsNoExclusionAndKeepsNoneFromBeingMade(t *testing.T) {
+	t.Parallel()
+	for _, robbed := range []string{"c1", "a1"} {
+		for _, first := range []bool{true, false} {
+			tell(t, spread("abc"), func(s story) {
+				var undo func()
+				defer func() { undo() }()
+				rob := func() {
+					undo = s.press(RobMachine, 30*time.Millisecond, s.replica(robbed).machine)
+					s.run(10 * time.Second)
+					s.expect(fault.Strained(s.verdictOn(s.replica(robbed).machine)), "the machine is not strained")
+				}
+				if first {
+					rob()
+				}
+				back := s.away()
+				if !first {
+					rob()
+				}
+				s.run(5 * time.Second)
+				s.hit(PowerOff, "a1", 0)
+				back()
+				s.until(10*time.Second, "a failover", s.servesAfter(1))
+			})
+		}
+	}
+}
+
+func TestFollowerThatIsOnlyStarvedIsNotExcluded(t *testing.T) {
+	t.Parallel()
+	tell(t, spread("abc"), func(s story) {
+		b := s.replica("b1")
+		defer s.press(RobMachine, 30*time.Millisecond, b.machine)()
+		s.run(10 * time.Second)
+		b.process.Pause()
+		defer b.process.Resume()
+		s.run(3 * time.Second)
+		excluded := s.replica("c1").status().GetBench().GetReplicas()
+		s.expect(len(excluded) == 0, "%v are excluded", excluded)
+	})
 }

@@ -385,3 +385,58 @@ func TestRobbedMachineKeepsItsPrimariesUntilTheyHaveWork(t *testing.T) {
 		s.expect(s.primariesOn(m) == len(s.shards)-1, "%d primaries are left", s.primariesOn(m))
 	})
 }
+
+func TestMachineWithASlowDiskKeepsThePrimariesThatHaveNoClients(t *testing.T) {
+	t.Parallel()
+	tell(t, manyShards("abc", 6), func(s story) {
+		m := s.primary().machine
+		for _, sh := range s.shards[:4] {
+			sh.load.start(requestEvery)
+		}
+		s.run(3 * time.Second)
+		defer s.slowDisks(m.placed(), 200*time.Millisecond)()
+		s.run(30 * time.Second)
+		s.expectVerdict(m, api.MachineState_MACHINE_SICK)
+		s.expect(s.primariesOn(m) == 2, "%d primaries are left", s.primariesOn(m))
+	})
+}
+
+func TestPrimaryThatOnlyAnswersReadsLeavesARobbedMachine(t *testing.T) {
+	t.Parallel()
+	tell(t, manyShards("abc", 3), func(s story) {
+		m := s.primary().machine
+		defer s.press(RobMachine, 30*time.Millisecond, m)()
+		s.run(10 * time.Second)
+		for range 150 {
+			if r := s.load.target(); r != nil {
+				s.load.read(r)
+			}
+			s.run(100 * time.Millisecond)
+		}
+		s.expect(s.primary().machine != m && s.primariesOn(m) == 2, "%d primaries are left", s.primariesOn(m))
+	})
+}
+
+func TestDrainGivesNoMachineMoreThanItHasRoomFor(t *testing.T) {
+	t.Parallel()
+	const cost, usual = 150, 550
+	tell(t, manyShards("abc", 8), func(s story) {
+		m := s.primary().machine
+		for _, sh := range s.shards {
+			sh.primary().millicores = cost
+		}
+		s.loadEveryShard()
+		s.run(10 * time.Second)
+		defer s.press(RobMachine, 5*time.Millisecond, m)()
+		refuges := []*machine{s.replica("b1").machine, s.replica("c1").machine}
+		for range 3000 {
+			for _, refuge := range refuges {
+				busy := usual + cost*s.primariesOn(refuge)
+				s.expect(busy < 900, "%s has been given %d primaries", refuge.name, s.primariesOn(refuge))
+				refuge.processor.Occupy(time.Duration(busy) * 10 * time.Microsecond)
+			}
+			s.run(10 * time.Millisecond)
+		}
+		s.expect(s.primariesOn(m) == 4, "%d primaries are left, though each of two machines has room for two", s.primariesOn(m))
+	})
+}
