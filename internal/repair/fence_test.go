@@ -71,6 +71,7 @@ func (grantedLock) Held() bool               { return true }
 func (grantedLock) Release()                 {}
 func (grantedLock) Term() uint64             { return 2 }
 func (grantedLock) Reopened() bool           { return false }
+func (grantedLock) Confirm() error           { return nil }
 func (grantedLock) Commit(*api.Record) error { return nil }
 
 func (noSpecs) Learn(*api.Record) {}

@@ -42,6 +42,7 @@ type restoringFleet struct {
 }
 
 func (f *restoringFleet) Reserve(store.Claim) (store.Reservation, error) { return f, nil }
+func (f *restoringFleet) Confirm() error                                 { return nil }
 func (f *restoringFleet) Commit(r *api.Record) error                     { f.committed = r; return nil }
 func (f *restoringFleet) Holder() string                                 { return "x" }
 

@@ -219,9 +219,9 @@ func (c *termChange) prepare(entry *api.Repair, waited time.Duration) (planned *
 			return nil, false, err
 		}
 		// Only a commit undoes a fence, so a primary that is fenced now would serve nobody until the store is back.
-		if !c.Global.Health().GetUp() {
+		if err := c.lock.Confirm(); err != nil {
 			c.release()
-			return nil, false, fmt.Errorf("the global store was lost before the fence, so nothing was changed: %w", store.ErrUnavailable)
+			return nil, false, fmt.Errorf("the global store or the lock was lost before the fence, so nothing was changed: %w", err)
 		}
 	}
 	if c.forbidden() {

@@ -262,6 +262,23 @@ func (r *reservation) Term() uint64 { return r.term }
 // Reopened implements Reservation.
 func (r *reservation) Reopened() bool { return shard.ReopenedSince(r.old, r.mark.epoch) }
 
+// Confirm implements Reservation.
+func (r *reservation) Confirm() error {
+	l := r.global.link
+	if !l.up() {
+		return l.refusal()
+	}
+	// A request would lengthen the clients' pause, and narrow the risk by less than the fence and the commit take.
+	if l.s.Now().Sub(l.heard) < l.pace.Turn/5 {
+		return nil
+	}
+	result, err := l.do(r.mark, &Txn{Then: []Op{Nest(&Txn{If: []Cond{Is(r.key(), r.value)}})}})
+	if err == nil && !result.Results[0].Succeeded {
+		return ErrLost
+	}
+	return err
+}
+
 // Commit implements Reservation. The commit also drops the lock. After an
 // unknown outcome it sends the same transaction again, which either commits or
 // reads back a state in which the first can no longer apply.

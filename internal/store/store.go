@@ -228,6 +228,8 @@ type Reservation interface {
 	// Reopened reports whether the store has been reopened since the shard's
 	// last commit, so that rule 6 asks for more answers.
 	Reopened() bool
+	// Confirm fails if the store is down. Unless that has only just answered, it is asked whether it still has the lock.
+	Confirm() error
 	// Commit is step 5, and may be called once. Nil means that the record is
 	// committed, as answered or as read back; ErrLost that it never will be;
 	// any other error that the outcome is unknown.

@@ -12,9 +12,10 @@ By their times, about half of the fourteen were fenced when the store was alread
 
 ## Fix
 
-Just before the fence, a planned change is dropped if its agent knows the store to be down. That costs no round trip.
+Just before the fence, a planned change reads its lock from the store, and is dropped if that fails. That adds one round trip to its pause, unless the store has only just answered.
+The first fix went by what the agent knew already, but a store that falls silent takes a second or two to be called down.
 
-The others were between fence and commit when the store died, and that remains. On a sick machine it lasted 0.7 s at the median. A store that falls silent also takes a second or two to be called down.
+The others were between fence and commit when the store died, and that remains. On a sick machine it lasted 0.7 s at the median.
 
 ## Test
 

@@ -160,6 +160,11 @@ func TestSwitchoverGivesUpAtOnceIfItsTargetRestarts(t *testing.T) {
 }
 
 func TestSwitchoverFencesNobodyOnceTheGlobalStoreIsLost(t *testing.T) {
+	t.Run("it refuses connections", func(t *testing.T) { loseStoreInSwitchover(t, down) })
+	t.Run("it falls silent", func(t *testing.T) { loseStoreInSwitchover(t, silent) })
+}
+
+func loseStoreInSwitchover(t *testing.T, outage int) {
 	tell(t, spread("abc"), func(s story) {
 		s.hitFor(StallDisk, "b1", 0, 700*time.Millisecond)
 		s.mustWrite()
@@ -170,7 +175,7 @@ func TestSwitchoverFencesNobodyOnceTheGlobalStoreIsLost(t *testing.T) {
 		})
 		s.until(time.Second, "a term is reserved", func() bool { return s.judge.lock != 0 })
 		s.run(100 * time.Millisecond) // the agent now has its lock, and waits for b1 to catch up
-		s.hit(GlobalOutage, "a1", down)
+		s.hit(GlobalOutage, "a1", outage)
 		s.until(10*time.Second, "the switchover ends", func() bool { return outcome != nil })
 		s.mustWrite()
 		s.calm()
