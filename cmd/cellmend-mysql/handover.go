@@ -99,10 +99,10 @@ func giveToOwner(dir string) error {
 const plainAdvice = "Give it to the server's user with chown. Its root@localhost has admin's password, unless it was adopted with its own.\n" +
 	"It has the shard's time zone and settings as by SET PERSIST, which a server ignores under --no-defaults."
 
-// checkNothingIsLost refuses a primary whose disk has gone back in time, since its own files then agree with each other.
+// checkNothingIsLost refuses a primary whose disk has gone back in time, or may have in a reboot, since its own files then agree with each other.
 func (m move) checkNothingIsLost(owner string) error {
 	end, err := handover.LogEnd(m.home, owner)
-	if err == nil && (m.LostData || end.Before(m.Reached) || end.Term < m.Record.GetTerm()) {
+	if err == nil && (!m.Proven || m.LostData || end.Before(m.Reached) || end.Term < m.Record.GetTerm()) {
 		return fmt.Errorf("its log ends at %s, and may have lost acknowledged writes: "+
 			"start the replicas and end the hold, so that the shard repairs itself, or give --accept-data-loss", end)
 	}

@@ -28,6 +28,8 @@ type Replica struct {
 	// Reached and LostData are as promise.Copies.Reached has them. A log that ends before Reached has gone back in time.
 	Reached  shard.Position
 	LostData bool
+	// Proven is unset if it has not been proven since its machine booted.
+	Proven bool
 	// CannotFound is why its shard would not start from its data, or nil.
 	CannotFound error
 	// Running is why it could not be locked. If that is nil, it can't start until Unlock is called.
@@ -90,7 +92,9 @@ func (r *Replica) read() {
 	_ = turns.Enter(func() { // it has not been stopped
 		files := disk.NewOS(turns)
 		launch, _ := replica.ReadLaunch(r.Layout.LaunchFile(r.Name))
-		r.Reached, r.LostData = promise.Copies{Data: files, Witness: files, DataDir: r.DataDir(), WitnessPath: launch.WitnessPath}.Reached()
+		copies := promise.Copies{Data: files, Witness: files, DataDir: r.DataDir(), WitnessPath: launch.WitnessPath}
+		r.Reached, r.LostData = copies.Reached()
+		r.Proven = copies.Proven()
 		promise, _ := promise.Read(files, r.Layout.PromiseDir(r.Name))
 		registration, _ := host.Placement(files, r.Layout, r.Name)
 		r.Record, r.CannotFound = promise.GetRecord(), cannotFound(registration)

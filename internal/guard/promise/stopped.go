@@ -17,3 +17,9 @@ func (c Copies) Reached() (position shard.Position, lost bool) {
 	state, _ := decodeState(value)
 	return last.position, last.lost || state.GetLostData()
 }
+
+// Proven reports whether a stopped replica's witness says that it was proven. Otherwise its disk may be an older copy.
+func (c Copies) Proven() bool {
+	value, _ := disk.ReadSlot(c.Witness, c.WitnessPath) // a file that can't be read proves nothing
+	return decodeWitness(value).proven
+}
