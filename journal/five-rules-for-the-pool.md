@@ -17,7 +17,7 @@ The pool shared unless it found a reason not to. But a backend's state is an ope
 
 ## Choices within the rules
 
-- **The reset spells out `DISCARD ALL`.** That command takes a snapshot and can't be in a transaction block, so a default of `serializable` would make it wait, or fail on a standby.
+- **The reset is `DISCARD ALL` itself.** That command takes a snapshot and can't be in a transaction block, so a default of `serializable` is first set aside. We began by spelling out its ten parts, which cost more.
 - **The reset drops all prepared statements.** Keeping those that two sessions share would save a round trip to the server, but after `DISCARD PLANS` they would read their dates in the new session's zone.
 - **A function spoils its backend if its text has a name that types in several schemas have.** The check's trial spoiled it for any function, once any two tables shared a name.
   An `audit.orders` beside `public.orders` would then have cost a new backend for each write with a trigger. Nothing reads declarations any longer.
@@ -34,3 +34,24 @@ The pool shared unless it found a reason not to. But a backend's state is an ope
 
 The soft refusal and its guess at what later requests rely on, the partial reader of declarations, the tracking of copied types and of changed rights,
 five traits, and five flags that let a reset skip something. A loan has one phase, which one function changes, and a pin has its reason.
+
+## What it costs
+
+pgbench had 16 clients read by key through a pool of four, straight at the port, on PostgreSQL 15. The figures are the processor time of four cores for each read, in µs, with pgbench, the guard and the standbys.
+Semicolons separate runs of 4 s, on a machine with a load of over 100.
+
+| Workload | Before the rules | With the reset spelled out | With `DISCARD ALL` |
+| --- | --- | --- | --- |
+| simple queries | 150; 162 | 257; 341 | 183; 213 |
+| prepared statements | 150; 155 | 343; 347 | 260; 294 |
+| a lone client, whose backend never changes hands | 441; 597 | 426; 421 | 450; 456 |
+| `SET ROLE`, the read and `RESET ROLE`, as three requests | 5,495; 6,019 | 39,686; 33,002 | 40,664; 35,977 |
+
+So a change of hands costs 30 to 50 µs more, and 110 to 140 with a prepared statement, which is parsed again. The rate of such reads fell from about 19,000 a second to 15,000 and 11,000.
+A session that keeps changing its role pays far more than the 1,800 µs of a bare login. Each change needs a new backend, which is then surveyed with cold caches. `SET LOCAL ROLE` avoids that.
+
+## The generator
+
+Sixteen clients used to race for its seeds, and their number followed the clock. Now each session has one seed, and the flags decide which run. While a fault lasts, the same seeds go round again.
+That test keeps its real races, so a replay sends the same messages but may meet other backends. A second test has no race: one seed decides each step of four clients at one backend.
+It adds cancels, refusals, DDL, renamed roles and two tenants. Two of its first failures were the plain server's: that signals a cancel twice, and keeps a `%ROWTYPE` field's old scale in a plan.

@@ -338,6 +338,18 @@ func TestAPooledSessionFollowsAReloadOfWhatItHasNotSet(t *testing.T) {
 	}
 }
 
+func TestAResetWaitsForNoOtherTransactionAndKeepsADefaultRole(t *testing.T) {
+	t.Parallel()
+	a, _, admin, _ := newPooledPair(t)
+	query(t, admin, "alter role app set role = other")
+	strict, other := a.pooled(""), a.pooled("")
+	query(t, strict, "set session characteristics as transaction isolation level serializable, read only, deferrable")
+	query(t, admin, "begin isolation level serializable; insert into t values ('open')")
+	if got := outcome(t, other, "select current_user || ' ' || current_setting('transaction_isolation')"); got != "other read committed" {
+		t.Errorf("the next session got %q", got)
+	}
+}
+
 func TestAStandbysPooledSessionNeverWrites(t *testing.T) {
 	t.Parallel()
 	a, b, _, stop := newPooledPair(t)

@@ -42,8 +42,8 @@ type backend struct {
 	// key is the state.key of its first session, and since is the count of Changes that it showed then. Neither ever changes.
 	key   string
 	since uint64
-	// shared says that it has changed hands.
-	shared bool
+	// shared says that it has changed hands, and serializable that its default isolation may be that.
+	shared, serializable bool
 	// custom has the names of its custom settings, and reported is what it has said in ParameterStatus messages.
 	custom   []string
 	reported []setting
@@ -141,10 +141,11 @@ func open(ctx context.Context, k *kind, login Login, reader *codeReader, query s
 
 const firstQuery = ownTransaction + `set local statement_timeout = 0; select pg_catalog.current_setting('role'), ` + roleID + `,
 	pg_catalog.current_setting('max_connections'), pg_catalog.current_setting('superuser_reserved_connections'),
-	pg_catalog.current_setting('reserved_connections', true)`
+	pg_catalog.current_setting('reserved_connections', true), pg_catalog.current_setting('default_transaction_isolation')`
 
 func (b *backend) takeFirstRow(values [][]byte) {
 	b.firstRole = role{string(values[0]), string(values[1])}
+	b.serializable = string(values[5]) == "serializable"
 	b.places = int(number(string(values[2]))) - int(number(string(values[3]))) - int(number(string(values[4])))
 }
 

@@ -7,47 +7,69 @@ import (
 	"strings"
 )
 
-// A reset goes to the backend in one write with the session's first request, so it costs no round trip. It is a transaction of its own,
+// A reset goes to the backend in one write with the session's first request, so it costs no round trip. It commits by itself,
 // in the extended protocol, with no Sync after it. So if any part fails, the server skips the client's request too. The port gives it
 // no second request until it has seen the reset's end.
 
 // maxFailedResets is how often one request tries another backend.
 const maxFailedResets = 2
 
-// clearing is what DISCARD ALL does. That command can't be given an isolation level, and a default one may make it wait or fail.
-var clearing = [...]string{
-	"close all", "reset session authorization", "reset role", "reset all", "deallocate all", "unlisten *",
-	"select pg_catalog.pg_advisory_unlock_all()", "discard plans", "discard temp", "discard sequences",
-}
+// Under a default of serializable, a statement of the reset might wait for other transactions, and would fail on a standby.
+const defaultIsolation, beginReset = "default_transaction_isolation", "begin isolation level read committed"
 
 // reset clears the backend of its last session, whatever that did, and gives it the present one's settings.
 func (s *Session) reset() {
 	l := s.loan
-	l.execute("begin isolation level read committed")
 	if l.shared = l.turn != 0; l.shared {
-		for _, command := range clearing {
-			l.execute(command)
+		if l.serializable { // DISCARD ALL can't be in a transaction block
+			l.execute(beginReset)
+			l.execute("set " + defaultIsolation + " = 'read committed'")
+			l.execute("commit")
 		}
+		l.execute("discard all")
+	}
+	if commands := s.restoring(); len(commands) > 0 {
+		l.execute(beginReset)
+		for _, command := range commands {
+			l.execute(command[0], command[1:]...)
+		}
+		l.execute("commit")
+	}
+	l.send(ownReset, nil, 'C', "S\x00")
+	clear(l.statements)
+	l.key = s.state.key()
+	l.follow(&s.state)
+}
+
+// restoring returns the statements that give a clean backend the session's settings, each with its parameters.
+func (s *Session) restoring() (commands [][]string) {
+	l := s.loan
+	add := func(command ...string) { commands = append(commands, command) }
+	if l.shared && l.firstRole.name != "none" {
+		add("reset role") // the server's releases before November 2024 lose a default role with DISCARD ALL
 	}
 	if _, renamed := valueOf(s.state.settings, applicationName); !renamed && cmp.Or(s.client.Application, l.firstName) != l.firstName {
-		l.execute("set application_name = " + quoteName(s.client.Application))
+		add("set application_name = " + quoteName(s.client.Application))
 	}
 	for _, name := range s.state.custom {
 		if _, own := valueOf(s.state.settings, name); !own && !slices.Contains(l.custom, name) {
-			l.execute("select coalesce(pg_catalog.current_setting($1, true), pg_catalog.set_config($1, null, false))", name)
+			add("select coalesce(pg_catalog.current_setting($1, true), pg_catalog.set_config($1, null, false))", name)
 		}
 	}
 	for _, set := range s.state.settings {
 		if set.name == "role" && s.state.roleID != "" {
-			l.execute("select pg_catalog.set_config('role', pg_catalog.pg_get_userbyid($1), false)", s.state.roleID)
+			add("select pg_catalog.set_config('role', pg_catalog.pg_get_userbyid($1), false)", s.state.roleID)
 		} else {
-			l.execute("select pg_catalog.set_config($1, $2, false)", set.name, set.value)
+			add("select pg_catalog.set_config($1, $2, false)", set.name, set.value)
 		}
 	}
-	l.execute("commit")
-	l.send(ownReset, nil, 'C', "S\x00")
-	clear(l.statements)
-	l.key, l.custom = s.state.key(), s.state.custom
+	return commands
+}
+
+// follow notes that the backend has a session's settings.
+func (b *backend) follow(s *state) {
+	isolation, _ := valueOf(s.settings, defaultIsolation)
+	b.custom, b.serializable = s.custom, b.serializable || isolation == "serializable"
 }
 
 // probe ends a reset, or stands for one. A backend that ends before it has answered, as by idle_session_timeout, has run nothing.

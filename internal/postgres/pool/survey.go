@@ -265,7 +265,8 @@ func (s *Session) adopt(found *survey) {
 			s.forget(name)
 		}
 	}
-	if l.custom, l.heldBy = s.state.custom, found.heldBy; found.user != s.user {
+	l.follow(&s.state)
+	if l.heldBy = found.heldBy; found.user != s.user {
 		l.heldBy = "SET SESSION AUTHORIZATION"
 	}
 	l.pinIf(found.pinnedBy != "", found.pinnedBy)
