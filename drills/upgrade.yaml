@@ -1,7 +1,7 @@
 about: >
   A fleet is upgraded one machine at a time, under load and with faults while the builds are mixed.
   --from names the directory of the older programs; without it, this is a rolling restart.
-  It runs on both engines.
+  It runs on every engine. The load goes on past its length until the last machine has been upgraded.
 seed: 1
 length: 55s
 fleet:

@@ -101,25 +101,37 @@ func (r *run) play() {
 	r.timeline, endTimeline = context.WithCancel(r.life)
 	r.patience, endPatience = context.WithCancel(r.life)
 	defer endPatience()
-	loading, endLoad := context.WithDeadline(r.life, r.start.Add(r.Length))
-	defer endLoad()
-
-	var clients, stepping, striking sync.WaitGroup
+	var clients, stepping, striking, upgrading sync.WaitGroup
+	planned, endPlan := context.WithDeadline(r.life, r.start.Add(r.Length))
+	defer endPlan()
+	// Each step of an upgrade has its own limit, and every machine must be upgraded under load. So the load waits for the last.
+	overtime, endOvertime := context.WithCancel(r.life)
+	defer endOvertime()
+	loading := planned
+	if slices.ContainsFunc(r.steps, (*step).upgrades) {
+		loading = overtime
+	}
 	clients.Go(r.sampleFootprint)
 	var watchdog sync.WaitGroup
 	watchdog.Go(r.watchStatus)
 	if r.rejoined.IsZero() {
 		clients.Go(func() { r.load.Run(loading, r.start) })
 		for _, s := range r.steps {
-			stepping.Go(func() { r.follow(s, &striking) })
+			strikes := &striking
+			if s.upgrades() {
+				strikes = &upgrading
+			}
+			stepping.Go(func() { r.follow(s, strikes) })
 		}
 	} else {
 		r.probeReturn()
 	}
-	for next := time.Duration(0); sched.Rest(loading, time.Until(r.start.Add(next))); next += progressEvery {
+	for next := time.Duration(0); sched.Rest(planned, time.Until(r.start.Add(next))); next += progressEvery {
 		r.Progress(fmt.Sprintf("%v of %v: %d operations, %d faults%s", next, r.Length, r.ops.Count(), r.lastFault.Load(), r.idlers()))
 	}
 	stepping.Wait()
+	upgrading.Wait()
+	endOvertime()
 	endTimeline()
 	defer time.AfterFunc(settleTimeout, endPatience).Stop()
 	striking.Wait()

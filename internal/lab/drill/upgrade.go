@@ -16,6 +16,8 @@ import (
 
 const doUpgrade = "upgrade"
 
+func (s *step) upgrades() bool { return s.action.name == doUpgrade }
+
 // upgrade follows docs/deploy.md on one machine after another, and starts on each
 // no sooner than the step's delay after the one before.
 func (k *strike) upgrade(ctx context.Context) error {
@@ -23,9 +25,9 @@ func (k *strike) upgrade(ctx context.Context) error {
 		return errors.New("an upgrade takes hosts as its targets, in a lab that is on one machine and not packed")
 	}
 	next := time.Now()
-	for i, u := range k.units {
+	for _, u := range k.units {
 		if !sched.Rest(ctx, time.Until(next)) {
-			return fmt.Errorf("the load ended with %d machines left: give the drill a longer length", len(k.units)-i)
+			return ctx.Err()
 		}
 		next = time.Now().Add(k.fault.Delay)
 		if err := k.upgradeMachine(k.roster.byName[u.host]); err != nil {
