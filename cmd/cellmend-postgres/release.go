@@ -82,6 +82,8 @@ func advise(out io.Writer, released adopt.Released) {
 	}
 	say(released.Position != "", "It may lack the last commits, so let it catch up before you promote it. "+
 		"If there is no primary, use release --promote.")
+	say(released.Unpassed != nil, "It may give out a transaction ID or a sequence's value again, so move its sequences on by 32 before you open it: %v.", released.Unpassed)
+	say(released.Uninherited != nil, "It may lack what ALTER SYSTEM had set on the last primary, so set that again: %v.", released.Uninherited)
 	say(released.SlotsGivenUp, "Its logical slots are now invalid, since their consumers may have read writes that it lacks. "+
 		"Drop them, and have each consumer start again.")
 	say(released.Settings > 0, "The settings that it had from outside its data directory are now in its %s.", server.OverridesFile)

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -17,10 +18,46 @@ func lastStandby(t *testing.T, pgdata string, settings ...string) *adopt.Release
 	stop()
 	a.stop()
 	b.stop()
+	return promoting(t, b, pgdata)
+}
+
+func promoting(t *testing.T, b *node, pgdata string) *adopt.Release {
 	r := newRelease(t, b.dir, pgdata)
 	r.Record = &api.Record{Cohort: []*api.Member{{Id: "a"}, {Id: "b"}}}
 	r.Replica, r.Promotion = "b", &adopt.Promotion{Against: []string{"a=lost"}, AcceptDataLoss: true}
 	return r
+}
+
+func TestReleasedDataGivesNoNumberAgainAndHasThePrimarysSettings(t *testing.T) {
+	t.Parallel()
+	for name, promotes := range map[string]bool{"the primary's": false, "a promoted standby's": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPair(t, unloggedGivenUp)
+			conn, p := a.connect(), newPlain(t)
+			query(t, conn, "alter system set default_transaction_isolation = serializable")
+			copiedSequence(t, a, conn, "s")
+			open := query(t, conn, "begin; select pg_current_xact_id()")
+			stop()
+			a.stop()
+			b.stop()
+			r := newRelease(t, a.dir, p.data)
+			if promotes {
+				r = promoting(t, b, p.data)
+			}
+			released, err := r.Run(t.Context())
+			must(t, errors.Join(err, released.Unpassed, released.Uninherited, released.Failure))
+			p.start()
+			conn = p.connect()
+			if status := query(t, conn, "select pg_xact_status('"+open+"')"); status != "aborted" {
+				t.Errorf("a transaction that was open is %s", status)
+			}
+			expectNewValue(t, "the plain server", query(t, conn, "select nextval('s')"))
+			if got := query(t, conn, "show default_transaction_isolation"); got != "serializable" {
+				t.Errorf("its transactions are %s", got)
+			}
+		})
+	}
 }
 
 func TestAReleaseTakesNoTimelineThatItsArchiveHas(t *testing.T) {

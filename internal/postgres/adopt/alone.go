@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"path/filepath"
 
 	"cellmend/internal/archivecmd"
 	"cellmend/internal/postgres/archive"
+	"cellmend/internal/postgres/sequences"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/settings"
 )
 
 // promotingFile says that a release has begun to promote the data. It has what was wrong with the files until then.
@@ -21,15 +24,39 @@ func (r *Release) promoteAlone(ctx context.Context, log archive.Log, damage stri
 	if err != nil {
 		return err
 	}
-	settings := r.home.ParseOverrides(currentData, overrides)
-	method := archivecmd.Of(settings)
+	given := r.home.ParseOverrides(currentData, overrides)
+	method := archivecmd.Of(given)
 	if method.Folder != "" {
 		method.Fetch = "cp " + method.Folder + "/%f %p"
 	}
 	if err := r.home.Put(promotingFile, []byte(damage)); err != nil {
 		return err
 	}
-	return r.home.PromoteAlone(ctx, currentData, log.TimelineAt(log.End), cmp.Or(method.Fetch, settings["restore_command"], "false"))
+	return r.home.PromoteAlone(ctx, currentData, log.TimelineAt(log.End), cmp.Or(method.Fetch, given["restore_command"], "false"))
+}
+
+// succeed does for a primary's data what the shard's next promotion would have done. A replica stops its server as a crash would, and counts
+// on that promotion. Data that its guard can't enter must still be able to leave, so what fails is reported.
+func (r *Release) succeed(ctx context.Context, stopped Stopped, adoptedHere bool, released *Released) error {
+	if err := r.home.RemoveAll(filepath.Join(currentData, server.StandbyFile)); err != nil {
+		return err
+	}
+	r.home.UseSecret(stopped.Secret)
+	inherits, log := !stopped.Log.Led, slog.New(slog.DiscardHandler)
+	err := r.home.Privately(ctx, currentData, func(ctx context.Context, session *server.Session) error {
+		released.Unpassed = sequences.PassPrivately(ctx, r.home, session, func() {}, log)
+		if inherits {
+			released.Uninherited = settings.TakeOverAlone(ctx, settings.Options{Home: r.home, Session: session, Data: currentData, Log: log}, string(stopped.Secret))
+		}
+		return nil
+	})
+	if released.Unpassed = cmp.Or(err, released.Unpassed); ctx.Err() != nil || !inherits {
+		return ctx.Err()
+	}
+	released.Uninherited = cmp.Or(err, released.Uninherited)
+	// A value that the last primary had reset leaves the one that it hid.
+	_, err = r.home.KeepSettings(currentData, adoptedHere)
+	return err
 }
 
 // look says what is wrong with the files, and whether a release that was cut short has promoted them, past the end of the log.

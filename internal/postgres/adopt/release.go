@@ -78,6 +78,8 @@ type Released struct {
 	// the role can no longer log in, and Failure why a primary's still can.
 	Role, Powerless bool
 	Failure         error
+	// Unpassed says why it may give a transaction ID or a sequence's value again, and Uninherited why it may lack the last primary's settings.
+	Unpassed, Uninherited error
 	// RoleRejectedIn is the pg_hba.conf that was given lines to keep the guard's role out, if one was.
 	RoleRejectedIn string
 	archive.Handback
@@ -184,6 +186,10 @@ func (r *Release) releaseCurrent(ctx context.Context, stopped Stopped) (Released
 	}
 	if !released.Primary {
 		released.Position = formatPosition(r.Replica, stopped.Position)
+	} else if log.Led || !oldPrimary {
+		if err := r.succeed(ctx, stopped, adoptedHere, &released); err != nil {
+			return Released{}, err
+		}
 	}
 	if err := r.retireRole(ctx, currentData, stopped.Secret, &released); err != nil {
 		return released, err

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -118,30 +117,16 @@ func (s Secret) disarmStatements() string {
 
 // DisarmRole leaves the guard's role with no powers and no login, in the data of a primary that has stopped or crashed.
 func (l *Launcher) DisarmRole(ctx context.Context, data string, secret Secret) error {
-	err := l.RemoveAll(filepath.Join(data, "postmaster.pid"))
-	if _, missing := l.Stat(configFile); missing != nil {
-		err = errors.Join(err, l.WriteSettings(data, nil))
-		defer func() { _ = l.Remove(configFile) }() // a start writes it anew
-	}
-	if err != nil {
-		return err
-	}
 	return l.runAlone(ctx, data, "set exit_on_error = on\n"+secret.disarmStatements()+"\n")
 }
 
 // runAlone runs statements, one to a line, in single-user mode, with any more settings.
 func (l *Launcher) runAlone(ctx context.Context, data, statements string, more ...string) error {
-	control, err := l.controlFields(ctx, data)
+	settings, restore, err := l.readyAlone(ctx, data)
 	if err != nil {
 		return err
 	}
-	// A setting that awaits a restart must not reach the WAL from here: no standby can replay past wal_level=minimal.
-	// Nor may its checkpoint remove what is queued for the archive, as it would with archive_mode off.
-	settings := []string{"wal_level=" + control["wal_level setting"], "wal_keep_size=1000TB",
-		"exit_on_error=off", "log_min_error_statement=panic", "log_statement=none", "log_min_duration_statement=-1"}
-	for _, limit := range sharedLimits {
-		settings = append(settings, limit.setting+"="+control[limit.field])
-	}
+	defer restore()
 	var failures error
 	for _, database := range []string{UsualDatabase, spareDatabase} {
 		alone := l.command(ctx, "postgres", slices.Concat([]string{"--single"}, l.arguments(data, slices.Concat(settings, more)), []string{database})...)

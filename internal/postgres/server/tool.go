@@ -104,7 +104,15 @@ func (l *Launcher) runAside(ctx context.Context, data, signalFile string, stop s
 
 // runWith is runAside for data as it is, with the server's whole command line.
 func (l *Launcher) runWith(ctx context.Context, data string, stop syscall.Signal, settings, arguments []string, line func(string)) error {
-	err := errors.Join(l.configure(data, settings), l.RemoveAll("run/.s.PGSQL.5432.lock"), l.RemoveBars(data), l.allowTablespaces(data))
+	if err := l.configure(data, settings); err != nil {
+		return err
+	}
+	return l.runServer(ctx, data, stop, arguments, line)
+}
+
+// runServer is runWith for a server whose files of settings stay as they are.
+func (l *Launcher) runServer(ctx context.Context, data string, stop syscall.Signal, arguments []string, line func(string)) error {
+	err := errors.Join(l.RemoveAll("run/.s.PGSQL.5432.lock"), l.RemoveBars(data), l.allowTablespaces(data))
 	if err != nil {
 		return err
 	}

@@ -173,9 +173,7 @@ func (k *Keeper) inherit(ctx context.Context, last note, before []byte) error {
 			leaveOut(name)
 		}
 	}
-	put := func() error {
-		return k.home.Put(k.overrides, server.WithOverrides(server.WithoutOverrides(before, outdated), server.OverrideLines(lacking)))
-	}
+	put := func() error { return k.putOverrides(before, lacking, outdated) }
 	undo := func(why error) error { return errors.Join(why, k.home.Put(k.overrides, before), process.Reload()) }
 	if err := put(); err != nil {
 		return undo(err)

@@ -13,6 +13,7 @@ import (
 
 	"cellmend/internal/postgres/collation"
 	"cellmend/internal/postgres/restore"
+	"cellmend/internal/postgres/sequences"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
@@ -52,7 +53,7 @@ func (a *attempt) readyOld(ctx context.Context, session *server.Session) (kept c
 	if err != nil {
 		return kept, err
 	}
-	if err := a.passOver(ctx, session, databases); err != nil {
+	if err := sequences.PassPrivately(ctx, a.home, session, func() { a.progress.Reach(0) }, a.opts.Log); err != nil {
 		return kept, err
 	}
 	had, altered := census{}, map[string]bool{}
@@ -115,7 +116,7 @@ func (a *attempt) convert(ctx context.Context, kept carried) error {
 
 // openNew does the first work on the new cluster. It must change no table of the user's, since the other members keep their own.
 func (a *attempt) openNew(ctx context.Context, kept carried) error {
-	if err := a.awaitLogin(ctx); err != nil {
+	if err := a.home.AwaitLogin(ctx); err != nil {
 		return err
 	}
 	session := a.home.NewSession()
@@ -140,7 +141,7 @@ func (a *attempt) openNew(ctx context.Context, kept carried) error {
 	for _, d := range databases {
 		err := a.inDatabase(ctx, d.Name, func(conn *pgconn.PgConn) error {
 			if kept.had[noPublic+within(d.Name)] {
-				if _, err := server.Row(ctx, conn, "drop schema if exists public"); err != nil {
+				if err := dropPublic(ctx, conn); err != nil {
 					return err
 				}
 			}
@@ -154,6 +155,20 @@ func (a *attempt) openNew(ctx context.Context, kept carried) error {
 		}
 	}
 	return kept.had.missingFrom(has)
+}
+
+// eventTriggersQuery gives the statements that turn the event triggers off, and those that put each back as it was.
+const eventTriggersQuery = `select string_agg(format('alter event trigger %I disable;', evtname), ''),
+	string_agg(format('alter event trigger %I enable %s;', evtname, case evtenabled when 'A' then 'always' when 'R' then 'replica' end), '')
+	from pg_event_trigger where evtenabled <> 'D'`
+
+// dropPublic fires no event trigger, which could change a table. No setting prevents that before version 17.
+func dropPublic(ctx context.Context, conn *pgconn.PgConn) error {
+	triggers, err := server.Row(ctx, conn, eventTriggersQuery)
+	if err == nil {
+		_, err = server.Row(ctx, conn, triggers[0]+"drop schema if exists public;"+triggers[1])
+	}
+	return err
 }
 
 // serversOwn matches the entries of a data directory that PostgreSQL or the guard makes for one version.

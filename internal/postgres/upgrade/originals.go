@@ -23,9 +23,11 @@ const (
 	alwaysMade = `id < 16384 and class <> 'pg_collation'::regclass and part <> 'rows'`
 	// tallyQuery is quick enough for the pause. It also gives the operator's list, and initdb's last transaction.
 	tallyQuery = `select count(*), current_setting('` + server.ExpendableSetting + `', true), ` + initdbEnd + ` from $rows`
-	// partsQuery counts the rows of each part of each object.
+	// partsQuery counts the rows of each part of each object. An internal one can't be dropped by itself, or at all, as with the IDs below 12000.
+	// So it is lacking only because an earlier minor release made the cluster, or because its name has an ID that varies.
 	partsQuery = `select json_agg(json_build_object('object', type || ' ' || identity, 'part', part, 'rows', n, 'internal',
-			sub <> 0 or (class, id) in (select classid, objid from pg_depend where deptype = 'i')))
+			sub <> 0 or schema is not distinct from 'pg_toast' or id < 12000 and class <> 'pg_namespace'::regclass
+			or (class, id) in (select classid, objid from pg_depend where deptype = 'i')))
 		from (select class, id, sub, part, count(*) n from $rows group by 1, 2, 3, 4) parts, pg_identify_object(class, id, sub)`
 )
 
@@ -52,7 +54,7 @@ func (a *attempt) askOriginals(ctx context.Context) (o originals, err error) {
 		return o, err
 	}
 	err = a.withServer(ctx, originalData, func(string) {}, func(ctx context.Context) error {
-		if err := a.awaitLogin(ctx); err != nil {
+		if err := a.home.AwaitLogin(ctx); err != nil {
 			return err
 		}
 		return a.inDatabase(ctx, server.UsualDatabase, func(conn *pgconn.PgConn) error {

@@ -236,7 +236,7 @@ func (r *replay) finish(ctx context.Context) error {
 	if err := r.control(ctx, stagedData, "promote"); err != nil {
 		return err
 	}
-	if err := r.awaitLogin(ctx); err != nil {
+	if err := r.home.AwaitLogin(ctx); err != nil {
 		return err
 	}
 	// Only the server's own word shows that it has replayed every write.
@@ -246,18 +246,4 @@ func (r *replay) finish(ctx context.Context) error {
 		return errors.Join(fmt.Errorf("the copy's replay did not end at %s of timeline %d", end, last), err)
 	}
 	return nil
-}
-
-// awaitLogin returns once the attempt's server takes sessions.
-func (a *attempt) awaitLogin(ctx context.Context) error {
-	return until(ctx, func() (bool, error) {
-		conn, err := a.home.Connect(ctx, server.Local)
-		switch {
-		case err == nil:
-			return true, conn.Close(ctx)
-		case server.Refuses(err):
-			return false, server.OwnWords(err)
-		}
-		return false, server.LockedOut(err)
-	})
 }
