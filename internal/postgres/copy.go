@@ -62,9 +62,6 @@ func (c giver) give(ctx context.Context) error {
 	if start < v.log.Start() {
 		return errChangedInCopy
 	}
-	if err := c.giveMappings(); err != nil {
-		return err
-	}
 	if err := e.archive.Aside.AddToCopy(c.offer); err != nil {
 		return err
 	}
@@ -148,16 +145,6 @@ func (c giver) awaitShortDisk(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
-}
-
-// giveMappings gives the mapping files that are kept for slots, and that the server has removed.
-func (c giver) giveMappings() error {
-	if err := c.offer.AddDir(slots.MappingsDir); err != nil {
-		return err
-	}
-	return c.e.slots.Mappings.EachRemoved(func(name string, content []byte) error {
-		return c.offer.AddBytes(filepath.Join(slots.MappingsDir, name), content)
-	})
 }
 
 // giveLog gives the log from a position on, and returns the view with whose end it stopped. It goes on to what arrives meanwhile, unless
@@ -275,11 +262,6 @@ func (c installer) Seal() (end shard.Position, err error) {
 			return err
 		}
 		if err := errors.Join(c.mendLog(view{ledger: book, log: log, end: log.End()}), c.e.archive.Aside.TakeFromCopy(incoming)); err != nil {
-			return err
-		}
-		// The source may be too old to send any.
-		mappings := filepath.Join(incoming, slots.MappingsDir)
-		if err := errors.Join(c.e.home.MkdirAll(mappings, 0o700), c.e.home.Give(mappings), c.e.home.SyncTree(mappings)); err != nil {
 			return err
 		}
 		return errors.Join(c.e.home.SyncTree(filepath.Join(incoming, logDir)), c.e.home.Sync(filepath.Join(incoming, ledgerFile)), c.e.home.Sync(incoming))

@@ -147,9 +147,6 @@ func (p *promotion) restoreSlots(ctx context.Context) error {
 	if err := p.awaitReplay(ctx, v.end); err != nil || !e.slots.NeedsPlanting() {
 		return err
 	}
-	if err := e.slots.Mappings.Tend(set); err != nil {
-		return err
-	}
 	runner{e}.shutDown()
 	// The last probe may be from before much of the replay, and the shutdown may have removed that WAL.
 	start, err := e.home.ReadStart(ctx, currentData)
@@ -157,13 +154,13 @@ func (p *promotion) restoreSlots(ctx context.Context) error {
 		err = v.restoreSlotWAL(e.home, set, replayed, func(string) error { e.advance(); return nil })
 	}
 	if err == nil {
-		err = e.slots.Restore()
+		err = e.slots.Restore(e.advance)
 	}
 	return errors.Join(err, e.standBy())
 }
 
-// awaitReplay waits until the server has replayed the log, so that its shutdown makes the latest restartpoint. Replay makes the
-// slots' mapping files. And to replay older WAL again can invalidate a slot, or spoil a clone. If replay is stuck, the promotion finds that out.
+// awaitReplay waits until the server has replayed the log, so that its shutdown makes the latest restartpoint.
+// To replay older WAL again can invalidate a slot, or spoil a clone. If replay is stuck, the promotion finds that out.
 func (p *promotion) awaitReplay(ctx context.Context, end wal.LSN) error {
 	e := p.e
 	if err := e.awaitServer(ctx, func() bool { return e.server.Up || e.server.Closed }); err != nil {

@@ -121,7 +121,7 @@ func restoreStoppedSlots(home *server.Home, v view, lossy bool) error {
 	if v.Slots == nil {
 		return nil
 	}
-	keeper := slots.NewKeeper(slots.Options{Replica: stoppedSlots{v: v}, Home: home, Data: currentData, Beside: current, Log: slog.Default()})
+	keeper := slots.NewKeeper(slots.Options{Replica: stoppedSlots{v: v}, Home: home, Data: currentData, Log: slog.Default()})
 	if keeper.Reset(v.Slots); lossy {
 		if err := keeper.GiveUp(); err != nil {
 			return err
@@ -129,10 +129,10 @@ func restoreStoppedSlots(home *server.Home, v view, lossy bool) error {
 	}
 	// What the archive lacks is in pg_wal already, so a segment that is restored now needs no archiving.
 	queue := archive.Queue{Home: home, Data: currentData}
-	if err := errors.Join(keeper.Mappings.Tend(v.Slots), v.restoreSlotWAL(home, v.Slots, v.end, queue.Withdraw)); err != nil {
+	if err := v.restoreSlotWAL(home, v.Slots, v.end, queue.Withdraw); err != nil {
 		return err
 	}
-	return keeper.Restore()
+	return keeper.Restore(func() {})
 }
 
 // stoppedSlots is as much of a slots.Replica as restoring the slots needs.

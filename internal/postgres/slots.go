@@ -15,7 +15,7 @@ type slotsReplica struct{ e *Engine }
 
 func newSlotKeeper(e *Engine) *slots.Keeper {
 	return slots.NewKeeper(slots.Options{
-		Replica: slotsReplica{e}, Home: e.home, Session: e.session, Data: currentData, Beside: current, Log: e.opts.Log,
+		Replica: slotsReplica{e}, Home: e.home, Session: e.session, Data: currentData, Log: e.opts.Log,
 	})
 }
 

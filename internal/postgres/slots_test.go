@@ -1,8 +1,9 @@
 package postgres
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -162,16 +163,12 @@ func TestSlotGetsTheWALAndMappingsThatItsStandbyHasRemoved(t *testing.T) {
 	a, b, stop := newPairWithSlot(t)
 	a.run("begin; alter table t alter v set default 'one'; insert into t default values; alter table t drop v, add v text; "+insert("two")+"; commit",
 		"vacuum full pg_attribute", "vacuum full pg_class", insert("three"))
-	eventually(t, "the follower keeps the mappings", func() bool {
-		made, _ := a.engine.slots.Mappings.InServer()
-		kept, _ := b.engine.slots.Mappings.Kept()
-		return len(made) > 0 && slices.Equal(made, kept)
-	})
+	b.hasReplayed(a)
 	first := b.inside("select pg_last_wal_replay_lsn()")
 	a.run("select pg_switch_wal()", insert("four"), "checkpoint")
 	eventually(t, "its server removes them", func() bool {
 		b.checkpoint()
-		left, _ := b.engine.slots.Mappings.InServer()
+		left, _ := b.engine.slots.Mappings.InServer(0)
 		return len(left) == 0
 	})
 	must(t, b.engine.home.Remove(serverWALDir+"/"+a.inside("select pg_walfile_name('"+first+"')")))
@@ -180,27 +177,47 @@ func TestSlotGetsTheWALAndMappingsThatItsStandbyHasRemoved(t *testing.T) {
 	b.offers("one two three four")
 }
 
-func TestCopyTakesTheMappingsThatItsSourceKeepsForSlots(t *testing.T) {
+// A restartpoint amid a rewrite removes the file that replay is writing, and the next record makes it again with zeros at its start.
+func TestMappingsThatAStandbyHasTornAreMadeAgainExactly(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithSlot(t)
+	a.run("create table wide (); do $$ begin for n in 1..1200 loop execute format('alter table wide add c%s int', n); end loop; end $$",
+		"begin; alter table t alter v set default 'one'; insert into t default values; alter table t drop v, add v text; "+insert("two")+"; commit",
+		"vacuum full pg_attribute", "vacuum full pg_class")
+	b.hasReplayed(a)
+	names, err := a.engine.slots.Mappings.InServer(0)
+	if must(t, err); len(names) == 0 {
+		t.Fatal("the rewrites made no mapping")
+	}
+	made := map[string][]byte{}
+	for _, name := range names {
+		name = currentData + "/" + server.MappingsDir + "/" + name
+		made[name], err = a.engine.home.ReadFile(name)
+		must(t, errors.Join(err, b.engine.home.WriteFile(name, make([]byte, len(made[name])), 0o600)))
+	}
+	stop()
+	failOver(a, b, 2)
+	for name, want := range made {
+		if got, err := b.engine.home.ReadFile(name); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("%s differs from the old primary's: %v", name, err)
+		}
+	}
+	b.offers("one two")
+}
+
+func TestACopyGetsTheMappingsThatItsSourceHasRemoved(t *testing.T) {
 	t.Parallel()
 	a, b, stop := newPairWithSlot(t)
 	a.run(insert("one"), "vacuum full pg_attribute", "vacuum full pg_class", insert("two"))
-	var made []string
-	eventually(t, "the follower keeps the mappings", func() bool {
-		made, _ = a.engine.slots.Mappings.InServer()
-		kept, _ := b.engine.slots.Mappings.Kept()
-		return len(made) > 0 && slices.Equal(made, kept)
-	})
+	b.hasReplayed(a)
 	a.run("checkpoint")
 	eventually(t, "its server removes them", func() bool {
 		b.checkpoint()
-		left, _ := b.engine.slots.Mappings.InServer()
+		left, _ := b.engine.slots.Mappings.InServer(0)
 		return len(left) == 0
 	})
 	c := a.newNode()
 	c.copyFrom(b)
-	if kept, err := c.engine.slots.Mappings.Kept(); !slices.Equal(kept, made) {
-		t.Fatalf("the copy has %q of %q: %v", kept, made, err)
-	}
 	stop()
 	switchTo(t, a, c, 2)
 	c.offers("one two")

@@ -61,10 +61,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			continue
 		}
 		set := k.Offer().Set
-		err := k.Mappings.Tend(set)
-		if settled = err == nil && set == nil && len(v.LocalSlots) == 0; err != nil {
-			k.log.Debug("the files that logical slots need could not be kept", "error", err)
-		}
+		settled = set == nil && len(v.LocalSlots) == 0
 		if set != nil {
 			k.Review()
 			k.replica.Changed()

@@ -57,9 +57,9 @@ type Options struct {
 	Home    *server.Home
 	// Session is shared with others, so no query on it may be cancelled or take long.
 	Session *server.Session
-	// Data is the server's data directory within Home, and Beside the directory that holds it.
-	Data, Beside string
-	Log          *slog.Logger
+	// Data is the server's data directory within Home.
+	Data string
+	Log  *slog.Logger
 }
 
 // Keeper has one replica's knowledge of its shard's slots.
@@ -91,7 +91,7 @@ type Keeper struct {
 func NewKeeper(opts Options) *Keeper {
 	return &Keeper{
 		replica: opts.Replica, home: opts.Home, session: opts.Session, data: opts.Data, log: opts.Log, publishing: make(chan struct{}, 1),
-		Mappings: Mappings{home: opts.Home, server: filepath.Join(opts.Data, server.MappingsDir), kept: filepath.Join(opts.Beside, MappingsDir)},
+		Mappings: Mappings{home: opts.Home, dir: filepath.Join(opts.Data, server.MappingsDir)},
 	}
 }
 

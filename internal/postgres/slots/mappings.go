@@ -9,44 +9,16 @@ import (
 	"cellmend/internal/postgres/wal"
 )
 
-// MappingsDir is where, beside a server's data, the mapping files are kept that its shard's slots need.
-const MappingsDir = "mappings"
-
-// Mappings are the files by which decoding follows catalog rows that VACUUM FULL has moved. Replay makes them,
-// and a standby with no slot of its own soon removes them. So a follower keeps links to them in another directory.
+// Mappings are the files by which decoding follows catalog rows that VACUUM FULL has moved. Replay makes them, but a standby with no slot
+// of its own removes them at any restartpoint, even one that replay is still writing. So they are made again from the log when they are needed.
 type Mappings struct {
-	home         *server.Home
-	server, kept string
+	home *server.Home
+	dir  string
 }
 
-// InServer lists the server's own files.
-func (m Mappings) InServer() ([]string, error) { return m.list(m.server, 0) }
-
-// Kept lists the links.
-func (m Mappings) Kept() ([]string, error) { return m.list(m.kept, 0) }
-
-// EachRemoved gives out the kept files that the server has removed. A base backup or the log brings the others.
-func (m Mappings) EachRemoved(give func(name string, content []byte) error) error {
-	kept, unlisted := m.Kept()
-	has, err := m.InServer()
-	if err := errors.Join(unlisted, err); err != nil {
-		return err
-	}
-	for _, name := range without(kept, has) {
-		content, err := m.home.ReadFile(filepath.Join(m.kept, name))
-		if err == nil {
-			err = give(name, content)
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) { // no slot needs one that has gone
-			return err
-		}
-	}
-	return nil
-}
-
-// list names the files in a directory that decoding from a position may need.
-func (m Mappings) list(dir string, from wal.LSN) (names []string, err error) {
-	files, err := fs.ReadDir(m.home.FS(), dir)
+// InServer names the server's own files that decoding from a position may need.
+func (m Mappings) InServer(from wal.LSN) (names []string, err error) {
+	files, err := fs.ReadDir(m.home.FS(), m.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -62,39 +34,24 @@ func (m Mappings) list(dir string, from wal.LSN) (names []string, err error) {
 	return names, err
 }
 
-func (m Mappings) has(name string) bool {
-	_, unkept := m.home.Stat(filepath.Join(m.kept, name))
-	_, unreplayed := m.home.Stat(filepath.Join(m.server, name))
-	return unkept == nil || unreplayed == nil
-}
-
-// link gives one directory each file of another that a slot may need.
-func (m Mappings) link(set *Set, from, to string) error {
-	wanted, err := m.list(from, set.oldestWAL())
-	if err != nil || len(wanted) == 0 {
-		return err
+// remake gives a stopped server every file of a rewrite that the log has after a position, and returns them.
+// It returns nil if the log can't be read to its end, since a change can need a file from any later record.
+func (m Mappings) remake(v View, from wal.LSN, step func()) (wal.Mappings, error) {
+	files, at := wal.Mappings{}, from
+	end, err := v.Log.Walk(from, func(records []byte) error {
+		files.Add(v.Log.Size, records, at)
+		at += wal.LSN(len(records))
+		step()
+		return nil
+	})
+	if err != nil || end < v.End {
+		return nil, err
 	}
-	has, err := m.list(to, 0)
-	if wanted = without(wanted, has); err != nil || len(wanted) == 0 {
-		return err
-	}
-	err = m.home.MkdirAll(to, 0o700)
-	for _, name := range wanted {
-		err = errors.Join(err, m.home.RemoveAll(filepath.Join(to, name)), m.home.Link(filepath.Join(from, name), filepath.Join(to, name)))
-	}
-	return errors.Join(err, m.home.Sync(to))
-}
-
-// Tend keeps the files that the slots need, and no others.
-func (m Mappings) Tend(set *Set) error {
-	kept, err := m.Kept()
-	for _, name := range kept {
-		if server.MappingAt(name) < set.oldestWAL() {
-			err = errors.Join(err, m.home.Remove(filepath.Join(m.kept, name)))
+	for name, content := range files {
+		if err := m.home.Put(filepath.Join(m.dir, name), content); err != nil {
+			return nil, err
 		}
+		step()
 	}
-	if set == nil {
-		return err
-	}
-	return errors.Join(err, m.link(set, m.server, m.kept))
+	return files, nil
 }

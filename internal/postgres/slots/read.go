@@ -115,7 +115,7 @@ func (k *Keeper) describe(ctx context.Context, states []server.SlotState, now *r
 // liveMappings lists the server's mapping files, but for those of a rewrite that was aborted or lost in a
 // crash. Decoding passes over such a file, and no other replica may ever get it.
 func (k *Keeper) liveMappings(ctx context.Context, r *reading, from wal.LSN) ([]string, error) {
-	names, err := k.Mappings.list(k.Mappings.server, from)
+	names, err := k.Mappings.InServer(from)
 	makers := map[string]bool{}
 	for _, name := range names {
 		if maker := r.widen(server.MappingMaker(name)); maker < r.next {

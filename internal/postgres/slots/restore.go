@@ -1,12 +1,13 @@
 package slots
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"path/filepath"
 	"slices"
 
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
 )
 
 // OnStandbysSince is the first version in which a logical slot can be made on a standby.
@@ -23,11 +24,6 @@ func (k *Keeper) obstacle(v View, set *Set, slot sharedSlot) string {
 		return "the primary could not keep the catalog rows that it needs, for want of a free slot or WAL sender"
 	case v.Log == nil || slot.State.Restart() < v.Log.Start():
 		return "it needs WAL from before this replica's log begins"
-	}
-	for _, name := range set.mappings() {
-		if server.MappingAt(name) >= slot.State.Restart() && !k.Mappings.has(name) {
-			return "this replica lacks " + filepath.Join(server.MappingsDir, name)
-		}
 	}
 	return ""
 }
@@ -97,24 +93,49 @@ func (k *Keeper) stillHeld(v View, set *Set) (names []string) {
 
 // Restore gives a stopped server its shard's slots. Its pg_wal must have the WAL that they need. A slot that it can't decode
 // for is restored as invalid, so that its consumer gets an error and does not make it anew. An alert then names it until it is dropped.
-func (k *Keeper) Restore() error {
+// It calls step as it gets on.
+func (k *Keeper) Restore(step func()) error {
 	v, set := k.replica.View(), k.Offer().Set
 	// A name that clashes must still do so if this promotion fails.
 	shared := without(set.Names(), k.clashing(v, set))
-	err := k.replica.Amend(func(s *Stored) { s.LocalSlots = append(without(s.LocalSlots, shared), shared...) })
-	if err := errors.Join(err, k.Mappings.link(set, k.Mappings.kept, k.Mappings.server)); err != nil {
+	if err := k.replica.Amend(func(s *Stored) { s.LocalSlots = append(without(s.LocalSlots, shared), shared...) }); err != nil {
 		return err
 	}
-	held := k.stillHeld(v, set)
+	held, oldest := k.stillHeld(v, set), v.End
+	for _, slot := range set.slots() {
+		if slot.State.Valid() && k.obstacle(v, set, slot) == "" {
+			oldest = min(oldest, slot.State.Restart())
+		}
+	}
+	mappings, err := k.Mappings.remake(v, oldest, step)
+	if err != nil {
+		return err
+	}
 	for i, slot := range set.slots() {
 		if slices.Contains(held, slot.State.Name()) {
 			continue
 		}
-		if err := k.restoreSlot(v, slot, slot.State.Advanced(set.Confirmed[i]), k.obstacle(v, set, slot)); err != nil {
+		obstacle := cmp.Or(k.obstacle(v, set, slot), set.lacking(slot, mappings))
+		if err := k.restoreSlot(v, slot, slot.State.Advanced(set.Confirmed[i]), obstacle); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// lacking says why the mapping files that the log has given are not enough for a slot, or returns "".
+func (s *Set) lacking(slot sharedSlot, made wal.Mappings) string {
+	if !slot.State.Valid() {
+		return ""
+	} else if made == nil {
+		return "this replica's log can't be read to its end"
+	}
+	for _, name := range s.mappings() {
+		if server.MappingAt(name) >= slot.State.Restart() && made[name] == nil {
+			return "this replica's log lacks " + filepath.Join(server.MappingsDir, name)
+		}
+	}
+	return ""
 }
 
 // restoreSlot writes what a slot needs before the slot itself.

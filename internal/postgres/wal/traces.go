@@ -50,8 +50,7 @@ func (r *record) traceable(c cursor) bool {
 	// As in xact.h and heapam_xlog.h.
 	const (
 		assignmentInfo, invalidationsInfo = 0x50, 0x60
-		heapOperation, heapTruncateInfo   = 0x70, 0x30
-		heapRewriteInfo                   = 0x00
+		heapTruncateInfo                  = 0x30
 	)
 	switch info := r.header[recordInfoAt] & 0xF0; r.header[recordManagerAt] {
 	case xlogManager:
