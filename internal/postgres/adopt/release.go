@@ -250,6 +250,9 @@ func (r *Release) check(ctx context.Context, stopped Stopped, damage string) err
 	if err := errors.Join(r.checkDestination(), checkOutsideRules(r.home)); err != nil {
 		return err
 	}
+	if err := checkInheritedRules(r.home); err != nil && !r.Abandoned {
+		return err
+	}
 	if err := r.checkNotGoneBack(ctx, stopped); err != nil {
 		return err
 	}

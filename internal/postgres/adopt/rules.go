@@ -37,6 +37,16 @@ func readOutsideRules(home *server.Home, data string) (outsideRules, error) {
 	return origin, sealed.Decode(home.Path(outsideRulesFile), content, &origin)
 }
 
+// checkInheritedRules refuses if rules of an earlier primary are in force, which only a guard applies.
+func checkInheritedRules(home *server.Home) error {
+	inherited := filepath.Join(currentData, hba.InheritedFile)
+	if has, err := home.Exists(inherited); !has {
+		return err
+	}
+	return fmt.Errorf("the server would lack the access rules in %s, which are in force: bring over what should stay into %s beside it, "+
+		"delete that list, and run this again", home.Path(inherited), server.RulesFile)
+}
+
 // checkOutsideRules refuses if the released server would go back to a pg_hba.conf that lacks the edits made since its adoption.
 func checkOutsideRules(home *server.Home) error {
 	origin, err := readOutsideRules(home, currentData)

@@ -23,7 +23,7 @@ const (
 	upgradeJobs = 4
 	// unhindered keeps the defaults of the operator's roles and databases from pg_upgrade's sessions.
 	unhindered = "-c default_transaction_read_only=off -c statement_timeout=0 -c lock_timeout=0 -c idle_session_timeout=0" +
-		" -c idle_in_transaction_session_timeout=0"
+		" -c idle_in_transaction_session_timeout=0 -c array_nulls=on -c role=none"
 )
 
 // inert returns the settings under which a server of a version changes nothing by itself, and speaks to nobody.
