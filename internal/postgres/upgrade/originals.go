@@ -26,7 +26,7 @@ const (
 	// partsQuery counts the rows of each part of each object. An internal one can't be dropped by itself, or at all, as with the IDs below 12000.
 	// So it is lacking only because an earlier minor release made the cluster, or because its name has an ID that varies.
 	partsQuery = `select json_agg(json_build_object('object', type || ' ' || identity, 'part', part, 'rows', n, 'internal',
-			sub <> 0 or schema is not distinct from 'pg_toast' or id < 12000 and class <> 'pg_namespace'::regclass
+			sub <> 0 or schema is not distinct from quote_ident('pg_toast') or id < 12000 and class <> 'pg_namespace'::regclass
 			or (class, id) in (select classid, objid from pg_depend where deptype = 'i')))
 		from (select class, id, sub, part, count(*) n from $rows group by 1, 2, 3, 4) parts, pg_identify_object(class, id, sub)`
 )
