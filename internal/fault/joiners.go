@@ -74,8 +74,8 @@ func (s *Shard) hasPlace(reg *api.Registration) bool {
 
 func (s *Shard) ready(reg *api.Registration) bool {
 	a, old := s.Answers[reg.GetMember().GetId()], s.Answers[reg.GetReplaces()]
-	// A member whose machine lacks a library still acknowledges, so only a replica whose database runs is any better.
-	noBetter := a.GetHostUnfit() != "" || old.GetHostUnfit() != "" && a.GetStarting()
+	// A log can be streamed and proven with no server. Only a replica whose database runs is better than a member that still acknowledges.
+	noBetter := a.GetHostUnfit() != "" || a.GetStarting()
 	if noBetter && WouldAcknowledge(old) {
 		return false
 	}

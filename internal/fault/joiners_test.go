@@ -28,3 +28,18 @@ func TestAMemberThatLacksALibraryKeepsItsPlaceUntilAnotherRuns(t *testing.T) {
 	delete(s.Answers, "b")
 	expect("once the member is lost, and any replica that acknowledges is better", 1)
 }
+
+func TestASoundMemberThatIsToMoveKeepsItsPlaceUntilAnotherRuns(t *testing.T) {
+	standIn := &api.Status{Proven: true, Streaming: true, Starting: true}
+	s := &Shard{
+		Record:     &api.Record{Term: 1, Primary: "a", Cohort: []*api.Member{{Id: "a"}, {Id: "b"}, {Id: "c"}}},
+		Registered: []*api.Registration{{Member: &api.Member{Id: "b2"}, Replaces: "b", Requested: true}},
+		Answers:    map[string]*api.Status{"b": {Proven: true, Streaming: true}, "b2": standIn},
+	}
+	if found := s.Joiners(); len(found) != 0 {
+		t.Errorf("before its server has started, the joiners are %v", found)
+	}
+	if standIn.Starting = false; len(s.Joiners()) != 1 {
+		t.Error("it does not join once its server runs")
+	}
+}
