@@ -28,7 +28,8 @@ Its log follows and acknowledges meanwhile, and no fence or promotion of another
 
 ## What is left
 
-If the guard has died too, no later segment exists and no page is ahead, a commit in the hole can still be marked in `pg_xact`, by a checkpoint that had only begun. That is not looked for.
+A checkpoint that has only begun can mark a commit of the hole in `pg_xact`, which has no LSN. That is found if its transaction has changed a table since the last redo point.
+An older transaction is missed, if the guard has died too, no later segment exists and no page is ahead. The log's lists of running transactions would not do, since they also name those that have committed and wait for their quorum.
 The reading trusts files' dates, so a clock that is set back while the guard is down can hide a file from it.
 
 ## The other engines

@@ -49,7 +49,7 @@ func (r runner) checkLastRun(ctx context.Context) error {
 	if v.Data != sound || !v.LastRun.Unchecked {
 		return nil
 	}
-	ahead, err := v.LastRun.pagesAhead(ctx, e.home, e.advance)
+	ahead, err := v.LastRun.pagesAhead(ctx, e.home, v, e.advance)
 	if err == nil {
 		err = e.files.NoteAhead(ahead)
 	}
@@ -59,13 +59,39 @@ func (r runner) checkLastRun(ctx context.Context) error {
 	return e.amend(func(l *ledger) { l.LastRun.Unchecked = false })
 }
 
-func (run lastRun) pagesAhead(ctx context.Context, home *server.Home, step func()) ([]server.PageAhead, error) {
+func (run lastRun) pagesAhead(ctx context.Context, home *server.Home, v view, step func()) ([]server.PageAhead, error) {
 	start, err := home.ReadStart(ctx, currentData)
 	if err != nil {
 		return nil, err
 	}
 	// An earlier release, or a plain server, may have replayed more since.
-	return home.PagesAhead(ctx, currentData, max(run.End, start.Reached), run.Flush, step)
+	end := max(run.End, start.Reached)
+	pages, err := home.PagesAhead(ctx, currentData, end, run.Flush, step)
+	if err != nil || v.log == nil {
+		return pages, err
+	}
+	commit, err := home.CommitAhead(ctx, currentData, end, run.Flush, func() (wal.Writers, error) { return unfinishedWriters(ctx, home, v, start.Redo, step) })
+	return append(pages, commit...), err
+}
+
+// unfinishedWriters reads the log from a redo point on, and then whatever only a primary's server has. It returns none if the log
+// can't be replayed from there, since a commit may then be in the part that is missing.
+func unfinishedWriters(ctx context.Context, home *server.Home, v view, at wal.LSN, step func()) (wal.Writers, error) {
+	writers := wal.Writers{}
+	note := func(records []byte) error {
+		writers.Note(v.SegmentSize, records, at)
+		at += wal.LSN(len(records))
+		step()
+		return ctx.Err()
+	}
+	_, err := v.log.Walk(at, note)
+	if err != nil || at < v.end {
+		return nil, err
+	}
+	if v.Led && at == v.end {
+		_, err = v.log.WalkBeyond(stoppedWAL(home, v), note)
+	}
+	return writers, err
 }
 
 // stoppedAhead does the same two checks for a replica with no engine, and returns what they find, or "".
@@ -92,6 +118,6 @@ func stoppedAhead(ctx context.Context, home *server.Home, v view) (string, error
 	if v.Data != sound || !run.Unchecked {
 		return "", nil
 	}
-	ahead, err := run.pagesAhead(ctx, home, func() {})
+	ahead, err := run.pagesAhead(ctx, home, v, func() {})
 	return integrity.DoubtAhead(ahead), err
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"cellmend/internal/engine"
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -76,6 +77,25 @@ func TestAHoleInPgWALIsNotTakenForItsEnd(t *testing.T) {
 		h.a.start()
 		replicate(h.b, h.a)
 		h.a.damaged("ahead of the log")
+	})
+	t.Run("that only pg_xact shows", func(t *testing.T) {
+		t.Parallel()
+		a, b, stop := newPair(t, "autovacuum=off")
+		eventually(t, "the guard's checkpoint has begun", func() bool { return a.checkpoints.Load() > 0 })
+		a.checkpoint() // so that no redo point follows the change
+		// The port closes before the server stops, so a client's transaction could be aborted.
+		conn := a.connectInside()
+		defer conn.Close(t.Context())
+		id := int64(server.ParseOID(query(t, conn, "begin; insert into public.t values ('begun'); select xid(pg_current_xact_id())")))
+		b.hasReplayed(a)
+		stop()
+		statuses := a.path("pg_xact/0000")
+		a.stop()
+		// The commit is in the hole, and a checkpoint that had only begun has stored it.
+		content, err := os.ReadFile(statuses)
+		must(t, errors.Join(err, overwrite(statuses, id/4, []byte{content[id/4] | 1<<(id%4*2)})))
+		a.start()
+		a.damaged("ahead of the log, in the file pg_xact")
 	})
 	t.Run("in a tail that is rewound", func(t *testing.T) {
 		t.Parallel()

@@ -23,7 +23,7 @@ type Flush struct {
 	At time.Time `json:"at,omitzero"`
 }
 
-// PageAhead is a page, of a relation or of its visibility map, that reflects a record beyond some boundary.
+// PageAhead is a page, of a relation, its visibility map or pg_xact, that reflects a record beyond some boundary.
 type PageAhead struct {
 	File wal.File
 	// Name is that of the page's own file, within the data directory, and Block is its place there.
@@ -32,23 +32,55 @@ type PageAhead struct {
 	LSN   wal.LSN
 }
 
-// PagesAhead reads those of a stopped server's files that may have pages beyond a boundary, and returns such pages. The flush may be zero.
-// Nothing vouches for the pages of a relation that was still being built, since those are written with no wait for their records.
-func (l *Launcher) PagesAhead(ctx context.Context, data string, end wal.LSN, flush Flush, step func()) (ahead []PageAhead, _ error) {
-	files, err := l.OpenFiles(ctx, data)
-	if errors.Is(err, ErrPageSize) {
-		return nil, nil
-	} else if err != nil {
+// CommitAhead returns the page of a stopped server's pg_xact that shows one of a log's unfinished writers as committed, if there is one.
+// Such a page has no LSN. It calls writers only if pg_xact may have been written since the server synced a record beyond a boundary.
+func (l *Launcher) CommitAhead(ctx context.Context, data string, end wal.LSN, flush Flush, writers func() (wal.Writers, error)) ([]PageAhead, error) {
+	files, since, err := l.openLate(ctx, data, end, flush)
+	if files == nil {
 		return nil, err
 	}
-	since, err := l.checkpointTime(data)
+	var late bool
+	files.walk([]string{statusDirs[wal.CommitLog]}, func(_ wal.File, _ bool, dir *os.File, name string) { late = late || changedSince(dir, name, since) })
+	if !late {
+		return nil, nil
+	}
+	unfinished, err := writers()
 	if err != nil {
 		return nil, err
+	}
+	buffer := make([]byte, PageSize)
+	for id := range unfinished {
+		if status, _ := files.status(id, buffer); status == statusCommitted { // the check of files reports one that can't be read
+			page := statusPage(id)
+			return []PageAhead{{File: page.File, Name: files.Name(page), Block: page.Block}}, nil
+		}
+	}
+	return nil, nil
+}
+
+// openLate also returns the earliest date of a file that may reflect a record beyond a boundary. The files are nil if they can't be checked.
+func (l *Launcher) openLate(ctx context.Context, data string, end wal.LSN, flush Flush) (*Files, time.Time, error) {
+	files, unopened := l.OpenFiles(ctx, data)
+	if errors.Is(unopened, ErrPageSize) {
+		return nil, time.Time{}, nil
+	}
+	since, err := l.checkpointTime(data)
+	if err := errors.Join(unopened, err); err != nil {
+		return nil, since, err
 	}
 	if flush.To <= end && flush.At.After(since) {
 		since = flush.At
 	}
-	since = fileTime(since)
+	return files, fileTime(since), nil
+}
+
+// PagesAhead reads those of a stopped server's files that may have pages beyond a boundary, and returns such pages. The flush may be zero.
+// Nothing vouches for the pages of a relation that was still being built, since those are written with no wait for their records.
+func (l *Launcher) PagesAhead(ctx context.Context, data string, end wal.LSN, flush Flush, step func()) (ahead []PageAhead, _ error) {
+	files, since, err := l.openLate(ctx, data, end, flush)
+	if files == nil {
+		return nil, err
+	}
 	buffer := make([]byte, 16*PageSize)
 	files.walk(fileDirs(files.root), func(file wal.File, _ bool, dir *os.File, name string) {
 		if err != nil || !file.IsRelation() || !changedSince(dir, name, since) {

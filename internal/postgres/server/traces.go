@@ -72,15 +72,21 @@ func (f *Files) forkName(page wal.ForkPage) string {
 // The statuses of clog.h.
 const statusRunning, statusCommitted, statusAborted = 0, 1, 2
 
+// The layout of clog.c.
+const statusesPerByte, statusesPerPage = 4, 4 * PageSize
+
+func statusPage(id uint32) wal.Page {
+	page := id / statusesPerPage
+	return wal.Page{File: wal.File{Database: wal.CommitLog, Number: page / wal.StatusPages}, Block: page % wal.StatusPages}
+}
+
 // status returns what pg_xact says of a transaction. One that it has no page for is running.
 func (f *Files) status(id uint32, buffer []byte) (byte, error) {
-	const perByte, perPage = 4, 4 * PageSize // as in clog.c
-	page := id / perPage
-	statuses, err := f.Read(wal.Page{File: wal.File{Database: wal.CommitLog, Number: page / wal.StatusPages}, Block: page % wal.StatusPages}, buffer)
+	statuses, err := f.Read(statusPage(id), buffer)
 	if len(statuses) == 0 {
 		return statusRunning, err
 	}
-	return statuses[id%perPage/perByte] >> (2 * (id % perByte)) & 3, err
+	return statuses[id%statusesPerPage/statusesPerByte] >> (2 * (id % statusesPerByte)) & 3, err
 }
 
 // readFork returns a page of any fork, or nothing if its file ends before it.
