@@ -1,6 +1,8 @@
 package mysql
 
 import (
+	"database/sql"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -129,4 +131,35 @@ func TestAMoveIsGivenUpIfAReadOnlyDatabaseHasACounterToHandOn(t *testing.T) {
 	p.primary.write("alter database d read only = 0; alter table d.c0 auto_increment = 1; alter database d read only = 1")
 	p.term++ // An agent asks for a later term each time.
 	must(t, p.quiesce())
+}
+
+func TestAMoveLetsGoWhatFreesTheLocksThatItsTransactionsWaitFor(t *testing.T) {
+	for _, c := range []struct{ takes, waits, frees string }{
+		{"xa start 'x'; update d.t set v = 5; xa end 'x'; xa prepare 'x'", "update d.t set v = 6", "xa commit 'x'"},
+		{"lock tables d.t write", "update d.t set v = 6", "unlock tables"},
+		{"do get_lock('l', 0)", "do get_lock('l', 1000)", "select release_lock('l')"},
+	} {
+		t.Run(c.frees, func(t *testing.T) {
+			p := newPair(t)
+			owner, endOwner := p.primary.session()
+			defer endOwner()
+			waiter, endWaiter := p.primary.session()
+			defer endWaiter()
+			runIn(t, owner, c.takes)
+			// The hold is begun by hand, since a move would first wait for a transaction that is open already.
+			holder := p.primary.currentRun().service.Moves.Port
+			runIn(t, waiter, "begin")
+			holder.Hold(true)
+			defer holder.Hold(false)
+			done := make(chan error, 2)
+			for conn, command := range map[*sql.Conn]string{owner: c.frees, waiter: c.waits} {
+				go func() {
+					_, err := conn.ExecContext(t.Context(), command)
+					done <- err
+				}()
+			}
+			await(t, "both are answered", func() bool { return len(holder.Open()) > 0 && len(done) == 2 })
+			must(t, errors.Join(<-done, <-done))
+		})
+	}
 }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cellmend/internal/mysql/syntax"
+	"cellmend/internal/mysql/wire"
 	"cellmend/internal/quiesce"
 )
 
@@ -47,13 +49,34 @@ func (h *holder) Hold(on bool) {
 	}
 }
 
+// Open also lets held commands go that only free locks, since the open transactions may be waiting for those.
+// None goes once nothing is open, because the fence may then fall at any moment.
 func (h *holder) Open() (open []quiesce.Transaction) {
+	var freeing []*heldSession
+	list := func(s *heldSession) {
+		open = append(open, quiesce.Transaction{Began: s.began, Session: s, Deciding: s.deciding()})
+	}
 	for _, s := range h.all() {
 		s.pump.Step(func() error {
 			if !s.began.IsZero() {
-				open = append(open, quiesce.Transaction{Began: s.began, Session: s, Deciding: s.deciding()})
+				list(s)
+			} else if s.waitsToFree() {
+				freeing = append(freeing, s)
 			}
 			return nil
+		})
+	}
+	if len(open) == 0 {
+		return nil
+	}
+	for _, s := range freeing {
+		s.pump.Step(func() error {
+			if !s.waitsToFree() {
+				return nil
+			}
+			s.began = time.Now()
+			defer list(s)
+			return s.giveWaiting()
 		})
 	}
 	return open
@@ -81,6 +104,37 @@ func (s *heldSession) Request(p []byte) error {
 		s.began = time.Now()
 	}
 	return s.session.Request(p)
+}
+
+// waitsToFree reports whether all that is held is one command, which frees locks that outlast a transaction.
+func (s *heldSession) waitsToFree() bool {
+	if len(s.waiting) <= wire.HeaderBytes || len(s.waiting) != wire.HeaderBytes+wire.PayloadBytes(s.waiting) {
+		return false
+	}
+	switch command := s.waiting[wire.HeaderBytes:]; command[0] {
+	case wire.ComQuery:
+		return freesLocks(string(s.tracker.Text(command)))
+	case wire.ComExecute:
+		return freesLocks(s.prepared[idIn(command)].Text)
+	case wire.ComQuit, wire.ComResetConnection:
+		return true
+	}
+	return false
+}
+
+func freesLocks(text string) bool {
+	// A move looks at each held command many times, so it does not read long ones.
+	const longest = 1 << 10
+	if len(text) > longest {
+		return false
+	}
+	statements := slices.Collect(syntax.Dialect{}.Statements(text))
+	if len(statements) != 1 {
+		return false
+	}
+	verb, rest := statements[0].At(0), statements[0].From(1)
+	return verb.Is("xa") && rest.At(0).Is("commit", "rollback") || verb.Is("unlock") ||
+		verb.Is("select", "do", "set") && rest.Has("release_lock", "release_all_locks")
 }
 
 func (s *heldSession) giveWaiting() error {
