@@ -299,6 +299,9 @@ func (w *watcher) probeApplier(ctx context.Context, now *reading, promoted bool)
 	}
 	w.advanced, w.swept = cmp.Or(w.advanced, now.asked), now.asked
 	if now.heldUp = now.asked.Sub(w.advanced) > idleProbeEvery+slowAfter; now.heldUp && now.channel.Applying {
+		if w.process.RelayLogLoops() {
+			return fmt.Errorf("%w: its applier can't get past a relay log that was deleted", errHung)
+		}
 		now.applierBusy, err = w.process.ApplierBusy(ctx)
 		now.applierBusy = now.applierBusy || w.checking.Load() > 0
 	}

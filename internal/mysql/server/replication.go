@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -71,6 +73,14 @@ func (s *Session) ApplierBusy(ctx context.Context) (bool, error) {
 		waits := slices.ContainsFunc(idle, func(state string) bool { return strings.HasPrefix(thread[threadState], state) })
 		return thread[threadUser] == systemUser && !waits
 	}), err
+}
+
+// RelayLogLoops reports whether the list of relay logs names one twice. The server gives a deleted file's name to the next,
+// and its applier then reads that one over and over, with no error.
+func (p *Process) RelayLogLoops() bool {
+	index, _ := os.ReadFile(filepath.Join(p.opts.Run, "relay.index")) // A server with no source has none.
+	names := slices.Collect(strings.Lines(string(index)))
+	return len(slices.Compact(slices.Sorted(slices.Values(names)))) < len(names)
 }
 
 // Sessions returns the ids of the server's.
