@@ -73,6 +73,8 @@ func CheckMySQLSetting(name, value string) error {
 		return fmt.Errorf(`%s can't be SYSTEM, which may be another zone on each host: remove it, or give an offset such as "+01:00"`, name)
 	case is(`innodb_native_foreign_keys`) && !slices.Contains([]string{"1", "on", "true"}, strings.ToLower(strings.TrimSpace(value))):
 		return fmt.Errorf("%s can't be turned off, since a primary and its followers would then run different cascades: remove it", name)
+	case is(`automatic_sp_privileges`) && !slices.Contains([]string{"0", "off", "false"}, strings.ToLower(strings.TrimSpace(value))):
+		return fmt.Errorf("%s can't be turned on, since a primary and its followers could then grant different rights: remove it", name)
 	case is(`port|socket|bind_address|(admin|mysqlx|ssl|tls)(_.*)?|require_secure_transport|.*auto_generate.*`):
 		return refuse("clients come through the guard's port, which has the host's certificate")
 	case is(`.*(dir|directory|directories|_path|plugin.*)|pid_file|log_error.*|secure_file_priv|persist.*|partial_revokes`),

@@ -26,7 +26,7 @@ const (
 		block_encryption_mode sysdate_is_now explicit_defaults_for_timestamp sql_generate_invisible_primary_key show_gipk_*
 		sql_require_primary_key restrict_fk_on_non_standard_key updatable_views_with_limit innodb_strict_mode innodb_default_row_format
 		innodb_page_size innodb_ft_*_token_size innodb_ft_enable_stopword innodb_ft_*_stopword_table ngram_token_size local_infile
-		activate_*_roles* automatic_sp_privileges default_password_lifetime disconnect_on_expired_password password_history
+		activate_*_roles* default_password_lifetime disconnect_on_expired_password password_history
 		password_require_current password_reuse_interval mysql_native_password validate_password.* optimizer_switch
 		information_schema_stats_expiry`
 	// harmless settings bear only on speed, room, files, logs, replication and the way in. Those are the fleet's to decide.

@@ -3,6 +3,7 @@ package port
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -84,7 +85,9 @@ func (s *session) passOrDrop(p []byte) error {
 	if s.refusal, s.substitute = nil, nil; why == nil {
 		return s.pass(substitute)
 	}
-	return s.refuse(why, wire.Failure(errUnsafeStatement, "HY000", "cellmend: "+why.Error()))
+	as := screen.Refusal{Number: errUnsafeStatement, State: "HY000"}
+	errors.As(why, &as)
+	return s.refuse(why, wire.Failure(as.Number, as.State, "cellmend: "+why.Error()))
 }
 
 // look reports whether the packet with which some bytes begin may pass now.

@@ -75,6 +75,9 @@ func (s *session) Answer(p []byte) error {
 		return s.consumer.takeAnswer(p)
 	}
 	need := s.tracker.Answer(p)
+	if _, inTransaction := s.tracker.Standing(); s.tracker.Idle() && !s.judging {
+		s.screen.NoteOutcome(s.running, inTransaction, s.tracker.MayHaveFailed())
+	}
 	s.notePrepared(p)
 	if s.revokeForAdmin(s.running, p) {
 		s.running = ""

@@ -249,7 +249,7 @@ func ask(ctx context.Context, catalog *server.Catalog, names []string) (found []
 		}
 		d := bodyOf(part)
 		d.schema = part.Owner.Schema
-		if part.Kind != server.View && part.Kind != server.Cascade {
+		if part.Kind != server.View && !d.joinsTables() {
 			d.own.sets, d.own.modes = setByBody(part.Text), modeOf(part.SQLMode)
 		}
 		// Many programs set sql_mode, and many tables check a CHAR column. So the flag counts only where the body names it.

@@ -56,6 +56,7 @@ func (s *Session) Answered() (xids []binlog.XID) {
 	s.endTurn()
 	s.endSkipping()
 	s.endStake()
+	s.endFilling()
 	xids, s.branches = s.branches, nil
 	return xids
 }

@@ -6,7 +6,6 @@ import (
 	"unicode/utf8"
 
 	"cellmend/internal/mysql/binlog"
-	"cellmend/internal/mysql/server"
 	"cellmend/internal/mysql/syntax"
 )
 
@@ -150,7 +149,7 @@ func (all definitions) doubtfulAfter(changes []change) map[string]bool {
 				if !anyAmong(slices.Values(d.words), doubtful) {
 					continue
 				}
-				if d.kind == server.Cascade {
+				if d.joinsTables() {
 					doubtful[keyOf(d.alias)] = true
 				} else {
 					doubtful[from] = true

@@ -10,7 +10,7 @@ import (
 )
 
 // A client's KILL must not meet a statement on accounts or routines, for the reasons that MayBeKilled gives. So whichever of the two
-// comes second waits at the port until the first has been answered.
+// comes second waits at the port until the first has been answered. So it is with a GRANT on a routine and a DROP that may remove it.
 
 // killPatience is how long it waits before it is refused.
 const killPatience = 5 * time.Second
@@ -21,13 +21,15 @@ var (
 	errBeingKilled = errors.New("a command that may KILL this session is still running, and could leave this statement half done: try again")
 )
 
-// stake is what a command has to do with such kills.
+// stake is what a command has to do with those.
 type stake struct {
 	// delicate says that it may change accounts, or the grants on a routine.
 	delicate bool
 	// kills says that it may kill the session with the id target, or any if that is 0.
 	kills  bool
 	target uint32
+	// grants says that it may grant a right on a routine, and drops that it may drop one.
+	grants, drops bool
 	// answered is closed once the command has been.
 	answered chan struct{}
 }
@@ -49,6 +51,8 @@ func (k *stake) note(statement syntax.Phrase) {
 		}
 		k.kills, k.target = true, uint32(id)
 	}
+	_, grants := grantedRoutine(statement)
+	k.grants, k.drops = k.grants || grants, k.drops || verb.Is("drop") && rest.At(0).Is("procedure", "function", "database", "schema")
 	head, _, _ := statement.Cut("(")
 	k.delicate = k.delicate || changesAccounts(statement) || verb.Is("set") && rest.At(0).Is("password", "default") ||
 		(definesProgram(statement) || verb.Is("drop")) && head.Has("procedure", "function")
@@ -56,7 +60,7 @@ func (k *stake) note(statement syntax.Phrase) {
 
 // awaitStake returns once no other session's command is at odds with this one. None that is begins until this has been answered.
 func (s *Session) awaitStake(ctx context.Context, own stake) error {
-	if s.follower || !own.kills && !own.delicate {
+	if s.follower || !own.kills && !own.delicate && !own.drops {
 		return nil
 	}
 	s.endStake()
@@ -66,10 +70,13 @@ func (s *Session) awaitStake(ctx context.Context, own stake) error {
 		var refusal error
 		s.screen.locked(func() {
 			for id, other := range s.screen.stakes {
-				if own.threatens(id, other) {
+				switch {
+				case own.threatens(id, other):
 					first, refusal = other.answered, errUnkillable
-				} else if other.threatens(s.id, own) {
+				case other.threatens(s.id, own):
 					first, refusal = other.answered, errBeingKilled
+				case own.grants && other.drops, own.drops && other.grants:
+					first, refusal = other.answered, errGrantBesideDrop
 				}
 			}
 			if first == nil {

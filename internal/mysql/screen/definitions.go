@@ -21,6 +21,13 @@ type definition struct {
 	table table
 	// event is a trigger's, or 0 if that is not known.
 	event events
+	// loose is true of a foreign key by which one child may have several parents.
+	loose bool
+}
+
+// joinsTables reports whether it leads from the table that its alias names to the one that has it.
+func (d definition) joinsTables() bool {
+	return d.kind == server.Cascade || d.kind == server.ForeignKey
 }
 
 // definitions has a server's by the keys of their names. Schemas are not told apart.
@@ -81,8 +88,9 @@ func (t table) reads() (read settings) {
 }
 
 func bodyOf(part server.Part) definition {
-	if part.Kind == server.Cascade {
-		part.Text = part.Owner.Name
+	if part.Kind == server.Cascade || part.Kind == server.ForeignKey {
+		return definition{kind: part.Kind, name: part.Owner.Name, alias: part.Name,
+			words: slices.Collect(wordsOf(part.Owner.Name)), loose: part.Text == server.LooseKey}
 	}
 	words := slices.Compact(slices.Sorted(wordsOf(part.Text)))
 	executes := part.Kind == server.StoredProcedure && (slices.Contains(words, "execute") || slices.Contains(words, "prepare"))

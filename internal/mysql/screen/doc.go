@@ -12,7 +12,8 @@
 // keeps the server's definitions (atlas.go, definitions.go), and from those all that a statement may read or set (reach.go). It asks the
 // server for a session's values, and never takes them from a statement. A transaction that may have set one can't read it (standing.go).
 //
-// The binlog of a failed statement can differ from what InnoDB has undone of it. failures.go says when.
+// The binlog of a failed statement can differ from what InnoDB has undone of it. failures.go says when. A follower's cascade can meet other
+// children than its primary's did, and keys.go says when.
 //
 // A read-only server gives a GTID to some statements that it refuses, such as an ANALYZE TABLE of a table that does not exist,
 // so a follower's port refuses those kinds.

@@ -63,12 +63,13 @@ type effect struct {
 	// skips says that it may have SKIP LOCKED or NOWAIT.
 	skips   bool
 	hazards hazards
+	keys    keyUse
 }
 
 func (e effect) with(other effect) effect {
 	return effect{
 		e.reads | other.reads, e.sets | other.sets, e.modes | other.modes,
-		e.executes || other.executes, e.cascades || other.cascades, e.skips || other.skips, e.hazards | other.hazards,
+		e.executes || other.executes, e.cascades || other.cascades, e.skips || other.skips, e.hazards | other.hazards, e.keys.with(other.keys),
 	}
 }
 
@@ -127,17 +128,25 @@ type reach struct {
 
 func (all definitions) reach() *reach {
 	r := &reach{leads: map[string]lead{}}
+	for key, named := range all {
+		for _, d := range named {
+			if d.kind == server.ForeignKey {
+				child := lead{written: effect{keys: d.keyOfChild()}}
+				r.leads[key], r.any = r.leads[key].with(child), r.any.with(child.written)
+			}
+		}
+	}
 	for grown := true; grown; {
 		grown = false
 		for key, named := range all {
 			for _, d := range named {
 				from := key
-				if d.kind == server.Cascade {
+				if d.joinsTables() {
 					from = keyOf(d.alias)
 				}
 				if l := r.leads[from].with(r.leadOf(d)); l != r.leads[from] {
 					r.leads[from], r.any, grown = l, r.any.with(l.named).with(l.written).with(l.called), true
-					if l.amidOn != 0 {
+					if r.any.keys = r.any.keys.with(l.changed.keys); l.amidOn != 0 {
 						r.any.sets |= keyChecksAmid
 					}
 				}
@@ -159,7 +168,11 @@ func (r *reach) leadOf(d definition) lead {
 		}
 		return l
 	case server.Cascade:
-		return lead{written: effect{reads: body(true).reads}, changed: effect{cascades: true}} // A cascade runs no trigger.
+		// A cascade runs no trigger.
+		child := body(true)
+		return lead{written: effect{reads: child.reads}, changed: effect{cascades: true, keys: keyUse{searches: child.keys.searches, loose: child.keys.loose}}}
+	case server.ForeignKey:
+		return lead{changed: effect{keys: keyUse{searches: d.keyOfChild().fills}}}
 	case server.View:
 		return lead{named: body(false), written: body(true)}
 	case server.StoredProcedure:
@@ -189,6 +202,8 @@ func (r *reach) effectOf(words iter.Seq[string], writes bool) effect {
 			status = true
 		case "tables", "partitions", "statistics", "sys":
 			catalog = true
+		case keyChecksVariable:
+			found.named.keys.toggles = true
 		case "skip":
 			skip = true
 		case "locked":

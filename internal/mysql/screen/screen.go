@@ -25,6 +25,7 @@ type Screen struct {
 	procedures memo[[]procedure]
 	atlas      atlas
 	rowLocks   rowLocks
+	keyLocks   keyLocks
 
 	mu sync.Mutex
 	// closed says that no more questions may begin.

@@ -31,6 +31,7 @@ type Session struct {
 	branches []binlog.XID
 	// fragile says that its present command must not be killed.
 	fragile bool
+	keying  keying
 }
 
 // NewSession returns one for a client that has just logged in.
@@ -50,6 +51,8 @@ func (s *Session) Close() {
 	s.endTurn()
 	s.endSkipping()
 	s.endStake()
+	s.endFilling()
+	s.endSearching()
 	s.screen.locked(func() {
 		delete(s.screen.foreseen, s.id)
 		delete(s.screen.spelledOut, s.id)
@@ -78,11 +81,12 @@ func (s *Session) Begin(text string, mayBeInTransaction bool) bool {
 	reach := s.screen.atlas.reachFor(text)
 	s.wrote, s.writes = mayBeInTransaction && (s.wrote || s.writes), mayWrite(text, reach)
 	s.fragile = !allPlain(text)
+	s.keying.locked = s.keying.locked && isSole(text, "insert", "replace", "update", "delete", "load", "select", "set", "alter")
 	if reach == nil || mustBeWalked(text) || mentionsSetting(text) || mentionsSkipping(text) {
 		return true
 	}
 	mayMatter := reach.any.reads|reach.any.sets&^keyChecks != 0 || reach.any.skips || reach.any.hazards&refused != 0
-	return mayMatter && s.matters(reach.effectOf(wordsOf(text), false)) != effect{}
+	return mayMatter && s.matters(reach.effectOf(wordsOf(text), false)) != effect{} || !s.takeKeysAtOnce(text, reach)
 }
 
 // mayWrite is false only for one plain statement that calls no stored function. The reach is nil if it is not known.

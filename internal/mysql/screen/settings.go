@@ -182,7 +182,7 @@ func setBy(text string, dialect syntax.Dialect) settings {
 
 func setIn(pieces []syntax.Phrase, dialect syntax.Dialect) (set settings) {
 	for _, target := range dialect.Targets(pieces) {
-		if set |= settingNamed(target.SessionVariable()); target.SessionVariable() == "foreign_key_checks" {
+		if set |= settingNamed(target.SessionVariable()); target.SessionVariable() == keyChecksVariable {
 			set |= keyChecks
 		}
 	}

@@ -108,7 +108,7 @@ func (s *Session) matters(e effect) effect {
 	if s.follower {
 		e.reads, e.hazards = e.reads&^carried, 0
 	}
-	e.hazards &= refused
+	e.hazards, e.keys = e.hazards&refused, keyUse{}
 	e.cascades = e.cascades && e.sets&keyChecksAmid != 0 && !s.follower
 	e.sets &^= keyChecks | keyChecksAmid
 	return e
@@ -184,6 +184,7 @@ func (w *walk) judgeSettings(text string, dialect syntax.Dialect) error {
 		next.client = nil
 	}
 	w.screen.locked(func() { *w.standing, w.texts = next, texts })
+	w.foreseeKeys(text, reach)
 	return nil
 }
 

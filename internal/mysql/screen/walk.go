@@ -37,6 +37,14 @@ type walk struct {
 	// skips says that it may notice a lock on a row.
 	skips bool
 	stake stake
+	// keys is what it may do with foreign keys, and computes says that it may run text which it does not show.
+	keys     keyUse
+	computes bool
+	// routines has the names of those that it has created so far, and granted those that it needs from before.
+	routines []string
+	granted  []routine
+	// dropsSchema says that it has dropped a database.
+	dropsSchema bool
 	// statements has all that it would run, and definitions those that define something, each in its pieces.
 	statements  []syntax.Phrase
 	definitions [][]syntax.Phrase
@@ -87,7 +95,13 @@ func (w *walk) command(command Prepared) error {
 	if err := w.judgeSettings(text, in.dialect); err != nil {
 		return err
 	}
-	if err := w.awaitStake(w.ctx, w.stake); err != nil || !w.skips {
+	if err := w.awaitStake(w.ctx, w.stake); err != nil {
+		return err
+	}
+	if err := w.findGranted(); err != nil {
+		return err
+	}
+	if err := w.awaitKeys(); err != nil || !w.skips {
 		return err
 	}
 	return w.awaitRowLocks(w.ctx)
@@ -158,6 +172,9 @@ func (w *walk) statement(statement syntax.Phrase, in *scope) error {
 		}
 	}
 	if err := w.judgeRespelled(statement); err != nil {
+		return err
+	}
+	if err := w.judgeAccounts(statement, *in); err != nil {
 		return err
 	}
 	if changesAccounts(statement) {

@@ -132,6 +132,13 @@ func (c *Catalog) Columns(ctx context.Context, names []string) (columns []Column
 	return columns, err
 }
 
+// HasRoutine reports whether there is a PROCEDURE or a FUNCTION with a name.
+func (c *Catalog) HasRoutine(ctx context.Context, kind, schema, name string) (found bool, err error) {
+	err = c.db.QueryRowContext(ctx, `select exists (select 1 from information_schema.routines
+		where routine_type = upper(?) and routine_schema = ? and routine_name = ?)`, kind, schema, name).Scan(&found)
+	return found, err
+}
+
 // Procedure is a stored one. Its Text is the statement that would create it.
 type Procedure struct{ Schema, SQLMode, Text string }
 

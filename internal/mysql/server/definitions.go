@@ -28,12 +28,17 @@ const (
 	OwnDocumentIDs PartKind = "documents"
 	// Cascade is a foreign key by which a change to another table changes this one.
 	Cascade PartKind = "cascade"
+	// ForeignKey is any at all. Its Text is LooseKey unless it is known to refer to the whole of a unique key.
+	ForeignKey PartKind = "key"
 
 	View            PartKind = "view"
 	Trigger         PartKind = "trigger"
 	StoredFunction  PartKind = "function"
 	StoredProcedure PartKind = "procedure"
 )
+
+// LooseKey is the Text of a ForeignKey by which one child may have several parents.
+const LooseKey = "loose"
 
 // DocumentID is the name of the column in which InnoDB keeps the ids of a FULLTEXT index. It is hidden, unless the table declares it.
 const DocumentID = "FTS_DOC_ID"
@@ -81,6 +86,11 @@ func (c *Catalog) Parts(ctx context.Context, names []string) (parts []Part, err 
 		{"'check'", "table_schema", "table_name", "constraint_name", "''", "table_constraints where constraint_type = 'CHECK'"},
 		{"'cascade'", "constraint_schema", "table_name", "referenced_table_name", "''",
 			"referential_constraints where (delete_rule in ('CASCADE', 'SET NULL') or update_rule in ('CASCADE', 'SET NULL'))"},
+		{"'key'", "constraint_schema", "table_name", "referenced_table_name", `if((select count(*) from information_schema.statistics s
+				where (s.table_schema, s.table_name, s.index_name, non_unique) = (unique_constraint_schema, r.referenced_table_name, unique_constraint_name, 0))
+			between 1 and (select count(*) from information_schema.key_column_usage k
+				where (k.table_schema, k.table_name, k.constraint_name) = (r.constraint_schema, r.table_name, r.constraint_name)
+				and k.referenced_table_name is not null), '', '` + LooseKey + `')`, "referential_constraints r where true"},
 		{"'view'", "table_schema", "table_name", "''", "view_definition", "views where table_schema <> 'sys'"},
 		{"'trigger'", "trigger_schema", "event_object_table", "trigger_name", "action_statement", "triggers where trigger_schema <> 'sys'"},
 		{"lower(routine_type)", "routine_schema", "routine_name", "routine_name", "routine_definition",

@@ -87,7 +87,7 @@ func (p *Process) Persist(ctx context.Context, names []string) (left []string, _
 	if err := errors.Join(storeKept(p.opts.Data, nil), os.RemoveAll(filepath.Join(p.opts.Data, PersistedFile))); err != nil {
 		return nil, err
 	}
-	for _, name := range append(names, ZoneVariable, "partial_revokes") {
+	for _, name := range append(names, ZoneVariable, "partial_revokes", "automatic_sp_privileges") {
 		if err := p.Exec(ctx, fmt.Sprintf("set persist_only %[1]s = @@global.%[1]s", name)); Refusal(err) != 0 {
 			left = append(left, name)
 		} else if err != nil {

@@ -33,6 +33,8 @@ func closedSettings() []string {
 		"skip_networking=1", "loose-mysqlx=OFF", "tls_version=", "admin_tls_version=", "auto_generate_certs=0",
 		"caching_sha2_password_auto_generate_rsa_keys=0", "loose-sha256_password_auto_generate_rsa_keys=0",
 		"persisted_globals_load=0", "secure_file_priv=NULL", "partial_revokes=1", "event_scheduler=DISABLED",
+		// Each server would decide by itself whether to grant rights to a routine's maker, and an applier has other roles and another user.
+		"automatic_sp_privileges=0",
 	}
 }
 
