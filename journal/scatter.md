@@ -32,3 +32,8 @@ These are computed from plans, with each lost primary's successor chosen as agen
 
 Among equal members a lost cell was already spread, and two of those figures are worse. But members are not equal under load: one whose machine is starved comes last, so its partners take all that they share with it.
 That could be half of a host's shards, and is now about a tenth. So the choice of successor was left as it is, by a hash that is weighted by idle time.
+
+## By itself, at full size
+
+The simdb fleet [did far worse](full-size-with-scatter.md#the-simdb-fleet) in the runs that first had this placement, on other machines. Did the placement cause that?
+One machine can't tell, since the suspected cost is that of a network with more peers. The same runs show whether the mended drill and the drains behave at full size.
