@@ -30,7 +30,7 @@ const CatalogSlot = "cellmend_catalog"
 const (
 	slotChecksumAt, slotSummedFrom, slotNameAt, slotDatabaseAt, slotPersistencyAt = 4, 8, 16, 80, 84
 	slotCatalogXminAt, slotRestartAt, slotInvalidatedAt, slotConfirmedAt          = 92, 96, 104, 112
-	slotPluginAt, slotKnownLength                                                 = 129, 193
+	slotTwoPhaseAt, slotPluginAt, slotKnownLength                                 = 120, 129, 193
 )
 
 // slotMagic begins a state file. A slot is ephemeral while it is being made, and then persistent, unless it is temporary.
@@ -147,20 +147,22 @@ func (d *Dir) readSlot(data, name string) (SlotState, error) {
 	return state, SlotState(state).Check()
 }
 
-// SlotID tells a slot from an earlier one of the same name.
+// SlotID tells a slot from an earlier one of the same name, and from itself before it began to give prepared transactions.
 type SlotID struct {
 	Name string
 	// These are its directory's. A file system may give an inode out again, or keep no time of birth, but hardly both.
 	inode uint64
 	born  unix.StatxTimestamp
+	// twoPhase has whether it gives those, and from where.
+	twoPhase [slotPluginAt - slotTwoPhaseAt]byte
 }
 
-// IdentifySlot gives only the name if there is no such slot.
-func (d *Dir) IdentifySlot(data, name string) SlotID {
+// IdentifySlot gives only what the state has if there is no such slot.
+func (d *Dir) IdentifySlot(data string, state SlotState) SlotID {
 	var dir unix.Statx_t
-	path := d.Path(filepath.Join(data, SlotsDir, name))
+	path := d.Path(filepath.Join(data, SlotsDir, state.Name()))
 	_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_INO|unix.STATX_BTIME, &dir) // dir then stays empty
-	return SlotID{Name: name, inode: dir.Ino, born: dir.Btime}
+	return SlotID{Name: state.Name(), inode: dir.Ino, born: dir.Btime, twoPhase: [slotPluginAt - slotTwoPhaseAt]byte(state[slotTwoPhaseAt:])}
 }
 
 // PutSlot durably gives a stopped server's data a slot, in place of any of that name.

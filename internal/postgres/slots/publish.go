@@ -60,7 +60,7 @@ func (k *Keeper) hasNone() bool {
 // Greet is told that a follower has started. The slots are announced again, or an idle shard's follower might never hear of them.
 func (k *Keeper) Greet() { k.locked(func() { k.greeted = true }) }
 
-// Cover puts a record in a primary's log that carries each slot that has been made or dropped, so that
+// Cover puts a record in a primary's log that carries each slot that has been made, dropped or turned to two phases, so that
 // whoever then waits for a write quorum waits for those too.
 func (k *Keeper) Cover(ctx context.Context) error {
 	if err := ctx.Err(); err != nil || !k.replica.View().Leading {
@@ -82,12 +82,12 @@ func (k *Keeper) lastAnnounced() (slots []server.SlotID) {
 // present identifies the server's lasting logical slots.
 func (k *Keeper) present() ([]server.SlotID, error) {
 	states, _, err := k.home.LogicalSlots(k.data)
-	return k.identify(namesOf(states)), err
+	return k.identify(states), err
 }
 
-func (k *Keeper) identify(names []string) (slots []server.SlotID) {
-	for _, name := range names {
-		slots = append(slots, k.home.IdentifySlot(k.data, name))
+func (k *Keeper) identify(states []server.SlotState) (slots []server.SlotID) {
+	for _, state := range states {
+		slots = append(slots, k.home.IdentifySlot(k.data, state))
 	}
 	return slots
 }

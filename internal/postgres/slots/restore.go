@@ -186,8 +186,12 @@ func (k *Keeper) Open(ctx context.Context) error {
 	if row[0] != "" {
 		k.log.Warn("logical slots were dropped, since another primary may have removed what they need", "slots", row[0])
 	}
-	v, names := k.replica.View(), k.Offer().Set.Names()
-	restored := k.identify(names)
+	v, set := k.replica.View(), k.Offer().Set
+	names := set.Names()
+	var restored []server.SlotID
+	for _, slot := range set.slots() {
+		restored = append(restored, k.home.IdentifySlot(k.data, slot.State))
+	}
 	k.locked(func() { k.announced = restored })
 	if !v.SlotsOwn && (len(v.LocalSlots) > 0 || k.holdsCatalog()) {
 		if err := k.dropCopies(ctx, without(v.LocalSlots, names)); err != nil {
