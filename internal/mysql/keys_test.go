@@ -33,6 +33,7 @@ func TestNoChildIsWrittenBehindAnOpenCascade(t *testing.T) {
 		{unchecked, "insert into keeper values (1, 2)"},
 		{"insert into c values (9, 4)", "insert /*+ set_var(foreign_key_checks = 0) */ into c values (0, 2)"},
 		{"call loads"},
+		{unforeseen(unchecked) + "; insert into c values (0, 2)"},
 		{"prepare s from " + quote(unchecked), "insert into c values (8, 4)", "execute s", "insert into c values (0, 2)"},
 		{"insert into shared values (1, 5)"},
 	} {

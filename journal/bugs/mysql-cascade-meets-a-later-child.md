@@ -23,6 +23,6 @@ A session under `LOCK TABLES` is left alone. The server already keeps searches f
 
 Any `UPDATE` or `DELETE` that names a parent counts as a search, whatever its rows and columns, and tables share 64 bits. So a load with checks off, outside `LOCK TABLES`, takes turns with those.
 A deadlock that is partly at the port and partly in InnoDB lasts until the timeout. A session's first write to a table with a key asks the server for one variable.
-Computed text that turns the checks off is seen only from the next command on.
+A command with computed text counts as searching every table, and its plain writes as unchecked. One that computes both the `SET` and the write is not caught, since to assume that would make each such command wait for every change of a parent.
 
 `TestNoChildIsWrittenBehindAnOpenCascade` shows it.

@@ -3,6 +3,7 @@ package screen
 import (
 	"context"
 	"hash/fnv"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -110,10 +111,17 @@ func (s *Session) takeKeysAtOnce(text string, reach *reach) bool {
 func (w *walk) foreseeKeys(text string, reach *reach) {
 	w.keys.toggles = anyAmong(wordsOf(text), map[string]bool{keyChecksVariable: true})
 	defined := false
+	// Computed text may set the variable either way, which counts at least for the writes that can be seen. The unread end of a long
+	// command is not taken to, since bulk loads would then have to take turns.
+	w.mayToggle = !strings.HasPrefix(text, Unknown) &&
+		slices.ContainsFunc(w.statements, func(statement syntax.Phrase) bool { return statement.At(0).Is(Unknown) })
 	for _, statement := range w.statements {
 		verb := statement.At(0)
 		b, _ := buildOf(statement)
 		e := reach.effectOf(keysIn(writesIn(statement)), b.query != nil)
+		if w.mayToggle {
+			e.keys.loose |= e.keys.fills
+		}
 		hidden := e.executes || verb.Is(Unknown) || verb.Is("execute") && (w.texts.unknown || w.texts.called)
 		if hidden || verb.Is("execute") {
 			e, w.computes = e.with(w.texts.effect(reach)), true
@@ -148,6 +156,9 @@ func (w *walk) awaitKeys() error {
 		}
 	}
 	need := w.keys.needs(w.keying.checking)
+	if w.mayToggle {
+		need.searches = w.keys.searches
+	}
 	if w.tryKeys(need, false).granted {
 		return nil
 	}

@@ -40,6 +40,8 @@ type walk struct {
 	// keys is what it may do with foreign keys, and computes says that it may run text which it does not show.
 	keys     keyUse
 	computes bool
+	// mayToggle says that some such text is unknown, and so may set foreign_key_checks.
+	mayToggle bool
 	// routines has the names of those that it has created so far, and granted those that it needs from before.
 	routines []string
 	granted  []routine
