@@ -36,3 +36,6 @@ To hold a lock on `mysql.user` during each kill would need no reading of text, b
 That did the same harm, and was mended later. The port now keeps a `KILL` and a command on accounts or routines apart: whichever comes second waits for the first's answer, and is refused after 5 s.
 A `KILL` whose target is not a plain number counts as one of every session. Other commands that the port itself would not kill, such as an `OPTIMIZE`, can still be killed by a client.
 So can computed text, since a runaway query must be stoppable, and a statement on accounts within it is [still exposed](../../docs/known-issues.md). `TestAKillNeverMeetsAStatementOnAccounts` shows it.
+
+A case for that also showed a hang, on 8.4. The `KILL` waited for the lock on accounts, and its target, which had that lock, never finished its commit. The shard still counted as healthy.
+`cases/open/mysql-killed-computed-account-statement` shows it.
