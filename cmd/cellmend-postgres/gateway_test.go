@@ -211,7 +211,7 @@ func (d door) interruptPsql(t *testing.T, database string) {
 
 // testWastedLogins has a client give up each session after one answer, as a pool does whose queue is as long as its patience.
 func (d door) testWastedLogins(t *testing.T) {
-	const from, turn = "127.0.0.78", 2 * time.Second
+	const from, rests = "127.0.0.78", (125 + 250 + 500 + 1000) * time.Millisecond
 	eventually(t, func() error {
 		conn, err := d.dial(t.Context(), from, "s0001.shop")
 		must(t, err)
@@ -222,15 +222,15 @@ func (d door) testWastedLogins(t *testing.T) {
 		}
 		return nil
 	})
-	// The first is alone, the second has the first turn, and the third waits for the next.
+	// The first is alone, and each of the others waits twice as long as the last.
 	began := time.Now()
-	for range 3 {
+	for range 5 {
 		conn, err := d.dial(t.Context(), from, "s0001.shop")
 		must(t, err)
 		defer conn.Close(t.Context())
 	}
-	if took := time.Since(began); took < turn {
-		t.Errorf("three logins took only %v", took)
+	if took := time.Since(began); took < rests {
+		t.Errorf("five logins took only %v", took)
 	}
 }
 

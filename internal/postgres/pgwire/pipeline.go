@@ -25,8 +25,8 @@ type Pipeline struct {
 	Asked, readies int
 	// unsynced says that a command of the extended protocol has no such message to follow it yet.
 	unsynced bool
-	// Begun says that one of those commands begins a transaction, which a Close does not.
-	Begun bool
+	// Executed says that one of those commands runs a statement. A driver may prepare one, and leave it at that for any time.
+	Executed bool
 
 	// running is the kind of the message that the server is answering, or 0. Those that it has yet to reach are queue[reached:].
 	// The sockets' buffers bound their number.
@@ -71,9 +71,9 @@ func (q *Pipeline) Take(p []byte) (asks bool) {
 func (q *Pipeline) add(kind byte) {
 	switch kind {
 	case 'Q', 'F', 'S':
-		q.Asked, q.unsynced, q.Begun = q.Asked+1, false, false
+		q.Asked, q.unsynced, q.Executed = q.Asked+1, false, false
 	case 'P', 'B', 'D', 'E', 'C':
-		q.unsynced, q.Begun = true, q.Begun || kind != 'C'
+		q.unsynced, q.Executed = true, q.Executed || kind == 'E'
 	case 'c', 'f':
 	case 'X':
 		q.Terminated = true

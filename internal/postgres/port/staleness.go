@@ -147,7 +147,7 @@ func (s *portSession) takeVerdict(stale error) error {
 // beginsTransaction reports whether a request that comes now may.
 func (s *portSession) beginsTransaction() bool {
 	t := &s.answers.transaction
-	return s.answers.Idle || t.ending != goesOn || s.answers.Outside && s.answers.Readies >= s.requests.Asked && !s.requests.Begun
+	return s.answers.Idle || t.ending != goesOn || s.answers.Outside && s.answers.Readies >= s.requests.Asked && !s.requests.Executed
 }
 
 // beforeUnjudged returns how much of an answer comes before a transaction that may have begun with no request to an idle session:

@@ -78,7 +78,8 @@ func TestARequestIsJudgedUntilOneHasBegunATransaction(t *testing.T) {
 		"a Flush":                {sent{flush}, nil, true},
 		"a Close":                {sent{closing, flush}, heard{closed}, true},
 		"a COMMIT with no Sync":  {sent{&pgproto3.Execute{}, closing, flush}, heard{commit, closed}, true},
-		"a Parse":                {sent{&pgproto3.Parse{}, flush}, heard{&pgproto3.ParseComplete{}}, false},
+		"a Parse":                {sent{&pgproto3.Parse{}, flush}, heard{&pgproto3.ParseComplete{}}, true},
+		"a suspended Execute":    {sent{&pgproto3.Execute{}, flush}, heard{&pgproto3.PortalSuspended{}}, false},
 		"a query that runs":      {sent{&pgproto3.Query{}}, nil, false},
 		"a transaction, a Flush": {sent{&pgproto3.Query{}, flush}, heard{&pgproto3.ReadyForQuery{TxStatus: 'T'}}, false},
 	} {
