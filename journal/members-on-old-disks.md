@@ -39,6 +39,8 @@ A store of one member is reopened after each reboot, and once at its upgrade. Wi
 ## The simulation
 
 Of 500 seeds from 3000000000000, 54 fail without the mark, with a term reserved twice. Without the rule for external stores 17 fail, and the first eight have a term with two records.
+With both rules, 72,000 fresh seeds were run, in 22,330 of which the store lost a committed term. The aim was 200,000. None lost a write or gave one term two records, and one failed:
+in 3000001069521 an external store went back to a lock whose holder had stalled just before its commit, and that committed term 2 after the forgotten term 3. That is open. The run stops there, so it does not show whether a write is then lost.
 
 Two early failures were the simulation's own. It expected a shard with an external store to go on in the last row's state, and it let a member from before a restore vote, which real members refuse.
 A simulated store has no members, so the simulation tests what agents make of the mark. The members' own rules are tested only on real etcd.

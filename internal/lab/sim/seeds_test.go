@@ -72,7 +72,7 @@ func TestSeedsThatStillFailInSomeTimings(t *testing.T) {
 	if !*openBugs {
 		t.Skip("it is expected to fail, and runs only with -open")
 	}
-	for _, seed := range []uint64{20082906, 20334845, 840000172} {
+	for _, seed := range []uint64{20082906, 20334845, 840000172, 3000001069521} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			for timing := range uint64(12) {
