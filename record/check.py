@@ -1,13 +1,11 @@
 #!/usr/bin/env python3
 """Judges records that record.py wrote. Prints each rule with the promises that it stands for, and exits 1 if any is broken."""
 
-import bisect, collections, glob, itertools, json, sys
+import bisect, cmath, collections, glob, itertools, json, math, re, statistics, sys
 from collections import defaultdict
 
 INF, RULES = float("inf"), []
 MEND, FENCE, SYNC, FOLLOW, PROMOTE, RESEED, START, KILL, RETIRE = range(1, 10)
-# A rule that only a listed bug breaks is reported under the name of that bug's case in cases/open, and fails no run.
-KNOWN = {"gateway_waits_after_the_challenge_too": "gateway-login-cut-after-its-challenge"}
 
 
 def rule(promises, engine="simdb postgres mysql", timed=False):
@@ -298,10 +296,35 @@ def primary_reads_never_go_back(r):
             yield int(e["out"] or 0) < high and r.say(e, f"{e['key']} = {e['out']}, after {high} had been read")
 
 
-@rule("GW-6 PG-1", "postgres")
+def broken_transfers(r, *ways):
+    """A fault explains an early end. It does not explain a wrong row, or bytes that made no sense to the server."""
+    for e in (e for e in r.e["bulk"] if e["way"] in ways):
+        garbled = e.get("code", "").startswith(("08P01", "22", "42"))
+        yield (e["right"] < e["came"] or e["whole"] and e["came"] != e["asked"] or garbled) and r.say(e, str(e))
+
+
+@rule("GW-6 PG-32", "postgres")
 def large_results_are_whole(r):
-    for e in r.e["bulk"]:
-        yield (e["right"] < e["came"] or e["whole"] and e["came"] != e["asked"]) and r.say(e, str(e))
+    return broken_transfers(r, "result", "copy to", "pipeline")
+
+
+@rule("GW-6 PG-32", "postgres")
+def copies_from_clients_are_whole(r):
+    return broken_transfers(r, "copy from")
+
+
+@rule("PG-33", "postgres")
+def transactions_fates_are_told_truly(r):
+    for e in r.ops("fate"):
+        if e["r"] != "unknown" and e["out"] != "in progress" and not r.given_up(dict(e, t0=e["began"])):
+            due = "committed" if e["key"] in r.final[e["s"]] else "aborted"
+            yield (e["out"] != due if e["r"] == "ok" else e["code"] == "22023") and r.say(e, f"{e['key']} was {due}: {e.get('why') or e['out']}")
+
+
+@rule("GW-1", "postgres")
+def standby_sessions_never_see_a_primary(r):
+    for e in ok(r.ops("role")):
+        yield e.get("standby") and e["out"] != "t" and r.say(e, "its server had been promoted")
 
 
 @rule("PG-1 PG-17 CORE-31", "postgres")
@@ -486,7 +509,11 @@ def go_client_keeps_its_order(r):
 
 @rule("SIM-12", "simdb", timed=True)
 def go_client_rides_through_failovers(r):
+    """A primary that a scene has slowed may refuse calls as an overloaded one does, and the client passes that on."""
+    slowed = r.faults("sicken_primary")
     for e in r.ops("put", "incr", "write"):
+        if "more requests than it can answer" in e.get("why", "") and any(f["t0"] < e["t1"] < f["t2"] for f in slowed):
+            continue
         if e["via"] == "go" and e["deadline"] - e["t0"] > 9 and "closed" not in e.get("why", "") and not e.get("given_up"):
             yield e["r"] != "ok" and r.next_write(e["s"], e["t0"]) < e["deadline"] - 3 and r.say(e, e["why"])
 
@@ -605,6 +632,12 @@ def consumers_miss_no_change(r):
             yield e["key"] not in got and not taken_by_a_lost_poll(e, answers) and r.say(e, f"the consumer ({how}) missed {e['key']}")
 
 
+@rule("PG-9", "postgres")
+def consumers_with_a_position_get_nothing_twice(r):
+    for key, count in collections.Counter(key for e in r.ops("decoded") if e["how"] == "resume" for key in e["out"]).items():
+        yield count > 1 and f"{key} came {count} times"
+
+
 def taken_by_a_lost_poll(write, polls):
     due = min((p["t1"] for p in ok(polls) if p.get("t0", 0) > write["t1"]), default=INF)
     return any(p["r"] != "ok" and write["t0"] < p["t1"] and p["t0"] < due for p in polls)
@@ -648,27 +681,15 @@ def standby_sessions_refuse_writes(r):
             yield e["r"] == "ok" and r.say(e, "a session for a standby wrote")
 
 
-def cut_after_challenge(r, login):
-    """Whether a login met the known issue. With no fault under way, nothing explains its refusal."""
-    cut = login.get("late") and "lost or took another role during the login" in login["why"]
-    return cut and any(f["t0"] < login["t1"] and login["t0"] < f["t2"] for f in r.e["fault"])
-
-
-@rule("GW-2", "postgres")
-def gateway_waits_after_the_challenge_too(r):
-    for e in r.e["login"]:
-        if e["s"] not in r.doomed:
-            yield cut_after_challenge(r, e) and r.say(e, f"cut after {e['t1'] - e['t0']:.1f} s: {e['why']}")
-
-
 @rule("GW-2 GW-5", "postgres")
 def gateway_waits_for_its_shard(r):
-    """The rule above judges the logins that this one leaves out."""
+    """A login is cut if it gets a shutdown's error or none at all. Only the death of its gateway excuses the latter."""
     for e in r.e["login"]:
-        if e["s"] not in r.doomed and not cut_after_challenge(r, e):
-            gave_up = e["r"] != "ok" and e["code"] in ("57P03", "3D000")
+        killed = any(k["gateway"] == e["gateway"] and e["t0"] - 4 < k["t1"] < e["t1"] for k in r.e["gateway-killed"])
+        if e["s"] not in r.doomed and not (killed and e.get("code") == ""):
+            cut = e["r"] != "ok" and e["code"][:2] in ("", "08", "3D", "57")
             yield (
-                gave_up
+                cut
                 and (e["t1"] - e["t0"] < 29 or not e["standby"] and r.next_write(e["s"], e["t0"]) < e["t1"] - 10)
                 and r.say(e, f"gave up after {e['t1'] - e['t0']:.1f} s: {e['why']}")
             )
@@ -869,7 +890,7 @@ def no_term_without_the_global_store(r):
 @rule("P4 CORE-13 ST-13")
 def records_are_committed_under_their_lock(r):
     """It replays the global store's revisions. Agents write records back to a store that was reopened, so it leaves such a run out."""
-    if r.faults("reopen", "restore_store", "empty_store", "hold_then_lose_stores", "cut_off_region_with_its_store"):
+    if r.faults("reopen", "restore_store", "empty_store", "hold_then_lose_stores", "cut_off_region_with_its_store", "restore_store_without_a_cells"):
         return
     ranks = {}
     for revision, changes in by(r.e["revision"], "revision").items():
@@ -884,6 +905,14 @@ def terms_that_replicas_show_never_fall(r):
     for on, looks in by([e for e in r.e["look"] if e.get("proven")], "on").items():
         for a, b in zip(looks, looks[1:]):
             yield a["t1"] < b["t0"] and b["term"] < a["term"] and r.say(b, f"term {b['term']} after {a['term']}")
+
+
+@rule("P3 CORE-7", "simdb")
+def replicas_show_their_terms_primary(r):
+    for (s, term), looks in by([e for e in r.e["look"] if "term" in e], "s", "term").items():
+        if primaries := {e["addr"] for e in looks if e["primary"]}:
+            shown = primaries | {e["source"] for e in looks if e["source"] and e["right"]}
+            yield len(shown) > 1 and f"{s} shows {shown} as the primary of term {term}"
 
 
 @rule("CORE-13 CORE-11 ST-4 ST-13")
@@ -988,9 +1017,12 @@ def shards_come_back(r):
 
 
 def spans_called(r, s, health, agent):
-    """Spans in which one agent's every report gave this health."""
-    start = last = None
+    """Spans in which one agent's every report gave this health. An agent's last report does not hold while it is dead."""
+    start, last, deaths = None, None, [x["t1"] for x in r.injected if x["args"][0] == "kill" and agent in (x["hit"] or [])]
     for e in (e for e in r.e["status"] if e["agent"] == agent and s in e["shards"]):
+        if start and any(last < death < e["t0"] for death in deaths):
+            yield start, last
+            start = None
         if e["shards"][s][0] in health and not e["shards"][s][3]:
             start, last = start or e["t1"], e["t0"]
         elif start:
@@ -1242,6 +1274,238 @@ def reopened_stores_renew_every_term(r):
         )
 
 
+# What scenes saw
+
+
+def claim(promises, kind, engine="simdb postgres mysql"):
+    """Makes a rule of a test that each event of a kind must pass. A time is infinite if the scene gave up waiting."""
+
+    def add(holds):
+        def each(r):
+            for e in r.e[kind]:
+                yield not holds(r, e) and r.say(e, str({k: v for k, v in e.items() if k not in ("kind", "s", "t0", "t1")})[:500])
+
+        each.__name__ = holds.__name__
+        rule(promises, engine)(each)
+
+    return add
+
+
+@rule("P1")
+def scenes_run_to_their_end(r):
+    for f in r.e["fault"]:
+        if f["expect"] == "scene":
+            yield "failed" in f and r.say(f, f["failed"])
+
+
+@claim("MON-12", "age")
+def faults_keep_their_age(r, e):
+    """Each of a cell's agents counts for itself, and either may be shown."""
+    first, later = e["first"], e["later"]
+    return later["name"] and later["since"] < first["since"] + 1 and (later["agent"] != first["agent"] or later["attempts"] >= first["attempts"])
+
+
+@claim("MON-12", "next-fault")
+def the_next_fault_has_its_own_age(r, e):
+    return not e["left"] and e["since"] >= e["began"] - 0.001
+
+
+@claim("CORE-2 MON-12", "relapse")
+def back_offs_end_once_a_replica_works(r, e):
+    return e["took"] < 3
+
+
+@claim("MON-7", "reseeds")
+def history_has_each_reseeds_outcome(r, e):
+    return all(e["during"]) and any("no space" in error for error in e["during"]) and "" in e["afterwards"]
+
+
+@claim("CORE-33", "standing")
+def repairs_go_on_with_the_cells_store_down(r, e):
+    return e["took"] < 30
+
+
+@claim("P1 CORE-1", "mended")
+def primaries_are_mended_with_no_global_store(r, e):
+    return e["took"] < 30
+
+
+@claim("CORE-19", "sick")
+def sick_primaries_are_moved_in_30_s(r, e):
+    return e["took"] < 30
+
+
+@claim("P1 CORE-1", "failing")
+def replicas_that_keep_failing_are_replaced(r, e):
+    return e["took"] < 30
+
+
+@claim("CORE-24", "hung")
+def hung_members_are_restarted_for_a_failover(r, e):
+    return e["took"] < 30
+
+
+@claim("CORE-10 CORE-14", "unsafe")
+def shards_stay_down_with_no_safe_failover(r, e):
+    return e["took"] == INF
+
+
+@claim("P2 CORE-34", "seized")
+def frozen_agents_lose_their_locks(r, e):
+    return e["took"] < 30
+
+
+@claim("P3 CORE-7", "late")
+def late_repairs_are_refused(r, e):
+    return e["refusals"] and set(e["refusals"]) == {"CODE_STALE_TOKEN"}
+
+
+@claim("OP-11", "swap")
+def interrupted_replacements_end(r, e):
+    return e["took"] < 30
+
+
+@claim("OP-4", "held")
+def holds_bind_agents_that_were_not_told(r, e):
+    """The cells that a hold says it could not reach are left out."""
+    missed = re.findall("[a-z]+", e["said"].partition("COULD NOT REACH")[2].partition("\n")[0])
+    acts = [t for t in r.traces if t["on"] == e["on"] and t["act"] not in (0, FOLLOW, PROMOTE) and e["t0"] < t["t0"] < e["t1"]]
+    return e["cell"] in missed or not acts
+
+
+@claim("OP-4 OP-8", "override")
+def only_operators_fail_a_held_shard_over(r, e):
+    return e["held"] == INF and e["code"] == 0 and e["took"] < 30
+
+
+@claim("OP-4 OP-5", "expiry")
+def timed_holds_last_and_end(r, e):
+    return 12 < e["took"] < 42
+
+
+@claim("OP-10", "drains")
+def drains_at_once_exclude_each_other(r, e):
+    return len(e["drained"]) <= 1
+
+
+@claim("OP-10 CORE-16", "drained")
+def failovers_avoid_a_drained_host(r, e):
+    return e["primary"] != e["drained"]
+
+
+@claim("ST-5 OP-9", "exposed")
+def exposed_shards_wait_for_a_waiver(r, e):
+    return e["shown"] < 30 and e["down"] == INF and e["code"] == 0 and e["took"] < 30
+
+
+@claim("SIM-21", "answers", "simdb")
+def busy_machines_answer_in_ticks(r, e):
+    """A caller gets at most an answer in each tick, and at about the same point of each, which slowness alone would not bring about.
+    Each answer adds a unit vector, turned by its place in the shortest tick. By chance their sum is about the root of their number."""
+    count = statistics.median(map(len, e["times"]))
+    beat = statistics.median(abs(sum(cmath.rect(1, math.tau * (at % 0.014) / 0.014) for at in times)) for times in e["times"])
+    return count <= e["span"] / 0.014 + 2 and beat > 2 * math.sqrt(count)
+
+
+@claim("PG-15", "stuck", "postgres")
+def stuck_standbys_are_restarted_in_8_s(r, e):
+    return e["took"] < 8 and (e["again"] or not e["copied"])
+
+
+@claim("PG-15", "stuck-again", "postgres")
+def standbys_that_stick_after_each_start_are_copied(r, e):
+    return e["times"] in (3, 4)
+
+
+@claim("PG-15", "long-query", "postgres")
+def replay_waits_for_queries(r, e):
+    return e["fault"] == "lagging" and e["lasted"]
+
+
+@claim("PG-34", "passed-over", "postgres")
+def stuck_or_far_behind_standbys_are_passed_over(r, e):
+    """A second term change could make up for a wrong choice before any client saw it, so the history is read too."""
+    chosen = any(h["lock"] == "global" and h["replica"] == e["behind"] and e["t0"] < h["t0"] < e["t1"] for h in r.history)
+    return not chosen and e["took"] < (30 if e["how"] == "backlog" else 2.5)
+
+
+@claim("PG-34", "all-stuck", "postgres")
+def promotions_wait_for_no_stuck_replay(r, e):
+    return e["took"] < 16
+
+
+@claim("PG-35", "limit", "postgres")
+def standbys_take_on_raised_limits(r, e):
+    return e["took"] < 30 and not e["copied"]
+
+
+@claim("PG-35 PG-37", "outlived", "postgres")
+def administrators_changes_stop_no_repair(r, e):
+    return e["took"] < 30
+
+
+@claim("PG-36", "quoted", "postgres")
+def quoted_keywords_refuse_whom_they_might_match(r, e):
+    return e["got"] == ("28000" if e["names"] in ('"all" guest', 'all "all"', 'all "+guests"', "@listed guest") else "ok")
+
+
+@claim("PG-29", "shut-out", "postgres")
+def standbys_and_gateways_keep_roles_out_too(r, e):
+    return e["got"] != "ok"
+
+
+@claim("PG-37", "as-guard", "postgres")
+def nobody_logs_in_as_the_guard(r, e):
+    """The port refuses physical replication for every other role too, with another code."""
+    return e["got"] == ["28000", "57P03" if e["how"].get("replication") == "true" else "28P01"]
+
+
+@claim("PG-37", "guard-altered", "postgres")
+def the_guards_role_is_put_right_in_1_s(r, e):
+    return e["took"] < 1
+
+
+@claim("PG-37", "guard-locked-out", "postgres")
+def a_renamed_or_demoted_guard_returns(r, e):
+    return e["unnoticed"] < 10 and max(e["took"], e["back"]) < 30 and not any(e["left"])
+
+
+@claim("PG-32", "unread", "postgres")
+def sessions_that_stop_reading_hold_up_nobody(r, e):
+    return all(e["finished"])
+
+
+@claim("PG-2", "abandoned", "postgres")
+def abandoned_commits_are_neither_told_nor_shown(r, e):
+    return not e["told"] and not e["shown"]
+
+
+@claim("PG-7", "alerts", "postgres")
+def draws_raise_no_alert(r, e):
+    """A guard that can't read its server's WAL buffers raises one, and falls back on flushing."""
+    return "database-alert" not in e["left"]
+
+
+@claim("PG-9", "new-slot", "postgres")
+def new_slots_move_at_once_and_leave_nothing(r, e):
+    return e["usable"] and not e["kept"] and not e["left"]
+
+
+@claim("PG-38", "standby-name", "postgres")
+def the_standbys_name_is_new_at_each_start(r, e):
+    return e["before"] != e["after"]
+
+
+@claim("PG-38", "namesake", "postgres")
+def no_consumer_counts_as_the_standby(r, e):
+    return e["state"] == "async"
+
+
+@claim("PG-38", "impostor", "postgres")
+def a_stream_under_the_standbys_name_alerts(r, e):
+    return e["alert"] == "database-alert"
+
+
 def happenings(events):
     """Counts what shows that a run did what its options asked for."""
     done = [f for f in events["fault"] if "failed" not in f]
@@ -1256,6 +1520,8 @@ def happenings(events):
         power_cuts=sum("cut" in f for f in done),
         sick_hosts=sum(f["name"] == "sicken_host" for f in done),
         moves_off_sick=sum("machine-sick" in json.dumps(h) for h in repairs),
+        scenes=sum(f["expect"] == "scene" for f in done),
+        fates_after_failover=sum(e["r"] == "ok" and e["on"] != e["ran_on"] for e in events["fate"]),
         retirements=succeeded["retire"],
         major_upgrades=succeeded["upgrade"],
         builds=sum(len({path.rpartition("/")[0] for path in e["programs"].values()}) for e in events["mixed-builds"]),
@@ -1286,12 +1552,11 @@ if __name__ == "__main__":
         summary["happened"], verdicts = happenings(events), judge(meta, events)
         print(path, json.dumps(summary))
         for name, (promises, count, wrong) in verdicts.items():
-            failure = f"BROKEN by the known bug {KNOWN[name]}:" if name in KNOWN else "BROKEN"
             print(
-                f"  {failure if wrong else 'held' if count else 'unjudged':8} {name} ({promises}): {len(wrong)} of {count}",
+                f"  {'BROKEN' if wrong else 'held' if count else 'unjudged':8} {name} ({promises}): {len(wrong)} of {count}",
                 *wrong[:4],
                 sep="\n" + " " * 13,
             )
-            broken = broken or bool(wrong) and name not in KNOWN
+            broken = broken or bool(wrong)
         json.dump(dict(summary, verdicts=verdicts), open(path + "/verdicts.json", "w"), indent=1)
     sys.exit(broken)

@@ -257,6 +257,8 @@ def sim_look(w, replica):
         term=int(info["term"]),
         right=right,
         proven=info["proven"] == "yes",
+        addr=replica["addr"],
+        source=info.get("streaming") == "yes" and info["source"],
         beat=float(sound(beat) or 0),
         digest=sound(digest),
         count=sound(count),
@@ -320,7 +322,7 @@ def pg_through_gateway(w, s, standby, database, **more):
     try:
         conn = Postgres(addr, w.password, timeout=40, **names, **more)
     except FAILS as e:
-        w.log("login", **login, t1=now(), r="failed", why=str(e)[:160], code=getattr(e, "code", ""), late=getattr(e, "late", False))
+        w.log("login", **login, t1=now(), r="failed", why=str(e)[:160], code=getattr(e, "code", ""))
         raise
     pg_identify(conn, s, "gateway")
     w.log("login", **login, t1=now(), r="ok", on=conn.on, recovering=conn.standby)
@@ -610,7 +612,36 @@ def pg_streamer(w, s):
         if body[25:].startswith(b"table public.log:"):
             w.log("decoded", s=s, t1=now(), on=conn.on, r="ok", how="stream", out=re.findall(KEY, body[25:200].decode()))
         if body[:1] == b"k":
-            conn.put("d", b"r" + body[1:9] * 3 + struct.pack("!q?", 0, False))
+            conn.confirm(body[1:9])
+
+    w.loop(connect, step, 0)
+
+
+def pg_resumer(w, s):
+    """Goes on from the end of the last transaction that it has read whole, and confirms no more than that."""
+    position = bytes(8)
+
+    def connect():
+        conn = pg_open(w, s, random.choice(["gateway", "direct"]))
+        with contextlib.closing(conn):
+            pg_slot(w, conn, "resumed")
+        conn = pg_open(w, s, conn.via, replication="database")
+        conn("START_REPLICATION SLOT resumed LOGICAL %X/%X" % struct.unpack("!II", position))
+        conn.keys = []
+        return conn
+
+    def step(conn):
+        nonlocal position
+        kind, body = conn.message()
+        if kind != "d":
+            raise OSError("ended")
+        if body[25:].startswith(b"table public.log:"):
+            conn.keys += re.findall(KEY, body[25:200].decode())
+        elif body[25:].startswith(b"COMMIT"):
+            w.log("decoded", s=s, t1=now(), on=conn.on, r="ok", how="resume", out=conn.keys)
+            position, conn.keys = body[1:9], []
+        if body[:1] == b"k":
+            conn.confirm(position)
 
     w.loop(connect, step, 0)
 
@@ -699,7 +730,7 @@ def postgres(w):
     if w.meta["no_slots"] and not w.meta["newer_postgres"]:
         jobs.remove((pg_migrator, strict))  # A lost tail that changes a schema needs a rewind.
     jobs += [(pg_mixed, consenting, "gateway", "lazy")] * 2 + [(pg_publisher,), (pg_forbidden, strict), (pg_administrator, strict)]
-    return jobs + [(pg_decoder, consenting), (pg_streamer, consenting), (pg_peeker, strict)] * (not w.meta["no_slots"])
+    return jobs + [(pg_decoder, consenting), (pg_streamer, consenting), (pg_resumer, consenting), (pg_peeker, strict)] * (not w.meta["no_slots"])
 
 
 # Observers

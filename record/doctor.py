@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Shows that check.py can fail: falsifies a record in one way at a time, in memory, and expects a named rule to find more than before."""
 
-import copy, sys
+import argparse, copy, functools, re, sys
 
 sys.dont_write_bytecode = True
 import check
@@ -176,27 +176,20 @@ def wrong_shard(e):
     middle(e["login"], r="ok")["on"] = "s0009-a1"
 
 
-def cut_login(e, late):
+def cut_login(e, code):
     login = middle(e["login"], r="ok", standby=False)
-    login.update(r="failed", code="57P03", late=late, why="the replica was lost or took another role during the login", t1=login["t0"])
-    return login
-
-
-@lie("gateway_waits_for_its_shard", "login")
-def login_cut_before_its_challenge(e):
-    cut_login(e, late=False)
+    login.update(r="failed", code=code, why="cut", t1=login["t0"], gateway="one that was never killed")
+    e["fault"][0].update(t0=login["t0"] - 1, t2=login["t0"] + 1)
 
 
 @lie("gateway_waits_for_its_shard", "login", "fault")
-def login_cut_with_no_fault(e):
-    cut_login(e, late=True)
-    e["fault"].clear()
+def login_cut_during_a_fault(e):
+    cut_login(e, "57P03")
 
 
-@lie("gateway_waits_after_the_challenge_too", "login", "fault")
-def login_cut_by_a_fault(e):
-    at = cut_login(e, late=True)["t0"]
-    e["fault"][0].update(t0=at - 1, t2=at + 1)
+@lie("gateway_waits_for_its_shard", "login", "fault")
+def login_cut_with_no_error(e):
+    cut_login(e, "")
 
 
 @lie("replicas_agree_at_the_end", "final")
@@ -366,7 +359,7 @@ def read_goes_back(e):
 
 @lie("large_results_are_whole", "bulk")
 def last_row_missing(e):
-    middle(e["bulk"], whole=True)["asked"] += 1
+    middle(e["bulk"], whole=True, way="result")["asked"] += 1
 
 
 @lie("nothing_tells_of_damaged_data", "count")
@@ -431,20 +424,114 @@ def commit_with_no_lock(e):
     e["revision"][:] = [change for change in e["revision"] if not change["key"].startswith("lock/")]
 
 
-missed = 0
-for path in sys.argv[1:]:
+@lie("consumers_with_a_position_get_nothing_twice", "decoded")
+def change_comes_twice(e):
+    e["decoded"].append(middle([d for d in e["decoded"] if d["out"]], how="resume"))
+
+
+@lie("consumers_miss_no_change", "decoded")
+def resumed_too_far(e):
+    middle([d for d in e["decoded"] if d["out"] and d["out"][0] in {p["key"] for p in check.ok(e["put"])}], how="resume")["out"] = []
+
+
+@lie("sequence_values_are_given_once", "draw")
+def lost_value_was_heard(e):
+    e["draw"].append(middle([d for d in e["draw"] if d["out"]], key="shared"))
+
+
+@lie("replicas_show_their_terms_primary", "look")
+def follower_shows_an_older_primary(e):
+    last = [look for look in e["look"] if look.get("source") and look["right"]][-1]
+    last["source"] = "127.0.0.1:1"
+
+
+@lie("stuck_or_far_behind_standbys_are_passed_over", "history")
+def stuck_standby_was_tried_first(e):
+    seen = middle(e["passed-over"])
+    e["history"][0]["repairs"].append(dict(lock="global", replica=seen["behind"], started_unix_ns=(seen["t0"] + 1e-3) * 1e9, micros=1))
+
+
+@lie("holds_bind_agents_that_were_not_told", "trace", "held")
+def held_replica_is_started(e):
+    held, act = middle(e["held"]), accepted(e, check.START)[-1]
+    held["said"], act["identity"]["replica"], act["asked_unix_ns"] = "", held["on"], (held["t0"] + 1) * 1e9
+
+
+# Lies that change one event: the rule that must notice, the event's kind, its false facts, and what it must be like.
+for rule, kind, facts, *like in [
+    ("large_results_are_whole", "bulk", dict(right=0), dict(way="copy to", whole=True)),
+    ("large_results_are_whole", "bulk", dict(code="08P01"), dict(way="pipeline", whole=True)),
+    ("copies_from_clients_are_whole", "bulk", dict(right=0), dict(way="copy from", whole=True)),
+    ("transactions_fates_are_told_truly", "fate", dict(out="aborted"), dict(out="committed")),
+    ("transactions_fates_are_told_truly", "fate", dict(out="committed"), dict(out="aborted")),
+    ("standby_sessions_never_see_a_primary", "role", dict(out="f"), dict(r="ok", standby=True)),
+    ("scenes_run_to_their_end", "fault", dict(failed="it stopped"), dict(expect="scene")),
+    ("faults_keep_their_age", "age", dict(later=dict(name="exited", since=2e10))),
+    ("the_next_fault_has_its_own_age", "next-fault", dict(since=1)),
+    ("back_offs_end_once_a_replica_works", "relapse", dict(took=3.1)),
+    ("history_has_each_reseeds_outcome", "reseeds", dict(during=["no space", ""])),
+    ("repairs_go_on_with_the_cells_store_down", "standing", dict(took=31)),
+    ("primaries_are_mended_with_no_global_store", "mended", dict(took=31)),
+    ("sick_primaries_are_moved_in_30_s", "sick", dict(took=31)),
+    ("replicas_that_keep_failing_are_replaced", "failing", dict(took=31)),
+    ("hung_members_are_restarted_for_a_failover", "hung", dict(took=31)),
+    ("shards_stay_down_with_no_safe_failover", "unsafe", dict(took=1)),
+    ("frozen_agents_lose_their_locks", "seized", dict(took=31)),
+    ("late_repairs_are_refused", "late", dict(refusals=[None])),
+    ("interrupted_replacements_end", "swap", dict(took=31)),
+    ("only_operators_fail_a_held_shard_over", "override", dict(held=1)),
+    ("timed_holds_last_and_end", "expiry", dict(took=5)),
+    ("drains_at_once_exclude_each_other", "drains", dict(drained=["a", "b"])),
+    ("failovers_avoid_a_drained_host", "drained", dict(primary="same", drained="same")),
+    ("exposed_shards_wait_for_a_waiver", "exposed", dict(down=1)),
+    ("busy_machines_answer_in_ticks", "answers", dict(times=[[n * 0.0171 for n in range(117)]])),
+    ("stuck_standbys_are_restarted_in_8_s", "stuck", dict(took=8.1)),
+    ("stuck_standbys_are_restarted_in_8_s", "stuck", dict(copied=True), dict(again=False)),
+    ("standbys_that_stick_after_each_start_are_copied", "stuck-again", dict(times=5)),
+    ("replay_waits_for_queries", "long-query", dict(lasted=False)),
+    ("stuck_or_far_behind_standbys_are_passed_over", "passed-over", dict(took=31), dict(how="backlog")),
+    ("promotions_wait_for_no_stuck_replay", "all-stuck", dict(took=17)),
+    ("standbys_take_on_raised_limits", "limit", dict(copied=True)),
+    ("administrators_changes_stop_no_repair", "outlived", dict(took=31)),
+    ("quoted_keywords_refuse_whom_they_might_match", "quoted", dict(got="ok"), dict(got="28000")),
+    ("standbys_and_gateways_keep_roles_out_too", "shut-out", dict(got="ok")),
+    ("nobody_logs_in_as_the_guard", "as-guard", dict(got=["28P01", "28P01"])),
+    ("the_guards_role_is_put_right_in_1_s", "guard-altered", dict(took=1.1)),
+    ("a_renamed_or_demoted_guard_returns", "guard-locked-out", dict(back=31)),
+    ("sessions_that_stop_reading_hold_up_nobody", "unread", dict(finished=[True, False])),
+    ("abandoned_commits_are_neither_told_nor_shown", "abandoned", dict(shown=True)),
+    ("draws_raise_no_alert", "alerts", dict(left=["database-alert"])),
+    ("new_slots_move_at_once_and_leave_nothing", "new-slot", dict(usable=False)),
+    ("the_standbys_name_is_new_at_each_start", "standby-name", dict(before="same", after="same")),
+    ("no_consumer_counts_as_the_standby", "namesake", dict(state="sync")),
+    ("a_stream_under_the_standbys_name_alerts", "impostor", dict(alert="")),
+]:
+
+    def change(e, kind=kind, facts=facts, like=dict(*like)):
+        middle(e[kind], **like).update(facts)
+
+    change.__name__ = f"false {kind} {'/'.join(facts)}"
+    lie(rule, kind)(change)
+
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("records", nargs="+")
+parser.add_argument("--rules", default="", metavar="PATTERN", help="tell only the lies whose rules' names match")
+args, missed = parser.parse_args(), 0
+for path in args.records:
     meta, events = check.load(path)
-    honest, record = check.judge(meta, events), check.Record(meta, events)
+    honest, record = functools.cache(functools.partial(check.judge, meta, events)), check.Record(meta, events)
     for request in (e for kind in list(events.values()) for e in kind if "r" in e and "s" in e):
         request["forked"] = record.given_up(request) or None  # A lie about a history that was given up would harm nobody.
-    for falsify, rule, kinds in LIES:
+    for falsify, rule, kinds in (each for each in LIES if re.search(args.rules, each[1])):
         doctored = copy.copy(events)
         doctored.update({kind: copy.deepcopy(events[kind]) for kind in kinds})
         try:
-            honest[rule], falsify(doctored)
+            falsify(doctored)
+            before = set(honest(rule)[rule][2])
         except (KeyError, IndexError):
             continue  # not a rule or a request of this engine
-        new = [x for x in check.judge(meta, doctored, rule)[rule][2] if x not in honest[rule][2]]
+        new = [x for x in check.judge(meta, doctored, rule)[rule][2] if x not in before]
         missed += not new
         print(f"{path}: {falsify.__name__}: {'caught by ' + rule + ': ' + new[0][:110] if new else 'MISSED'}", flush=True)
 sys.exit(missed > 0)

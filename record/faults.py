@@ -2,6 +2,7 @@
 
 harmless  no term may change and writes go on      repair   a replica's fault, to be put right within 30 s
 failover  the primary is lost                      other    only the safety promises are judged
+scene     it records what it sees, for rules of its own
 """
 
 import concurrent.futures, contextlib, datetime, glob, json, os, pathlib, random, re, signal, ssl, subprocess, threading, time
@@ -11,12 +12,12 @@ from wire import dial
 KINDS = {}
 
 
-def fault(expect, engines=("simdb", "postgres", "mysql"), loses=False, alone=False, weight=1, needs=None):
+def fault(expect, engines=("simdb", "postgres", "mysql"), loses=False, alone=False, weight=1, needs=None, group=None):
     """loses: it destroys synced data, so only one may be unrepaired at a time. alone: it is left out when faults overlap.
-    needs: the flag of record.py without which it can't run. One with no weight runs only if --only names it."""
+    needs: the flag of record.py without which it can't run. One with no weight runs only if --only names it, or its group."""
 
     def add(f):
-        KINDS[f.__name__] = dict(run=f, expect=expect, engines=engines, loses=loses, alone=alone, weight=weight, needs=needs)
+        KINDS[f.__name__] = dict(run=f, expect=expect, engines=engines, loses=loses, alone=alone, weight=weight, needs=needs, group=group)
 
     return add
 
@@ -46,7 +47,7 @@ class Turn:
         done = subprocess.run(
             [self.site.cellmend, "lab", "fault", "--dir", self.site.lab, "--json", *map(str, args)], capture_output=True, text=True
         )
-        said = json.loads(done.stdout or "{}") if not done.returncode else {}
+        self.said = said = json.loads(done.stdout or "{}") if not done.returncode else {}
         self.w.log(
             "inject",
             args=args,

@@ -4,7 +4,7 @@
 import argparse, contextlib, glob, json, multiprocessing, os, random, re, shutil, signal, subprocess, sys, tempfile, threading, time
 
 sys.dont_write_bytecode = True
-import clients, faults
+import clients, faults, pgscenes  # noqa: F401 (the last adds its scenes, and those of scenes.py, to the faults)
 from clients import now
 from sites import BIN, CELLMEND, SITES, keep_replicas_logs
 
@@ -45,7 +45,7 @@ class Run:
         """The faults' names, shuffled. Dealing from a deck makes each kind come up. Those that an option brings are dealt first, by weight."""
         names = []
         for name, kind in faults.KINDS.items():
-            chosen = name in self.args.only.split(",") if self.args.only else kind["weight"]
+            chosen = {name, kind["group"]} & set(self.args.only.split(",")) if self.args.only else kind["weight"]
             chosen = chosen and (not kind["needs"] or getattr(self.args, kind["needs"]))
             if chosen and self.site.engine in kind["engines"] and (self.alone or not kind["alone"]):
                 names += [name] * (1 if self.alone else max(1, round(2 * kind["weight"])))
@@ -54,8 +54,8 @@ class Run:
 
     def trouble(self, end):
         """One stream of faults."""
-        deck = []
-        while now() < end and (deck := deck or self.deck()):
+        deck = self.deck()
+        while (deck := deck or self.deck()) and now() < end if self.args.seconds else deck:
             name = deck.pop()
             loses = faults.KINDS[name]["loses"]
             if loses and not self.loss.acquire(timeout=0.1):
@@ -75,11 +75,11 @@ class Run:
         try:
             kind["run"](turn)
         except LookupError as e:
-            turn.note["failed"] = str(e)[-100:]
+            turn.note["failed"] = str(e).strip()[-200:]
         t1 = now()
         settled = self.alone and self.site.healthy(45)
         self.site.w.log("fault", name=name, expect=kind["expect"], s=turn.s, t0=t0, t1=t1, t2=now(), settled=settled, **turn.note)
-        took = "could not be made" if "failed" in turn.note else f"{t1 - t0:.1f} s"
+        took = "could not be made: " + turn.note["failed"] if "failed" in turn.note else f"{t1 - t0:.1f} s"
         print(f"{t0 - self.began:6.1f} {name} {turn.s} {took}" + settled * f", healthy after {now() - t1:.1f} s", flush=True)
         return settled
 
@@ -174,13 +174,13 @@ def run_in_new_lab(args, lab):
 
     shards, here = SITES[args.engine].first_shards, os.path.abspath(__file__)
     shape = f"--engine={args.engine}", "--cells=3", "--hosts=3", f"--shards={shards}", f"--replicas={3 * shards}"
-    shape += ("--new-hosts=2",) * args.joins + ("--agents=1",) * args.crowded
+    shape += ("--new-hosts=2",) * args.joins + ("--agents=1",) * (args.crowded and not args.two_agents)
     if args.nodes:
         os.environ["CELLMEND_GUARDS_PER_NODE"] = "8"
     for folder in args.newer_postgres:
         os.environ["PATH"] += ":" + folder
     *fleets_cores, clients_core = sorted(os.sched_getaffinity(0))
-    os.sched_setaffinity(0, fleets_cores + [clients_core] * args.crowded)
+    os.sched_setaffinity(0, fleets_cores[:2] if args.ticks else fleets_cores + [clients_core] * args.crowded)
     try:
         command("up", "--detach", "--isolated", *shape, check=True, stdout=subprocess.DEVNULL)
         subprocess.run(["go", "build", "-o", lab + "/", "./goclient", "./revisions"], cwd=os.path.dirname(here), check=True)
@@ -201,9 +201,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("out", type=os.path.abspath, help="a new directory")
     parser.add_argument("--engine", default="simdb", choices=SITES)
-    parser.add_argument("--seconds", type=int, default=180)
+    parser.add_argument("--seconds", type=int, default=180, help="0 makes each fault once")
     parser.add_argument("--at-once", type=int, default=1, help="streams of faults; with 1, times are judged too")
-    parser.add_argument("--only", help="names from faults.py, with commas; `none` for no fault")
+    parser.add_argument("--only", help="names of faults, scenes or groups of scenes, with commas; `none` for no fault")
     parser.add_argument("--lease", action="store_true", help="give the last group `reads: lease`")
     parser.add_argument("--ballast", type=int, default=0, metavar="MIB", help="give the last shard this much data, and limit copies' rate")
     parser.add_argument("--regions", action="store_true", help="put cells a and b in the east, and c in the west")
@@ -217,6 +217,8 @@ def main():
     parser.add_argument("--disks", action="store_true", help="keep all data on disks that can lose power, which needs root")
     parser.add_argument("--joins", action="store_true", help="have new machines join, and retire old ones")
     parser.add_argument("--newer-postgres", nargs="+", default=[], metavar="DIR", help="upgrade the last shard to each one's programs")
+    parser.add_argument("--ticks", action="store_true", help="crowd so many simdb shards onto two cores that they tick")
+    parser.add_argument("--two-agents", action="store_true", help="keep two agents in each cell, even with --crowded")
     parser.add_argument("--pace", type=float, default=1, help="have clients and observers rest this many times as long")
     parser.add_argument("--crowded", action="store_true", help="for a slow machine: one agent in a cell, and more patience with logins")
     parser.add_argument("--seed", type=int, default=1)

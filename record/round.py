@@ -3,9 +3,6 @@
 
 import argparse, concurrent.futures, json, os, queue, subprocess, sys, time
 
-sys.dont_write_bytecode = True
-from check import KNOWN
-
 HERE = os.path.dirname(os.path.abspath(__file__))
 FAILOVERS = "kill_primary,cut_primary,starve_quorum_then_kill,switchover"
 CRASHES = "crash_any_server,crash_primarys_server_in_global_outage"
@@ -16,6 +13,12 @@ UPKEEP = "replace,read_only_primary,drift_follower,roll,switch_off_drained_host,
 
 # Each check's arguments for record.py, and what check.py must count in its record. The longest come first.
 CHECKS = {
+    "simdb-repairs": ("--engine simdb --two-agents --only repairs,locks --seconds 0", "scenes"),
+    "postgres-standbys": ("--engine postgres --no-slots --only standbys,promotions --seconds 0", "scenes"),
+    "postgres-access": ("--engine postgres --no-slots --only access --seconds 0", "scenes"),
+    "postgres-port": ("--engine postgres --only port,slots --seconds 0", "scenes fates_after_failover"),
+    "postgres-repairs": ("--engine postgres --no-slots --only repairs --seconds 0", "scenes"),
+    "simdb-commands": ("--engine simdb --only reports,commands --seconds 0", "scenes"),
     "postgres-mixed": ("--engine postgres --upgrade-from OLDER --seconds 30 --at-once 2", "builds"),
     "mysql-mixed": ("--engine mysql --upgrade-from OLDER --seconds 30 --at-once 2", "builds"),
     "postgres-major": ("--engine postgres --pool --seconds 80 --only upgrade_major,kill_primary --newer-postgres NEWER", "major_upgrades"),
@@ -33,6 +36,8 @@ CHECKS = {
     "simdb-mixed": ("--engine simdb --upgrade-from OLDER --seconds 40 --at-once 3", "builds"),
     "simdb-hosts": (f"--engine simdb --joins --nodes --only {HOSTS},{NODES},waive_last_writes,revoke_certificate --seconds 110", "retirements node_faults sick_hosts"),
     "simdb-power": (f"--engine simdb --disks --only {CUTS} --seconds 50", "power_cuts"),
+    "simdb-ticks": ("--engine simdb --ticks --only ticks --seconds 0", "scenes"),
+    "simdb-exposed": ("--engine simdb --only stores --seconds 0", "scenes"),
     "planted-loss": ("--engine postgres --only plant_loss --seconds 1", ""),
 }
 
@@ -41,10 +46,9 @@ def verdict(name, out, musts):
     """Returns what is wrong, if anything, and the record's counts."""
     seen = json.load(open(out + "/verdicts.json"))
     judged = {rule: wrong for rule, (_, count, wrong) in seen["verdicts"].items() if count}
-    broken = [f"{rule} ({len(wrong)})" for rule, wrong in judged.items() if wrong and rule not in KNOWN]
+    broken = [f"{rule} ({len(wrong)})" for rule, wrong in judged.items() if wrong]
     writes = "{} acknowledged, {} refused, {} unknown".format(*(seen["writes"].get(r, 0) for r in ("ok", "refused", "unknown")))
     counts = f"{seen['faults']} faults, {writes}, {len(judged)} rules" + "".join(f", {what} {n}" for what, n in seen["happened"].items())
-    counts += "".join(f", KNOWN BUG {bug} ({len(judged[rule])})" for rule, bug in KNOWN.items() if judged.get(rule))
     if name == "planted-loss":
         lost = len(judged["acknowledged_writes_are_kept"])
         return ["no loss was found"] * (not lost), f"{counts}, {lost} found lost"
@@ -67,7 +71,7 @@ def run_check(name, args, lanes):
             failed = run("record.py", *words, f"--seed={args.seed}", *load)
             failed or run("check.py")
             wrong, counts = verdict(name, out, musts) if os.path.exists(out + "/verdicts.json") else (["it was not judged"], "no counts")
-            if name in ("postgres-pool", "simdb-hosts") and not failed and run("doctor.py"):
+            if (name in ("postgres-pool", "simdb-hosts") or "scenes" in musts) and not failed and run("doctor.py"):
                 wrong.append("a falsified record passed")
         finally:
             lanes.put(cores)

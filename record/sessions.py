@@ -1,11 +1,20 @@
 """PostgreSQL clients that hold a conversation: transactions sent a statement at a time, and sessions that depend on their own state."""
 
 import contextlib, random, time
-from clients import FAILS, now, pg_open, sql
+from clients import FAILS, WHERE, now, pg_open, sql
+from wire import Refused
 
 SCHEMA = """create table sightings (key text);
 create procedure refuse(wanted text) language plpgsql as $$ begin if exists (select from log where key = wanted) then raise 'there'; end if; end $$;
-create function remember(v text) returns text language sql as $$ select set_config('app.inner', v, false) $$"""
+create function remember(v text) returns text language sql as $$ select set_config('app.inner', v, false) $$;
+create table uploads (n serial, line text); create table bulk (pad text); alter table bulk alter pad set storage plain;
+create procedure put(k text) language plpgsql as $$ begin insert into log (key) values (k); commit; end $$;
+create sequence shared; create view fresh as select 'drawn:' || nextval('shared') as id;
+create function drawn() returns text language plpgsql as $$ begin return 'drawn:' || nextval('shared'); end $$;
+create procedure fetch_id(inout id text) language plpgsql as $$ begin id := drawn(); end $$;
+create table defaulted (id bigint default nextval('shared')); create table triggered (id text);
+create function fill() returns trigger language plpgsql as $$ begin new.id := drawn(); return new; end $$;
+create trigger fill before insert on triggered for each row execute function fill()"""
 
 # Ways to learn whether a row is there, and the answer that says it is not. ROW stands for the query that finds it.
 SIGHTS = [
@@ -135,19 +144,81 @@ def pg_outdated(w, s):
     w.loop(connect, lambda conn: sql(w, conn, "state", "show search_path", what="alter role", v=conn.v), 0.3)
 
 
-def pg_bulk_reader(w, s):
-    """Asks for a result of many packets. One that a fault cuts short must be right as far as it came."""
+TRANSFERS = "result", "copy to", "copy from", "pipeline"
+
+
+def transfer(w, conn, way, count, pause=lambda: None):
+    """Moves rows that no other transfer has, of which each thousandth is a megabyte. It pauses before it reads them.
+    In a pipeline, each third of them is followed by an error, and by a statement that must be skipped."""
+    t0, salt, rows, ending = now(), f"{random.getrandbits(32):08x}", [], dict(whole=False)
+    select = f"select n || repeat('{salt}', case n % 1000 when 0 then 131072 else 1 + n % 61 end) from generate_series({{}}, {{}}) n".format
+    due = [str(n) + salt * (1 + n % 61 if n % 1000 else 131072) for n in range(1, count + 1)]
+    requests = {
+        "result": [random.choice([select(1, count), [select(1, count)]])],
+        "copy to": [f"copy ({select(1, count)}) to stdout"],
+        "copy from": ["select line from uploads order by n; rollback"],
+        "pipeline": [[select(n + 1, n + count // 3), "select 1 / 0", "select 'skipped'"] for n in range(0, count, count // 3)],
+    }[way]
+    try:
+        if way == "copy from":
+            conn.upload = due
+            conn("begin; copy uploads (line) from stdin")
+        for request in requests:
+            conn.send(request)
+        pause()
+        for _ in requests:
+            try:
+                conn.result()
+                conn.rows += [["no error"]] * (way == "pipeline")
+            except Refused as e:
+                if (way, e.code) != ("pipeline", "22012"):
+                    raise
+            finally:
+                rows += conn.rows
+        ending["whole"] = True
+    except Refused as e:
+        ending["code"] = e.code
+        raise
+    finally:
+        right = next((n for n, row in enumerate(rows) if row != due[n : n + 1]), len(rows))
+        w.log("bulk", s=conn.s, t0=t0, t1=now(), way=way, asked=count, came=len(rows), right=right, **ending)
+
+
+def pg_mover(w, s):
+    """Makes transfers of many packets. One that a fault cuts short must be right as far as it came."""
 
     def step(conn):
-        t0, count, whole = now(), random.choice([300, 3000]), False
-        try:
-            conn(random.choice([str, lambda text: [text]])(f"select n, repeat('x', 100) from generate_series(1, {count}) n"))
-            whole = True
-        finally:
-            right = next((n for n, row in enumerate(conn.rows) if row != [str(n + 1), "x" * 100]), len(conn.rows))
-            w.log("bulk", s=s, t0=t0, t1=now(), asked=count, came=len(conn.rows), right=right, whole=whole)
+        transfer(w, conn, random.choice(TRANSFERS), random.choice([300, 300, 1200]))
 
-    w.loop(lambda: pg_open(w, s, random.choice(["gateway", "direct"])), step, 1, 10)
+    w.loop(lambda: pg_open(w, s, random.choice(["gateway", "direct"]), tls=random.random() < 0.5), step, 0.5, 10)
+
+
+def pg_doubter(w, s):
+    """Spends most of its time inside a transaction. Each new session asks what became of the last few."""
+    recent = []
+
+    def connect():
+        conn = pg_open(w, s, "direct")
+        for began, key, xid, on in recent[-4:]:
+            sql(w, conn, "fate", f"select pg_xact_status('{xid}'), {WHERE}", key=key, began=began, ran_on=on)
+        return conn
+
+    def step(conn):
+        began, key = now(), w.token()
+        recent.append((began, key, conn(f"begin; insert into log (key) values ('{key}'); select pg_current_xact_id()")[0][0], conn.on))
+        time.sleep(random.uniform(0, 0.2))
+        sql(w, conn, "put", "commit", key=key)
+
+    w.loop(connect, step, 0.005, 30)
+
+
+def pg_intruder(w, s):
+    """Keeps a session that a standby has taken, and asks again and again whether it has become a primary's."""
+
+    def step(conn):
+        sql(w, conn, "role", "select pg_sleep(0.05) is null or pg_is_in_recovery()")
+
+    w.loop(lambda: pg_open(w, s, random.choice(["gateway", "direct", "direct"]), standby=True), step, 0.02, 100)
 
 
 # What a session can leave in a backend. V stands for a number that is the session's own.
@@ -205,6 +276,6 @@ def pg_sleeper(w, s):
 
 def jobs(w):
     each = [(f, how) for f in (pg_inquirer, pg_teller) for how in ("gateway", "direct")]
-    each += [(pg_idle_writer,), (pg_stateful,), (pg_revoked,), (pg_outdated,), (pg_bulk_reader,), (pg_member,)]
+    each += [(pg_idle_writer,), (pg_stateful,), (pg_revoked,), (pg_outdated,), (pg_mover,), (pg_member,), (pg_doubter,), (pg_intruder,)]
     each += [(pg_member,), (pg_sleeper,), (pg_sleeper,), (pg_sleeper,)] * w.meta["pool"]
     return [(f, s, *args) for s in w.shards for f, *args in each]

@@ -231,7 +231,7 @@ class SimdbSite(Site):
             {"name": "cohort-of-3", "shards": 3},
             {"name": "wide", "shards": 1, "placement": dict(a=2, b=2, c=1), "k": 2, "observers": dict(c=1), "never-promote": ["c"]},
             {"name": "near", "shards": 1, "placement": dict(a=2, b=1), "policy": "any"},
-        ]
+        ] + [{"name": "crowd", "shards": 15}] * self.args.ticks
 
     def set_up(self):
         self.apply()
@@ -322,7 +322,7 @@ class PostgresSite(Site):
         first("create unlogged table scratch (id serial)")
         first(f"create role lazy login superuser password '{self.password}'; alter role lazy set synchronous_commit = off")
         first("create subscription feed connection 'host=127.0.0.1 port=6500 user=postgres' publication everything")
-        for conn, slot in [(first, "polled"), (first, "streamed"), (second, "peeked")] * (not self.args.no_slots):
+        for conn, slot in [(first, "polled"), (first, "streamed"), (first, "resumed"), (second, "peeked")] * (not self.args.no_slots):
             conn(f"select pg_create_logical_replication_slot('{slot}', 'test_decoding')")
 
     def restart_gateway(self, n, pause=0):

@@ -1,8 +1,10 @@
 """Small clients for the Redis, PostgreSQL and MySQL protocols. They never retry."""
 
-import base64, functools, hashlib, hmac, io, os, socket, ssl, struct
+import base64, functools, hashlib, hmac, io, os, re, socket, ssl, struct
 
 salted = functools.lru_cache(hashlib.pbkdf2_hmac)
+TLS = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+TLS.check_hostname, TLS.verify_mode = False, ssl.CERT_NONE
 
 
 class Refused(Exception):
@@ -68,8 +70,13 @@ class Redis:
 
 
 class Postgres:
-    def __init__(self, addr, password, database="postgres", user="postgres", timeout=15, **more):
+    def __init__(self, addr, password, database="postgres", user="postgres", timeout=15, tls=False, **more):
         self.addr, self.sock, self.notices, self.notified, self.rows = addr, dial(addr, timeout), [], [], []
+        self.heard = []  # each N of a "drawn:N", in a message of any kind
+        if tls:
+            self.sock.sendall(struct.pack("!ii", 8, 80877103))
+            self.sock.recv(1)
+            self.sock = TLS.wrap_socket(self.sock)
         self.file = self.sock.makefile("rb")
         try:
             self.log_in(password, dict(user=user, database=database, **more))
@@ -80,14 +87,12 @@ class Postgres:
     def log_in(self, password, parameters):
         body = struct.pack("!i", 196608) + b"".join(f"{k}\0{v}\0".encode() for k, v in parameters.items()) + b"\0"
         self.sock.sendall(struct.pack("!i", len(body) + 4) + body)
-        first, signature = "n=,r=" + base64.b64encode(os.urandom(18)).decode(), None
+        first = "n=,r=" + base64.b64encode(os.urandom(18)).decode()
         while True:
             kind, body = self.message()
             step = struct.unpack("!i", body[:4])[0] if kind == "R" else None
             if kind == "E":
-                refusal = self.error(body)
-                refusal.late = bool(signature)  # It came after the password's challenge.
-                raise refusal
+                raise self.error(body)
             elif step == 10:
                 self.put("p", b"SCRAM-SHA-256\0" + struct.pack("!i", len(first) + 3) + b"n,," + first.encode())
             elif step == 11:
@@ -114,6 +119,7 @@ class Postgres:
         body = self.file.read(size) if size > 0 else b""
         if len(body) != size:
             raise OSError("closed")
+        self.heard += map(int, re.findall(rb"drawn:(\d+)", body[:200]))
         return chr(head[0]), body
 
     @staticmethod
@@ -131,7 +137,8 @@ class Postgres:
         self.sock.sendall(b"".join(self.frame("P", b"\0" + text.encode() + bytes(3)) + run for text in sql) + self.frame("S", b""))
 
     def result(self):
-        """All rows, as lists of text. Those that came before a failure stay in self.rows, and the last command's tag in self.tag."""
+        """All rows, as lists of text. Those that came before a failure stay in self.rows, and the last command's tag in self.tag.
+        A COPY TO gives a row for each line, and a COPY FROM takes the lines of self.upload."""
         self.rows, self.tag, failure = [], None, None
         while True:
             kind, body = self.message()
@@ -142,6 +149,10 @@ class Postgres:
                     row.append(None if size < 0 else body[at + 4 : at + 4 + size].decode())
                     at += 4 + max(size, 0)
                 self.rows.append(row)
+            elif kind == "d":
+                self.rows.append([body[:-1].decode()])
+            elif kind == "G":
+                self.sock.sendall(b"".join(self.frame("d", line.encode() + b"\n") for line in self.upload) + self.frame("c", b""))
             elif kind == "C":
                 self.tag = body[:-1].decode()
             elif kind == "E":
@@ -161,6 +172,10 @@ class Postgres:
         self.send(sql)
         return self.result()
 
+    def confirm(self, position):
+        """Tells a WAL sender that its stream has been stored up to a position, which is eight bytes."""
+        self.put("d", b"r" + position * 3 + struct.pack("!q?", 0, False))
+
     def cancel(self):
         with dial(self.addr, 2) as sock:
             sock.sendall(struct.pack("!ii", 16, 80877102) + self.key)
@@ -176,8 +191,6 @@ class MySQL:
 
     # CONNECT_WITH_DB, PROTOCOL_41, SSL, TRANSACTIONS, SECURE_CONNECTION, MULTI_STATEMENTS, MULTI_RESULTS and PLUGIN_AUTH
     CAPABILITIES = 0x8 | 0x200 | 0x800 | 0x2000 | 0x8000 | 0x10000 | 0x20000 | 0x80000
-    TLS = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    TLS.check_hostname, TLS.verify_mode = False, ssl.CERT_NONE
 
     def __init__(self, addr, password, database="", timeout=15):
         self.sock, self.notices, self.rows = dial(addr, timeout), [], []
@@ -193,7 +206,7 @@ class MySQL:
         nonce, head = greeting[4:12] + greeting[31:43], struct.pack("<IIB23x", self.CAPABILITIES, 1 << 24, 45)
         self.put(head)
         self.file.close()
-        self.sock = self.TLS.wrap_socket(self.sock)
+        self.sock = TLS.wrap_socket(self.sock)
         self.file = self.sock.makefile("rb")
         once = hashlib.sha256(password).digest()
         proof = bytes(a ^ b for a, b in zip(once, hashlib.sha256(hashlib.sha256(once).digest() + nonce).digest()))
