@@ -37,3 +37,28 @@ That could be half of a host's shards, and is now about a tenth. So the choice o
 
 The simdb fleet [did far worse](full-size-with-scatter.md#the-simdb-fleet) in the runs that first had this placement, on other machines. Did the placement cause that?
 One machine can't tell, since the suspected cost is that of a network with more peers. The same runs show whether the mended drill and the drains behave at full size.
+
+A model ran `full-fleet.yaml --size full --timetable` four times on the same 32 virtual machines of 8 cores, in the order of the columns. The build was `b1be8e83`, with and without the two tie-breaks that spread the shards.
+Their network is tunnels, which use the machines' own cores. Times are in ms.
+
+| | Wide | Narrow | Narrow | Wide |
+| --- | --- | --- | --- | --- |
+| steal over the run, %: the median machine; the worst | 1; 24 | 1; 23 | 1; 23 | 1; 30 |
+| with the load alone: a round trip | 13.9 | 8.4 | 8.4 | 13.2 |
+| then: cores of the tunnels and other processes; their wakes a second, in thousands | 40; 924 | 35; 612 | 35; 605 | 41; 953 |
+| a write's median | 56 | 38 | 37 | 50 |
+| writes acknowledged a second, in thousands | 394 | 402 | 398 | 395 |
+| **P1 broken, times** | 15 | 0 | 0 | 45 |
+| wrong setting, global store silent: typical; p99 | 65; 11,159 | 43; 423 | 46; 5,483 | 65; 29,168 |
+| primary killed: typical outage; p99 | 447; 3,315 | 278; 4,229 | 266; 2,723 | 360; 3,036 |
+| a cell cut off: typical outage; slowest | 1,099; 8,219 | 1,336; 14,329 | 1,111; 15,899 | 1,299; 6,065 |
+| needless failovers | 89 | 202 | 134 | 118 |
+| reports of false health that the summary lists | 15 | 0 | 0 | 18 |
+| primaries moved before the load | 0 | 0 | 0 | 0 |
+| P2 to P5 | held | held | held | P5 not judged, since a shard ended with no primary |
+
+**The wide placement is taken back.** It made a round trip three fifths longer in both runs, and P1 broke only with it. It did shorten the slowest outage after a cut, and had fewer needless failovers.
+A network that does not tax the processors for each peer might favour it, and a bound between 4 and 24 was not tried. The code is in `experiments/scatter`.
+
+No drill passed, since each had needless failovers. Most came from two machines, which were losing 10 to 31% of their time just then. In the second run, 54 came from two machines that lost none, and those are not traced.
+The lab made every fault that it did not skip for want of a target. No acknowledged write was found lost.

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -10,18 +9,12 @@ import (
 	"cellmend/internal/shard"
 )
 
-// scatter is about the most hosts with which one shares its shards. With fewer, the loss of a host or a cell would put its primaries
-// on a few machines. With no bound, any two machines of a large fleet would share some shard, and their loss together would stop it.
-const scatter = 24
-
 // load counts replicas and primaries, those that exist and those planned so far.
 type load struct {
 	cells map[string]*cellLoad
 	// primaries is by host.
 	primaries map[string]int
 	gone      map[string]bool
-	// shared counts the shards that two hosts have in common.
-	shared map[string]map[string]int
 }
 
 type cellLoad struct {
@@ -44,13 +37,10 @@ type hostLoad struct {
 func (h *hostLoad) weight() int { return h.replicas + h.excess }
 
 func newLoad(cfg *config.Config, file File, state State) *load {
-	l := &load{cells: map[string]*cellLoad{}, primaries: map[string]int{}, shared: map[string]map[string]int{}}
-	held, byShard := map[string]int{}, map[string][]*api.Registration{}
+	l := &load{cells: map[string]*cellLoad{}, primaries: map[string]int{}}
+	held := map[string]int{}
 	for _, replica := range state.Replicas {
-		host, name := replica.GetMember().GetHost(), replica.GetShard()
-		held[host]++
-		l.share(host, byShard[name])
-		byShard[name] = append(byShard[name], replica)
+		held[replica.GetMember().GetHost()]++
 	}
 	gone, doubtful := map[string]bool{}, map[string]int{}
 	for _, h := range state.Gone {
@@ -79,19 +69,24 @@ func newLoad(cfg *config.Config, file File, state State) *load {
 // perHost is a count in a cell divided among its hosts, and infinite if it has none.
 func (c *cellLoad) perHost(count int) float64 { return (float64(count) + 0.5) / float64(len(c.hosts)) }
 
-// addReplica chooses a host in a cell: one with the fewest of the shard's replicas, then the one whose
-// replicas weigh least, and then the one that spreads the shards of its siblings' hosts best.
+// addReplica chooses a host in a cell: one with the fewest of the shard's
+// replicas, and then the one whose replicas weigh least.
 func (l *load) addReplica(cell string, siblings []*api.Registration) (string, error) {
 	c := l.cells[cell]
 	var best *hostLoad
-	var least fit
+	bestShared := 0
 	for _, h := range c.hosts {
-		if h.replicas >= h.room || best != nil && least.siblings == 0 && h.weight() > best.weight() {
+		if h.replicas >= h.room || best != nil && bestShared == 0 && h.weight() >= best.weight() {
 			continue
 		}
-		f := l.fitOf(h, siblings)
-		if best == nil || f.compare(least) < 0 {
-			best, least = h, f
+		shared := 0
+		for _, sibling := range siblings {
+			if sibling.GetMember().GetHost() == h.name {
+				shared++
+			}
+		}
+		if best == nil || shared < bestShared || shared == bestShared && h.weight() < best.weight() {
+			best, bestShared = h, shared
 		}
 	}
 	if best == nil {
@@ -99,51 +94,7 @@ func (l *load) addReplica(cell string, siblings []*api.Registration) (string, er
 	}
 	best.replicas++
 	c.replicas++
-	l.share(best.name, siblings)
 	return best.name, nil
-}
-
-// fit says how well a host suits a shard's next replica. Less is better, and each field outweighs those after it.
-type fit struct {
-	// siblings counts the shard's replicas that it has.
-	siblings, weight int
-	// strangers counts the siblings' hosts that would be new to it, though one of the two has its scatter already.
-	strangers int
-	// shared counts the shards that it has in common with the siblings' hosts.
-	shared int
-}
-
-func (f fit) compare(other fit) int {
-	return cmp.Or(f.siblings-other.siblings, f.weight-other.weight, f.strangers-other.strangers, f.shared-other.shared)
-}
-
-func (l *load) fitOf(h *hostLoad, siblings []*api.Registration) fit {
-	f, partners := fit{weight: h.weight()}, l.shared[h.name]
-	for _, sibling := range siblings {
-		switch other := sibling.GetMember().GetHost(); {
-		case other == h.name:
-			f.siblings++
-		case partners[other] == 0 && max(len(partners), len(l.shared[other])) >= scatter:
-			f.strangers++
-		default:
-			f.shared += partners[other]
-		}
-	}
-	return f
-}
-
-// share notes that a host has a replica of the same shard as some others.
-func (l *load) share(host string, siblings []*api.Registration) {
-	count := func(of, with string) {
-		if l.shared[of] == nil {
-			l.shared[of] = map[string]int{}
-		}
-		l.shared[of][with]++
-	}
-	for _, sibling := range siblings {
-		count(host, sibling.GetMember().GetHost())
-		count(sibling.GetMember().GetHost(), host)
-	}
 }
 
 // checkObserverPorts refuses a shard's new observer on a host whose ports for that shard its other replicas have
