@@ -44,3 +44,17 @@ in 3000001069521 an external store went back to a lock whose holder had stalled 
 
 Two early failures were the simulation's own. It expected a shard with an external store to go on in the last row's state, and it let a member from before a restore vote, which real members refuse.
 A simulated store has no members, so the simulation tests what agents make of the mark. The members' own rules are tested only on real etcd.
+
+## What a tester then found
+
+A model that had not written the fix found four bugs in it, on real processes. Each has a case in `cases/fixed`.
+
+| What happened | Cause | Fix |
+| --- | --- | --- |
+| A store that had been replaced rebooted while it was cut off. It then closed its successor, and with `trust-reboots` 100 acknowledged writes were lost. | A precaution took its epoch from the clock, and so outranked the restored store and its terms. | A precaution takes the next epoch. |
+| A volume that was rolled back in place had a term committed twice, and a plain restart could count as a reboot. | The witness had leading zeros, and was read as octal. | It has spaces. |
+| A shard stayed down with both followers proven, and `vouch` found nothing to do. | The word was needed only for the store's disks. | `vouch` offers it for an exposed shard that is down. |
+| A member whose network came up late had a sound store reopened. | It gave up waiting after 30 s. | It waits for as long as it reaches no majority. |
+
+Ranking stores by their last restore would have kept the successor open, but the old store's terms would still have been the higher. Asking every cell after a precaution would have ended `vouch` for a lost cell.
+The price of the next epoch is that a store which has forgotten an earlier precaution can take the same epoch again. No term is committed in it until the replicas have ruled out a later record, or an operator has given a word.

@@ -93,7 +93,12 @@ func findVouches(ctx context.Context, op *operation, names []string) ([]vouch, e
 				err = fmt.Errorf("%s is a replica: name its shard, %s", name, report.GetShard())
 			}
 			shown := report.GetInspection()
-			found[i] = vouch{name, &api.Waiver{Term: shown.GetRecord().GetTerm(), Vouched: shard.ToVouchIn(shown)}}
+			runs := shard.ToVouchIn(shown)
+			// After a precaution, the word may be needed only for the disks of the global store's members.
+			if runs == nil && report.GetExposed() && report.GetHealth() == api.Health_HEALTH_DOWN {
+				runs = shard.ProvenIn(shown)
+			}
+			found[i] = vouch{name, &api.Waiver{Term: shown.GetRecord().GetTerm(), Vouched: runs}}
 			return err
 		})
 	}

@@ -54,15 +54,33 @@ func allVouchable(r *api.Record, answers map[string]*api.Status) (v Vouched) {
 
 // ToVouchIn is ToVouch for an inspection. Answers that cover the record may still need a word if they can't rule out a later one.
 func ToVouchIn(shown *api.Inspection) Vouched {
-	answers := map[string]*api.Status{}
-	for _, s := range Answering(shown.GetReplicas()) {
-		answers[s.GetMember().GetId()] = s.GetStatus()
-	}
-	r := shown.GetRecord()
+	r, answers := shown.GetRecord(), answersIn(shown)
 	if !RuleOutLaterTerms(r, func(id string) Standing { return StandingOf(answers[id]) }) {
 		return allVouchable(r, answers)
 	}
 	return ToVouch(r, answers)
+}
+
+// ProvenIn returns the runs of an inspection's proven members, if they cover its record with no word.
+func ProvenIn(shown *api.Inspection) (v Vouched) {
+	r, answers := shown.GetRecord(), answersIn(shown)
+	if r == nil || !v.cover(r, answers) {
+		return nil
+	}
+	for _, m := range r.GetCohort() {
+		if a := answers[m.GetId()]; StandingOf(a) == Proven {
+			v = append(v, &api.Boot{Replica: m.GetId(), BootId: a.GetBootId()})
+		}
+	}
+	return v
+}
+
+func answersIn(shown *api.Inspection) map[string]*api.Status {
+	answers := map[string]*api.Status{}
+	for _, s := range Answering(shown.GetReplicas()) {
+		answers[s.GetMember().GetId()] = s.GetStatus()
+	}
+	return answers
 }
 
 // Replicas names the runs' replicas.

@@ -139,6 +139,9 @@ const epochOrigin = 1_767_225_600
 // over before a term is reserved in it. And the clock must be read after the
 // latest restore, which a key written beforehand proves, since two restores of
 // one backup look the same. The seconds of other regions' epochs are waited out too.
+//
+// A doubted global store takes the next epoch instead. It may have been replaced while it was down or cut
+// off, and the clock would then put it, and its terms, above the store that the operator has chosen.
 func (o owner) reopen(s sched.Scheduler, kv KV, old *storeIdentity, seen uint64, place Place) (*storeIdentity, error) {
 	if o.cell != "" {
 		return o.replaceMark(s, kv, old, max(seen+1, clockEpoch(s.Wall())))
@@ -149,6 +152,9 @@ func (o owner) reopen(s sched.Scheduler, kv KV, old *storeIdentity, seen uint64,
 	}
 	now := s.Wall()
 	byClock := shard.InEra(shard.Era(seen), clockEpoch(now))
+	if old != nil && old.doubted() {
+		byClock = 0
+	}
 	least := max(seen+1, byClock)
 	wait := time.Duration(place.skips(least)) * time.Second
 	if byClock > seen {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -36,10 +37,10 @@ type waiter struct {
 	end  logEnd
 }
 
-// roll is what the members of a store have said of themselves. The silent are not in it.
+// roll is what the members of a store have said of themselves. The absent have not answered at all, and an earlier release gives no stage.
 type roll struct {
-	members, sure, doubtful int
-	waiting                 []waiter
+	members, sure, doubtful, absent int
+	waiting                         []waiter
 }
 
 func (r roll) majority() int { return r.members/2 + 1 }
@@ -64,6 +65,8 @@ func (r roll) patience() time.Duration {
 	switch {
 	case r.members == 1 || r.doubtful > 0:
 		return 0
+	case r.members-r.absent < r.majority():
+		return sched.Forever // it could be of no use yet, and the others may be going on without it
 	case r.answered() >= r.majority() && r.answered() < r.members && r.sure < r.majority():
 		return silentPatience
 	}
@@ -72,17 +75,20 @@ func (r roll) patience() time.Duration {
 
 func (m *member) callRoll(ctx context.Context, client *http.Client, own logEnd) roll {
 	stages := make([]string, len(m.all))
+	var absent atomic.Int32
 	var asking sync.WaitGroup
 	for i, other := range m.all {
 		if other.Name != m.self.Name {
 			asking.Go(func() {
-				said, _ := askGreeting(ctx, client, other.Peer)
-				stages[i] = said.stage
+				said, answered := askGreeting(ctx, client, other.Peer)
+				if stages[i] = said.stage; !answered {
+					absent.Add(1)
+				}
 			})
 		}
 	}
 	asking.Wait()
-	r := roll{members: len(m.all), waiting: []waiter{{m.self.Name, own}}}
+	r := roll{members: len(m.all), absent: int(absent.Load()), waiting: []waiter{{m.self.Name, own}}}
 	for i, stage := range stages {
 		var end logEnd
 		switch _, err := fmt.Sscan(stage, &end.term, &end.index); {

@@ -83,7 +83,8 @@ func TestALoneMemberThatRebootsHasItsStoreReopened(t *testing.T) {
 			t.Errorf("an apply could go on before the reopening: %v", err)
 		}
 	}))
-	if !r.reserve(r.join(), "s1").Reopened() {
-		t.Error("the store was not reopened")
+	// An epoch from the clock would outrank any store that had been restored in its place meanwhile.
+	if lock := r.reserve(r.join(), "s1"); !lock.Reopened() || shard.Epoch(lock.Term()) != 1 {
+		t.Errorf("the store was not reopened in the next epoch, and gave term %s", shard.FormatTerm(lock.Term()))
 	}
 }

@@ -1,6 +1,12 @@
 package member
 
-import "testing"
+import (
+	"log/slog"
+	"os"
+	"testing"
+
+	"cellmend/internal/sched"
+)
 
 func TestOnlyTheLongestLogsStartOnceAllHaveAnswered(t *testing.T) {
 	short, long, later := waiter{"short", logEnd{2, 10}}, waiter{"long", logEnd{2, 20}}, waiter{"later", logEnd{3, 15}}
@@ -23,6 +29,28 @@ func TestOnlyTheLongestLogsStartOnceAllHaveAnswered(t *testing.T) {
 		}
 		if got != c.want {
 			t.Errorf("%s: %q start, and %q should", name, got, c.want)
+		}
+	}
+}
+
+func TestAMemberThatReachesNoMajorityNeverStartsInDoubt(t *testing.T) {
+	own := []waiter{{"own", logEnd{2, 10}}}
+	if waits := (roll{members: 3, absent: 2, waiting: own}).patience(); waits != sched.Forever {
+		t.Errorf("cut off from both others, it waits for %v", waits)
+	}
+	if waits := (roll{members: 3, absent: 1, sure: 1, waiting: own}).patience(); waits != silentPatience {
+		t.Errorf("needed by one other, it waits for %v", waits)
+	}
+}
+
+func TestAWitnessIsReadAsItWasWritten(t *testing.T) {
+	m := &member{Options: Options{DataDir: t.TempDir(), Name: "global-1", Log: slog.New(slog.DiscardHandler)}}
+	w := m.beginWitness()
+	defer os.Remove(m.WitnessPath())
+	defer w.file.Close()
+	for _, w.applied = range []uint64{77, 1289} {
+		if w.note(); !m.witnessed(logEnd{index: w.applied}) || m.witnessed(logEnd{index: w.applied - 1}) {
+			t.Errorf("a witness at %d does not fit just the logs that reach it", w.applied)
 		}
 	}
 }

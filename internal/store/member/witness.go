@@ -109,7 +109,7 @@ func (m *member) beginWitness() *openedWitness {
 }
 
 func (w *openedWitness) note() {
-	_, _ = w.file.WriteAt(fmt.Appendf(nil, "%020d %s\n", w.applied, w.files), 0)
+	_, _ = w.file.WriteAt(fmt.Appendf(nil, "%20d %s\n", w.applied, w.files), 0) // a reader takes leading zeros for octal
 }
 
 // keep follows the server until ctx ends.
