@@ -24,11 +24,12 @@ func TestALogThatHasGoneBackIsNotReleased(t *testing.T) {
 		placed.Replica
 		refused bool
 	}{
-		"level with its witness": {placed.Replica{Reached: end, Record: &api.Record{Term: 2}}, false},
-		"with no witness":        {placed.Replica{Record: &api.Record{Term: 2}}, false},
-		"behind its witness":     {placed.Replica{Reached: shard.Position{Term: 2, Index: 2}}, true},
-		"of an earlier term":     {placed.Replica{Record: &api.Record{Term: 3}}, true},
-		"found out by its guard": {placed.Replica{Reached: end, LostData: true}, true},
+		"level with its witness":  {placed.Replica{Proven: true, Reached: end, Record: &api.Record{Term: 2}}, false},
+		"with no witness":         {placed.Replica{Proven: true, Record: &api.Record{Term: 2}}, false},
+		"unproven since a reboot": {placed.Replica{Record: &api.Record{Term: 2}}, true},
+		"behind its witness":      {placed.Replica{Proven: true, Reached: shard.Position{Term: 2, Index: 2}}, true},
+		"of an earlier term":      {placed.Replica{Proven: true, Record: &api.Record{Term: 3}}, true},
+		"found out by its guard":  {placed.Replica{Proven: true, Reached: end, LostData: true}, true},
 	} {
 		if err := (move{Replica: c.Replica, home: dir}).checkNothingIsLost(owner); (err != nil) != c.refused {
 			t.Errorf("the check of a log %s ended with %v", name, err)

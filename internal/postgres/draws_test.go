@@ -107,9 +107,10 @@ func TestBareAnswerWaitsForWhateverItsRequestWrote(t *testing.T) {
 		"call mark()",
 		"do $$ begin perform pg_create_restore_point('point'); end $$",
 		"do $$ begin perform heap_force_kill('harmed', array['(0,1)'::tid]); end $$",
+		"begin; insert into t values ('v'); do $$ begin perform heap_force_kill('harmed', array['(0,2)'::tid]); end $$; rollback",
 	}
 	withAndWithoutBuffers(t, func(t *testing.T, a, b *node, stop func()) {
-		a.run("create extension pg_surgery; create sequence s; create table harmed as select 1",
+		a.run("create extension pg_surgery; create sequence s; create table harmed as values (1), (2)",
 			"create procedure mark() language plpgsql as $$ begin perform pg_logical_emit_message(false, 'outbox', 'text'); end $$")
 		for _, request := range requests {
 			client := a.connect()

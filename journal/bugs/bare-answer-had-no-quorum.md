@@ -37,6 +37,11 @@ So a transaction of several such inserts is about a sixth slower.
 Some upkeep now counts as a draw, since its records can't be told from a write's: a concurrent index build under `wal_compression`, and the vacuum of an extension's index that uses generic WAL.
 Reads wait for the followers while one runs. That was not measured.
 
+## What a tester then found
+
+A model that had not written the fix made 36 random faults under load, and lost no row, `setval` or message. It did lose a `heap_force_kill` whose transaction had an ID and rolled back.
+A table's page that has had an earlier change now counts as a draw, and so does a truncation. Under `wal_compression` such a page can't be told from one of a table that is being built, so that route stays open.
+
 ## Tests
 
 `TestBareAnswerWaitsForWhateverItsRequestWrote` and `TestUpkeepMakesNoDraw`, and the cases `acknowledged-setval-is-lost` and `procedures-message-is-lost`.

@@ -19,7 +19,7 @@ func (r *record) harmless(c cursor) bool {
 		commitLogManager, multiManager, commitTimeManager, standbyManager:
 		return true // without an ID, these are of a vacuum or a checkpoint
 	case storageManager:
-		return awaitsCommit || info == createInfo // a relation's empty file can come before its transaction's ID
+		return info == createInfo // a truncation takes effect at once
 	case databaseManager, tablespaceManager, relationMapManager, genericManager:
 		return awaitsCommit
 	case originManager:
@@ -37,15 +37,18 @@ func (r *record) harmless(c cursor) bool {
 		case shutdownCheckpointInfo, onlineCheckpointInfo, checkpointRedoInfo, endOfRecoveryInfo, parametersInfo, switchInfo, nextOIDInfo, hintImageInfo:
 			return true
 		case imageInfo:
-			// An index that is built concurrently is logged with no ID, and so is a table's page that pg_surgery has changed.
-			return awaitsCommit || r.imagesAnIndex(c)
+			if builds, known := r.imagesABuild(c); known {
+				return builds
+			}
+			return awaitsCommit
 		}
 	}
 	return false
 }
 
-// imagesAnIndex reports whether a record that has only pages' images is known to begin with an index's. A table's page has no special space.
-func (r *record) imagesAnIndex(c cursor) bool {
+// imagesABuild reports whether a record that has only pages' images begins with a page of an index, or with one that has had no change.
+// Any other is a table's that is in use, as when pg_surgery changes it in place. A compressed image does not tell.
+func (r *record) imagesABuild(c cursor) (builds, known bool) {
 	var first blockRef
 	var payload int
 	r.blocks(r.head(c), func(page blockRef) {
@@ -54,9 +57,10 @@ func (r *record) imagesAnIndex(c cursor) bool {
 		}
 	})
 	if !first.plainImage || first.image < specialSpaceAt+2 || payload > r.length() {
-		return false
+		return false, false
 	}
-	_ = c.take(r.length()-payload+specialSpaceAt, func([]byte) {}) // the record is whole
-	special := binary.LittleEndian.Uint16(c.gather(nil, 2))
-	return 0 < special && special < PageSize
+	_ = c.take(r.length()-payload, func([]byte) {}) // the record is whole
+	header := c.gather(nil, specialSpaceAt+2)
+	lastChange, special := binary.LittleEndian.Uint64(header), binary.LittleEndian.Uint16(header[specialSpaceAt:])
+	return lastChange == 0 || special < PageSize, true // a table's page has no special space
 }
