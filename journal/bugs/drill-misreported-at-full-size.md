@@ -19,11 +19,21 @@ An outside check, by a model, of four runs on 32 machines and of scaled runs on 
 
 - A replica keeps its undo steps in shared memory. The lab stops every process, kills them, and only then undoes the writes. So a frozen replica loses its unsynced writes too. Whatever else has the host's mark in its environment is killed next, and can't start meanwhile.
 - The watchdog counts from the first write that it really sent after the last cut. If no replica answers its survey, it writes where an agent says that the primary is.
-- A failed login is tried again on the same replica for 30 s. Passing over that replica was rejected, since the figures would leave out the worst machines. A statement that follows a login has 30 s of its own, which P1's clock counts.
+- A failed login that no fault explains fails the drill, as before, and is now tried again on the same replica for 30 s. Passing over that replica was rejected, since the figures would leave out the worst machines. A statement that follows a login has 30 s of its own, which P1's clock counts.
 - Root's drill makes only a network namespace. The summary says if any agent, host or store has no priority.
 - The summary counts needless failovers by cause and by machine.
 
 Stopping the processes and then letting each undo its own writes was rejected: each would serve again for as long as it waited for a processor.
+
+## What a check of that found
+
+A second model read the new parts, and found three that were less strict than the old.
+
+- A replica could shut clients out for up to 30 s and pass. The first failed login is a problem again.
+- A new run emptied its replica's note before it waited for leave to start. An agent that restarted a replica quickly could so keep a power cut from undoing anything. A run now opens the note only once it may start.
+- The watchdog took a cut that flaps for one that stands, and so accused nobody in its gaps.
+
+Two changes were left. A cut made with `--outside` excuses 5 s more, since the operator may lift it late and the drill can't see when. A slow statement after a login is judged by P1's clock.
 
 ## What it costs
 
@@ -32,4 +42,4 @@ A replica of an earlier release keeps no such note, so a power cut leaves its un
 ## Tests
 
 `TestCluster/processes` and the tests of power loss in internal/lab/inject; `TestTheWatchdogAccusesOnlyOfWhatItHasShown`, `TestACutIsRememberedThoughNobodyLookedWhileItStood` and
-`TestASettingIsMadeOnTheSameReplicaOnceItLetsTheLabIn` in internal/lab/drill; and `TestEveryNeedlessFailoverIsCountedWithWhatTheDrillMeasured` in internal/lab/check.
+`TestAReplicaThatShutsTheLabOutFailsTheDrillAndIsStillSet` in internal/lab/drill; and `TestEveryNeedlessFailoverIsCountedWithWhatTheDrillMeasured` in internal/lab/check.

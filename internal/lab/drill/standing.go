@@ -81,6 +81,14 @@ func (c *conditions) remove(s *standing) {
 	}
 }
 
+// rest begins a gap of a fault that flaps.
+func (c *conditions) rest(s *standing) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.noteHealed(s)
+	s.resting.Store(true)
+}
+
 func (c *conditions) noteHealed(s *standing) {
 	if c.healed == nil {
 		c.healed = map[*standing]time.Time{}
@@ -96,7 +104,7 @@ func (c *conditions) lastCut(a, b string) (last time.Time) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	between := func(s *standing) bool { return s.cuts() && s.separates(a, b) }
-	if slices.ContainsFunc(c.splits, between) {
+	if slices.ContainsFunc(c.splits, func(s *standing) bool { return between(s) && !s.resting.Load() }) {
 		last = time.Now()
 	}
 	for s, at := range c.healed {

@@ -119,14 +119,15 @@ func (r *run) attempt(ctx context.Context, o occurrence) (hit bool, err error) {
 	return k.make(ctx, release)
 }
 
-// make gives the strike's order, or injects its fault. A replica that is too slow to let the lab in is tried again for as long as
-// a repair may take, and then fails the drill. It is not passed over, since the figures would then leave out the worst machines.
+// make gives the strike's order, or injects its fault. A replica that does not let the lab in fails the drill, since it would
+// keep a client out too. It is still tried for as long as a repair may take, or the figures would leave out the worst machines.
 func (k *strike) make(ctx context.Context, release func()) (hit bool, err error) {
 	began := time.Now()
 	hit, err = k.makeOnce(ctx, release)
 	for first := true; errors.Is(err, errShutOut) && time.Since(began) < check.RepairLimit && sched.Rest(k.life, orderPause); first = false {
 		if k.id = int(k.lastFault.Add(1)); first {
 			k.late.Add(1)
+			k.problem("%s: %s let no client in at %v, and no fault explains that: %v", k.where, k.describe(), k.at.Round(time.Millisecond), err)
 		}
 		hit, err = k.makeOnce(ctx, release)
 	}
@@ -376,7 +377,7 @@ func (k *strike) stand(ctx context.Context, injection lab.Injection) (id uint64,
 	}
 	for k.flap > 0 && !k.outside && sched.Rest(ctx, k.flap) {
 		_, err := k.lab.Undo(k.life, injection.ID)
-		if k.standing.resting.Store(true); err != nil || !sched.Rest(ctx, k.gap) {
+		if k.conditions.rest(k.standing); err != nil || !sched.Rest(ctx, k.gap) {
 			return 0, err
 		}
 		k.standing.resting.Store(false)

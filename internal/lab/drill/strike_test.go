@@ -152,7 +152,7 @@ timeline: [{at: 200ms, do: set, target: {role: follower, shard: s0001}}]`
 	}
 }
 
-func TestASettingIsMadeOnTheSameReplicaOnceItLetsTheLabIn(t *testing.T) {
+func TestAReplicaThatShutsTheLabOutFailsTheDrillAndIsStillSet(t *testing.T) {
 	const text = tinyFleet + `
 length: 1s
 timeline: [{at: 200ms, do: set, target: {role: follower, count: 1}}]`
@@ -168,7 +168,7 @@ timeline: [{at: 200ms, do: set, target: {role: follower, count: 1}}]`
 	if err := r.perform(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	if s := judge(t, o.Out); !s.Passed || s.FaultsLate != 1 || s.Promises["P1"].Checked != 1 || len(tried) != 2 || tried[0] != tried[1] {
+	if s := judge(t, o.Out); s.Passed || s.ProblemsInAll != 1 || s.FaultsLate != 1 || s.Promises["P1"].Checked != 1 || len(tried) != 2 || tried[0] != tried[1] {
 		t.Errorf("it tried %v: %+v", tried, s)
 	}
 }

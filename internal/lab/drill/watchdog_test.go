@@ -48,3 +48,18 @@ func TestACutIsRememberedThoughNobodyLookedWhileItStood(t *testing.T) {
 		t.Errorf("after a cut around a that stood at %v, a and b were last cut at %v, and b and c at %v", during, c.lastCut("a", "b"), c.lastCut("b", "c"))
 	}
 }
+
+func TestAGapOfACutThatFlapsExcusesNothing(t *testing.T) {
+	partition, err := actionNamed(string(lab.Partition))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, cut := &conditions{on: map[string][]*standing{}}, &standing{action: partition, flaps: true, targets: map[string]bool{"a": true}}
+	c.add(cut)
+	during := time.Now()
+	c.rest(cut)
+	resting := time.Now()
+	if last := c.lastCut("a", "b"); last.Before(during) || last.After(resting) {
+		t.Errorf("a cut that ended between %v and %v was last in force at %v", during, resting, last)
+	}
+}

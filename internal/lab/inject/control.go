@@ -144,18 +144,13 @@ func listen(name string, guard *guard) (*server, error) {
 	if control == "" {
 		return nil, nil
 	}
-	injector := &Injector{file: control.rules(name)}
-	var err error
-	if injector.unsynced.note, err = openNote(control.note(name)); err != nil {
-		return nil, fmt.Errorf("keep a note for the lab, as %s asks: %w", Env, err)
-	}
 	_ = os.Remove(control.socket(name)) // left by the last run, if any
 	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: control.socket(name)})
 	if err != nil {
 		return nil, fmt.Errorf("listen for the lab, as %s asks: %w", Env, err)
 	}
 	listener.SetUnlinkOnClose(false) // the name may be the next run's by then
-	s := &server{listener: listener, injector: injector, guard: guard}
+	s := &server{listener: listener, injector: &Injector{file: control.rules(name), noteFile: control.note(name)}, guard: guard}
 	go func() {
 		for {
 			switch conn, err := listener.Accept(); {
@@ -182,6 +177,10 @@ func (i *Injector) awaitStart(ctx context.Context) error {
 		case i.under(FailStart):
 			return fmt.Errorf("the lab keeps %s down", strings.TrimSuffix(filepath.Base(i.file), ".rules"))
 		case !i.under(DeferStart):
+			// Until now the note was the last run's, whose writes a power cut may have been undoing.
+			if i.unsynced.note, err = openNote(i.noteFile); err != nil {
+				return fmt.Errorf("keep a note for the lab, as %s asks: %w", Env, err)
+			}
 			return nil
 		case !sched.Rest(ctx, poll):
 			return ctx.Err()

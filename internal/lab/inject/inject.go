@@ -90,8 +90,9 @@ type standing struct {
 
 // Injector applies the rules for one replica, host or agent.
 type Injector struct {
-	file  string
-	rules atomic.Pointer[[]*standing]
+	// file has its rules, and noteFile what it has not synced.
+	file, noteFile string
+	rules          atomic.Pointer[[]*standing]
 	// reloading orders changes to rules.
 	reloading sync.Mutex
 	unsynced  journal

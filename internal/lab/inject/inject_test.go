@@ -1,6 +1,7 @@
 package inject
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -116,6 +117,22 @@ func TestPowerLossKeepsOnlyWhatWasSynced(t *testing.T) {
 		}
 	}
 	if _, err := os.Stat(path("unlisted")); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("a file whose directory was never synced survived: %v", err)
+	}
+}
+
+// An agent restarts a replica within milliseconds of a power cut, which may be before the lab has undone anything.
+func TestARunThatWaitsToStartLeavesTheLastRunsWritesToBeUndone(t *testing.T) {
+	b, path := newBench(t), filepath.Join(t.TempDir(), "unlisted")
+	must(t, b.do(func() error { _, err := b.injector.Disk(b.turns, disk.NewOS(b.turns)).Create(path); return err }))
+	must(t, b.control.SetRules(target, []Rule{{ID: 1, Effect: DeferStart}}))
+	waited, giveUp := context.WithCancel(t.Context())
+	giveUp()
+	if _, err := Hooks(waited, replica.Launch{Identity: &api.Identity{Replica: target}}); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the next run did not wait: %v", err)
+	}
+	must(t, b.control.DropUnsynced(target, os.Getpid()))
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("a file whose directory was never synced survived: %v", err)
 	}
 }
