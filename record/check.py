@@ -1277,7 +1277,7 @@ def reopened_stores_renew_every_term(r):
 # What scenes saw
 
 
-def claim(promises, kind, engine="simdb postgres mysql"):
+def claim(promises, kind, engine="simdb postgres"):
     """Makes a rule of a test that each event of a kind must pass. A time is infinite if the scene gave up waiting."""
 
     def add(holds):
@@ -1489,6 +1489,11 @@ def draws_raise_no_alert(r, e):
 @claim("PG-9", "new-slot", "postgres")
 def new_slots_move_at_once_and_leave_nothing(r, e):
     return e["usable"] and not e["kept"] and not e["left"]
+
+
+@claim("BK-2", "arrears", "postgres")
+def new_primaries_archive_what_was_owed(r, e):
+    return e["took"] < 80
 
 
 @claim("PG-38", "standby-name", "postgres")

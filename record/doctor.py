@@ -502,6 +502,7 @@ for rule, kind, facts, *like in [
     ("abandoned_commits_are_neither_told_nor_shown", "abandoned", dict(shown=True)),
     ("draws_raise_no_alert", "alerts", dict(left=["database-alert"])),
     ("new_slots_move_at_once_and_leave_nothing", "new-slot", dict(usable=False)),
+    ("new_primaries_archive_what_was_owed", "arrears", dict(took=81)),
     ("the_standbys_name_is_new_at_each_start", "standby-name", dict(before="same", after="same")),
     ("no_consumer_counts_as_the_standby", "namesake", dict(state="sync")),
     ("a_stream_under_the_standbys_name_alerts", "impostor", dict(alert="")),

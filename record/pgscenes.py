@@ -3,7 +3,7 @@
 import contextlib, functools, pathlib, random, struct, threading, time
 import scenes
 from clients import FAILS, now, pg_open, sql
-from scenes import NEVER, at_once, await_fault, catches_up, fault_of, must, outage, roles, saw, wait, writes
+from scenes import NEVER, at_once, await_fault, catches_up, fault_of, meanwhile, must, outage, roles, saw, wait, writes
 from sessions import TRANSFERS, transfer
 from wire import Postgres
 
@@ -154,6 +154,21 @@ def raise_limits(t):
         saw(t, "limit", how=name, took=comes_true(t, primary, raised) + comes_true(t, other, raised), copied=not path.exists())
     roles(t)
     outlive(t, "raised limits")
+
+
+@scene("standbys")
+def hold_standbys_back(t):
+    """Standbys go stale under a hold, so that nothing repairs them. The gateways' readers must not notice."""
+    for way in ("set", "--setting", "apply", "--value", "no"), ("freeze-server", "--value", "startup"), ("partition",), ("delay", "--delay", "4s"):
+        primary, *followers = roles(t)
+        must(not t.run("hold", t.s, "--reason", "test"), "the hold failed")
+        try:
+            links = "--peers", primary["name"]
+            t.do(*way, *((followers[0]["name"], *links) if way[0] in ("partition", "delay") else (f["name"] for f in followers)))
+            time.sleep(8)
+        finally:
+            t.do("heal", "fleet")
+            t.site.undo("release", t.s)
 
 
 # Access
@@ -335,6 +350,33 @@ def abandon_commits(t):
             saw(t, "abandoned", how=how, told=told < NEVER, shown=wait(reader.result, 0.05) < NEVER)
         for conn in sessions:
             conn.close()
+
+
+@scene("port")
+def cut_large_records(t):
+    """A sender or a receiver ends while a record of 20 MB is on a thin link. One with a wrong checksum would stop replay."""
+    for action, n in ("kill", 0), ("kill", 1), ("power-loss", 0):
+        members, key = roles(t), t.w.token()
+        large = f"insert into log (key) select '{key}' from pg_logical_emit_message(true, 'large', repeat(md5('{key}'), 655360)) returning id"
+        with contextlib.closing(pg_open(t.w, t.s, members[0])) as conn:
+            t.do("bandwidth", members[0]["name"], "--mbit", 60)
+            with meanwhile(t, 4, action, members[n]["name"]):
+                wait(lambda: sql(t.w, conn, "put", large, key=key), 0.05)
+
+
+@scene("archive")
+def inherit_arrears(t):
+    """A primary loses its disk while the archive is down. The restore at the end needs the segments that it owed."""
+    t.s = t.w.shards[0]
+    primary, archive = roles(t)[0], pathlib.Path(t.site.lab, "archive", t.s)
+    archive.chmod(0o500)
+    try:
+        owed = [ask(t, primary, f"call put('{t.w.token()}')", "select pg_walfile_name(pg_switch_wal() - 1)") for _ in range(8)]
+        t.do("disk-empty", primary["name"])
+        must(writes(t) + catches_up(t, primary) < NEVER and not any((archive / name).exists() for name in owed), "nothing is owed")
+    finally:
+        archive.chmod(0o700)
+    saw(t, "arrears", took=wait(lambda: all((archive / name).exists() for name in owed), 80))
 
 
 # Requests that tell their client of a new value of the sequence `shared`. A list goes by the extended protocol.

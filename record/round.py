@@ -16,7 +16,7 @@ CHECKS = {
     "simdb-repairs": ("--engine simdb --two-agents --only repairs,locks --seconds 0", "scenes"),
     "postgres-standbys": ("--engine postgres --no-slots --only standbys,promotions --seconds 0", "scenes"),
     "postgres-access": ("--engine postgres --no-slots --only access --seconds 0", "scenes"),
-    "postgres-port": ("--engine postgres --only port,slots --seconds 0", "scenes fates_after_failover"),
+    "postgres-port": ("--engine postgres --only port,slots,archive --seconds 0", "scenes fates_after_failover"),
     "postgres-repairs": ("--engine postgres --no-slots --only repairs --seconds 0", "scenes"),
     "simdb-commands": ("--engine simdb --only reports,commands --seconds 0", "scenes"),
     "postgres-mixed": ("--engine postgres --upgrade-from OLDER --seconds 30 --at-once 2", "builds"),

@@ -1,7 +1,7 @@
 """Scenes: faults that follow a script and record what they see on the way. check.py judges that, and fails a scene that stops early.
-These are for any engine. pgscenes.py has PostgreSQL's own."""
+These are for simdb and PostgreSQL. pgscenes.py has PostgreSQL's own."""
 
-import concurrent.futures, contextlib, functools, json, threading, time
+import concurrent.futures, contextlib, functools, json, random, threading, time
 from clients import FAILS, now, pipeline, sim_op
 from faults import fault
 from wire import Redis
@@ -9,7 +9,7 @@ from wire import Redis
 NEVER = float("inf")
 
 
-def scene(group, engines=("simdb", "postgres", "mysql"), needs=None):
+def scene(group, engines=("simdb", "postgres"), needs=None):
     """`--only GROUP` names all the scenes of a group. Each gets a shard of three members whose group declares no settings."""
 
     def add(f):
@@ -109,6 +109,14 @@ def outage(t, how="freeze"):
         span[1] = now()
 
 
+@contextlib.contextmanager
+def meanwhile(t, within, *words):
+    """Makes a fault at some moment."""
+    (timer := threading.Timer(random.uniform(0, within), t.do, words)).start()
+    yield
+    timer.join()
+
+
 def watch_age(t, replica, first, seconds):
     end = now() + seconds
     while now() < end:
@@ -192,13 +200,13 @@ def sicken_primary(t):
     ways += dict(
         simdb=[("disk-slow", "--delay", "400ms"), ("disk-stall",)],
         postgres=[("freeze-server",), ("freeze-server", "--value", "checkpointer"), ("freeze-server", "--value", "walsender")],
-        mysql=[("freeze-server",)],
     )[t.site.engine]
     for way in ways:
         primary, *followers = roles(t)
         inbound = "--peers", primary["name"], *(f["name"] for f in followers)
         t.do(*way, *(inbound if way[0] == "loss" else [primary["name"]]))
-        saw(t, "sick", how=way, took=writes(t, *followers))
+        # A frozen WAL sender stops every commit, and a new term may cure that in place.
+        saw(t, "sick", how=way, took=writes(t, *followers, *[primary] * ("walsender" in way)))
 
 
 @scene("repairs")
@@ -238,6 +246,17 @@ def forget_the_last_writes(t):
             t.do(action, ahead["name"])
         t.do("heal", ahead["name"], behind["name"])
         saw(t, "unsafe", how=actions, took=writes(t, limit=4))
+
+
+@scene("repairs", ["simdb"])
+def cut_large_writes(t):
+    """A sender or a receiver ends while a value of 4 MB is on a slow link."""
+    for action, n in ("kill", 0), ("kill", 1), ("power-loss", 0), ("freeze", 0):
+        members, key, size = roles(t), t.w.token(), 4_000_000
+        t.do("delay", members[0]["name"], "--delay", "80ms")
+        with contextlib.closing(Redis(members[0]["addr"], t.w.password, 6)) as conn, meanwhile(t, 0.6, action, members[n]["name"]):
+            put = "put", dict(s=t.s, key=key, size=size), ("SET", "{@%s}%s" % (t.s, key), key + "#" * size)
+            wait(lambda: pipeline(t.w, conn, [put], members[0]["name"]), 0.05)
 
 
 # Locks. These need two agents in each cell.
@@ -296,6 +315,12 @@ def interrupt_a_replacement(t):
 @scene("locks")
 def hold_unheard(t):
     """A hold is given while some agents can't be told of it, and a follower then breaks."""
+
+    def forgetting(cell):
+        """A cell whose store and agents have lost the hold must learn it from the others."""
+        store, own = cell + "/cell-store", cell + "/agent"
+        return [("store-backup", store)], [("kill", "global-store", own), ("store-restore", store), ("start", own)]
+
     first, second = agents(t, 1), agents(t, 2)
     deaf = "partition", "b-agent1", "c-agent1", "--peers", "cell-store,global-store,a/agent,b-agent2,c-agent2"
     for n, (before, after) in enumerate(
@@ -305,6 +330,7 @@ def hold_unheard(t):
             ([deaf], []),
             ([("freeze", "cell-store")], []),
             ([("freeze", "global-store", "a/cell-store", "b/agent")], [("thaw", "b/agent")]),
+            *map(forgetting, "abc"),
         ]
     ):
         follower = roles(t)[1 + n % 2]
