@@ -46,6 +46,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Keeping a database port from a second shard](database-ports.md)
 - [Routes by watch, and useful work under overload](routes.md)
 - [Overload, and clients that don't read](overload.md)
+- [Which primaries move by choice, and where](elective-moves.md)
 
 ## The stores
 
@@ -55,6 +56,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [A store with one lossy or slow member](sick-store-member.md)
 - [A store on slow disks](slow-stores.md)
 - [The stampede at its real size: not met](stampede.md)
+- [Stores' members on old disks](members-on-old-disks.md)
 
 ## Copies, distance and regions
 
@@ -91,6 +93,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Carrying logical slots](logical-slots.md)
 - [A skipped timeline's history file that the archive has already](skipped-history-files.md)
 - [Sessions on a standby](standby-staleness.md)
+- [Telling a hole in `pg_wal` from its end](holes-in-the-wal.md)
 
 ## PostgreSQL: features
 
@@ -113,6 +116,7 @@ code at the time that it was written. [The manual](../README.md#documentation) d
 - [Replicas for reports](replicas-for-reports.md)
 - [One list of a shard's breaks](breaks.md)
 - [Confining PostgreSQL servers](confined-servers.md)
+- [Five rules for the pool](five-rules-for-the-pool.md)
 
 ## PostgreSQL: speed and scale
 
