@@ -46,7 +46,8 @@ func (s *Survey) Lacks(known Expressions) bool {
 
 func (s *Survey) askExpressions() []byte {
 	s.next, s.stage = s.askSession, expressionsAsked
-	return encode(appendQuery(appendQuery(opening(), uncompiled), expressionsQuery, strconv.Itoa(maxState)), &pgproto3.Sync{})
+	settings := appendQuery(appendQuery(opening(), uncompiled), unquoted)
+	return encode(appendQuery(settings, expressionsQuery, strconv.Itoa(maxState)), &pgproto3.Sync{})
 }
 
 // HasRead may be called at the same times. It returns the Expressions if the survey has just read them all, and they are worth sharing.

@@ -123,7 +123,9 @@ select kind, '', pg_catalog.left(value, $2::pg_catalog.int4), '' from (
 ) found (kind, value)`
 
 // versionQuery gives a digest of the rows that expressionsQuery goes by. Any change to one gives it another xmin.
-const versionQuery = `select 'version', '', pg_catalog.concat(pg_catalog.count(*), ' ', pg_catalog.sum(pg_catalog.hashtextextended(id::pg_catalog.text, 0))), '' from (
+// The texts come in the client's encoding, so that counts too.
+const versionQuery = `select 'version', '', pg_catalog.concat_ws(' ', pg_catalog.pg_client_encoding(),
+		pg_catalog.count(*), pg_catalog.sum(pg_catalog.hashtextextended(id::pg_catalog.text, 0))), '' from (
 		select xmin from pg_catalog.pg_rewrite where oid >= 16384
 		union all select xmin from pg_catalog.pg_operator where oid >= 16384
 		union all select xmin from pg_catalog.pg_trigger where tgqual is not null
@@ -152,6 +154,9 @@ union all select kind, '', pg_catalog.left(value, $1::pg_catalog.int4), '' from 
 		union all select proargdefaults, 0 from pg_catalog.pg_proc where oid >= 16384
 	) e (tree, relation) where tree::pg_catalog.text ` + callsLeaver + `
 ) found (kind, value)`
+
+// unquoted has the server write those expressions alike for every session, since one reading serves others too.
+const unquoted = signature + "select pg_catalog.set_config('quote_all_identifiers', 'off', true)"
 
 // patience keeps a survey, and so its client, from waiting behind a lock on a table.
 const patience = signature + "select pg_catalog.set_config('lock_timeout', '100', true)"
