@@ -317,6 +317,27 @@ func TestAPooledClientOfAnOldPasswordEndsWithItsBackends(t *testing.T) {
 	}
 }
 
+func TestASessionOfAnOutdatedLoginWaitsOnlyForABackendThatSuitsIt(t *testing.T) {
+	t.Parallel()
+	a, _, admin, _ := newPooledPair(t, "cellmend.pool_size=2")
+	for _, change := range []string{"alter role app set work_mem = 777", "alter role app password 'new'"} {
+		moved, holder, plain := a.pooled(""), a.pooled(""), a.pooled("")
+		query(t, holder, "begin")
+		query(t, moved, "set search_path = elsewhere")
+		query(t, admin, change)
+		query(t, admin, "select pg_terminate_backend(pid, 30000) from pg_stat_activity where usename = 'app' and state = 'idle'")
+		waiting := begin(t, plain, "select 'served'")
+		eventually(t, "it waits", func() bool { return a.poolStats().Waiting == 1 })
+		if got := outcome(t, moved, "select 1"); got != "28000" {
+			t.Errorf("after %q, the session that no backend suits got %q", change, got)
+		}
+		if query(t, holder, "commit"); <-waiting != "served" {
+			t.Errorf("after %q, the session that a busy backend suits was not served", change)
+		}
+		query(t, admin, "select pg_terminate_backend(pid, 30000) from pg_stat_activity where usename = 'app'")
+	}
+}
+
 func TestAPooledSessionFollowsAReloadOfWhatItHasNotSet(t *testing.T) {
 	t.Parallel()
 	a, _, admin, _ := newPooledPair(t)

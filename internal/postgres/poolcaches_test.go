@@ -43,6 +43,13 @@ func TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother(t *testing.T)
 		{"a type by only one local path", `create table bills (v numeric(9)); create table x.bills (v numeric(9, 2));
 			create function billed() returns text language plpgsql as $$ declare r bills%rowtype; begin r.v := 1.55; return r.v; end $$`,
 			"a select billed() => 2|b begin; set local search_path = x, public|b select billed() => 1.55|b commit", ""},
+		{"a collation by a local path", `create collation y.sorted from "C"; create function collated() returns text language plpgsql as $$
+			declare v text collate sorted; begin return pg_collation_for(v) = 'sorted'; end $$`,
+			`a select 1|x create collation x.sorted from "C"|a set local search_path = y, public; select collated()|b begin; set local search_path = x, public|` +
+				"b select collated() => true|b commit", ""},
+		{"a type that hides one of the server's", `create domain x.money as numeric(9); create function priced() returns text language plpgsql as $$
+			declare v money := 1.55; begin return v::numeric; end $$`,
+			"a select priced() => 1.55|b begin; set local search_path = x, pg_catalog, public|b select priced() => 2|b commit", ""},
 		{"a cursor's argument", `create function argued() returns text language plpgsql as $$ declare c cursor (p paid.v%type) for select p; v text;
 			begin open c(1.55); fetch c into v; close c; return v; end $$`,
 			"a set search_path = y, public|b set search_path = x, public|a select argued() => 2|b select argued() => 1.55", ""},

@@ -61,8 +61,12 @@ type role struct{ name, id string }
 
 // fits reports whether the backend can change hands to a session. Nothing makes a backend forget that a custom setting exists.
 func (b *backend) fits(w *waiter) bool {
-	return b.kind == w.kind && !b.spent() && (b.turn == 0 || b.key == w.key) &&
-		!slices.ContainsFunc(b.custom, func(name string) bool { return !slices.Contains(w.custom, name) })
+	return b.kind == w.kind && !b.spent() && (b.turn == 0 || w.mayFollow(b.key, b.custom))
+}
+
+// mayFollow reports whether a waiter may have a backend after a session with some key and custom settings.
+func (w *waiter) mayFollow(key string, custom []string) bool {
+	return key == w.key && !slices.ContainsFunc(custom, func(name string) bool { return !slices.Contains(w.custom, name) })
 }
 
 // awaits reports whether a session can go on where it left off, with no reset.

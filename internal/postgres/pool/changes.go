@@ -70,6 +70,7 @@ union all select 'lasting', '', '' where age('%[2]d'::xid) not between 0 and 100
 	union all select xmin from pg_depend where refclassid = 'pg_proc'::regclass
 	union all select xmin from pg_operator where oid >= 16384
 	union all select xmin from pg_cast where oid >= 16384
+	union all select xmin from pg_collation where oid >= 16384
 ) written (id) where age(id) between 0 and age('%[2]d'::xid))`
 
 // objectsQuery continues codeQuery. It gives the names of what the log knows by number, and the files of the catalogs that have been rewritten.

@@ -20,7 +20,7 @@ const maxCode = 64 << 20
 //   - opaque may do anything. So may builtin, which is each volatile function of the server's that is not known to be safe.
 //   - immutable is a function that the planner may run, and horizon has the oldest transaction whose work may be missing.
 //   - source has SQL or PL/pgSQL, library the file of a function in C, and setting a function's SET clause.
-//   - ambiguous is a name that types in several schemas have.
+//   - ambiguous is a name that types or collations in several schemas have. The server's own types count against any but a table's.
 //   - checker is a function in a domain's constraint, an index or a partition key.
 //   - cascade has a table whose rows a foreign key changes when this one's do.
 //   - uses has another name, which this one can reach: by a view, a policy, a constraint, a partition and so on.
@@ -60,6 +60,10 @@ union all select 'checker', proname, '' from pg_depend d join pg_proc p on refcl
 	where classid = 'pg_class'::regclass and p.oid >= 16384 and provolatile = 'i'
 union all select 'ambiguous', typname, '' from pg_type where oid >= 16384 and typarray <> 0 and not pg_is_other_temp_schema(typnamespace)
 	group by typname having count(*) > 1
+union all select 'ambiguous', typname, '' from pg_type t where oid >= 16384 and typtype <> 'c'
+	and exists (select from pg_type where typname = t.typname and typnamespace = 'pg_catalog'::regnamespace)
+union all select 'ambiguous', collname, '' from pg_collation c where oid >= 16384
+	and exists (select from pg_collation where collname = c.collname and collnamespace <> c.collnamespace)
 union all select 'uses', p.proname, b.proname from pg_proc p join pg_proc b using (prolang, prosrc)
 	where p.oid >= 16384 and prolang = 12 and b.oid < 16384 and b.provolatile <> 'i'
 union all select case when lanname in ('sql', 'plpgsql') then 'source' when lanname = 'c' then 'library' else 'opaque' end, proname,
@@ -336,7 +340,7 @@ func (r *codeReader) markSpoilers() {
 	// A domain's constraint is planned once in each backend, and so are the expressions of an index or a partition key.
 	mark(r.listed["immutable"], folds, func(name string) bool { return r.names[name].has(consults) })
 	mark(r.listed["checker"], spoils, func(name string) bool { return r.names[name].has(folds) })
-	// PL/pgSQL looks up each type once, under whatever search path and role it then runs with.
+	// PL/pgSQL looks up each variable's type and collation once, under whatever search path and role it then runs with.
 	doubtful := map[string]bool{}
 	for _, name := range r.listed["ambiguous"] {
 		for _, user := range r.users[name] {

@@ -16,10 +16,16 @@ type Holder struct {
 	Reason string `json:"reason,omitempty"`
 }
 
+// lending is a backend's Holder, and the wish that it was lent for.
+type lending struct {
+	Holder
+	wish *waiter
+}
+
 // lend notes whose a backend is. The caller holds the lock.
 func (g *pool) lend(b *backend, w *waiter) {
 	g.stats.Borrows++
-	g.lent[b] = Holder{Process: b.pid, Address: w.address, Since: time.Now()}
+	g.lent[b] = lending{Holder{Process: b.pid, Address: w.address, Since: time.Now()}, w}
 }
 
 // pin frees the place of a backend that its session keeps. The log gets each of a pool's reasons at most once in logEvery.
@@ -53,7 +59,7 @@ func (p *Pools) holders(now time.Time) []Holder {
 	for _, g := range p.pools {
 		for _, h := range g.lent {
 			if now.Sub(h.Since) >= tendEvery {
-				all = append(all, h)
+				all = append(all, h.Holder)
 			}
 		}
 	}

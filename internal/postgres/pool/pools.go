@@ -121,7 +121,7 @@ type pool struct {
 	// idle has the longest idle first. None of them fits any of the first waiters.
 	idle  []*backend
 	queue []*waiter
-	lent  map[*backend]Holder
+	lent  map[*backend]lending
 	// backends counts those that take up a place, which include the opening ones. So do the leaving ones, which have been closed.
 	backends, opening, leaving int
 	// logged has the reasons for pins that the log has been given since loggedSince.
@@ -226,7 +226,7 @@ func (p *Pools) join(login Login) *kind {
 	names, id := poolKey{login.User, login.Database, login.DatabaseID}, kindKey{login.Identity, string(login.Packet), login.Key}
 	g := p.pools[names]
 	if g == nil {
-		g = &pool{all: p, kinds: map[kindKey]*kind{}, lent: map[*backend]Holder{}, stats: Stats{User: login.User, Database: login.Database}}
+		g = &pool{all: p, kinds: map[kindKey]*kind{}, lent: map[*backend]lending{}, stats: Stats{User: login.User, Database: login.Database}}
 		p.pools[names] = g
 	}
 	k := g.kinds[id]

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cellmend/internal/postgres/pgwire"
+	"cellmend/internal/postgres/relogin"
 )
 
 const (
@@ -242,7 +243,7 @@ func (g *pool) open(k *kind, w *waiter) {
 	})
 }
 
-// fail takes the error of a login. The kind's waiters go on with the backends that it has, as a plain server's sessions would.
+// fail takes the error of a login. The kind's waiters go on with those of its backends that suit them, as a plain server's sessions would.
 // freed says that a backend has gone since the login began.
 func (g *pool) fail(k *kind, err error, freed bool) {
 	g.count(k, -1)
@@ -261,14 +262,34 @@ func (g *pool) fail(k *kind, err error, freed bool) {
 	if k.backends > 0 || len(k.warmers) > 0 {
 		k.restUntil = time.Now().Add(openRest)
 	}
-	if k.backends > 0 {
+	if k.backends == 0 {
+		k.greeting = nil // so that the server judges the next login
+	} else if !isBarred(err) {
 		return
 	}
-	k.greeting = nil // so that the server judges the next login
 	g.turnAway(func(w *waiter) error {
-		if w.kind != k {
+		if w.kind != k || g.mayServe(w) {
 			return nil
 		}
 		return err
 	})
+}
+
+// isBarred reports whether a login has failed for a reason that no wait will mend, such as a new password or a lost right.
+func isBarred(err error) bool {
+	const notAuthorized, noRight, databaseClosed = "28000", "42501", "55000"
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		return slices.Contains([]string{notAuthorized, noRight, databaseClosed}, refusal.Said.Code)
+	}
+	return errors.Is(err, pgwire.ErrForbidden) || errors.Is(err, relogin.ErrRefused)
+}
+
+// mayServe reports whether one of the pool's present backends may yet come to a waiter.
+func (g *pool) mayServe(w *waiter) bool {
+	for b, l := range g.lent {
+		if b.counted && b.kind == w.kind && w.mayFollow(l.wish.key, l.wish.custom) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(g.idle, func(b *backend) bool { return b.fits(w) })
 }
