@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"cellmend/internal/postgres/pool"
 	"cellmend/internal/sched"
 	"cellmend/internal/transport/proxy"
 	"cellmend/internal/upstream"
@@ -156,7 +157,17 @@ func (n *lane) remove(s *pooledSession) {
 	n.dispatch()
 }
 
-func (n *lane) enqueue(s *pooledSession) { s.inQueue = n.queue.PushBack(s) }
+// frees reports whether a session waits to end a prepared transaction. All links may be waiting for that one's locks,
+// so it goes first, and may have one beyond mostLinks.
+func (s *pooledSession) frees() bool { return pool.EndsPrepared(s.ungiven) }
+
+func (n *lane) enqueue(s *pooledSession) {
+	if s.frees() {
+		n.requeue(s)
+	} else {
+		s.inQueue = n.queue.PushBack(s)
+	}
+}
 
 // requeue is for a session that had come to the head of the queue already.
 func (n *lane) requeue(s *pooledSession) { s.inQueue = n.queue.PushFront(s) }
@@ -206,6 +217,7 @@ func (n *lane) dispatch() {
 		if l.session != nil && time.Since(l.rested) < reattachAfter && !n.growing && n.dials == 0 && len(n.links) < stayLinks {
 			n.dial(s)
 		}
+		l.surplus = l.surplus || len(n.links) > mostLinks && s.frees() && len(n.links) > n.linkLimit()
 		n.dequeue(s)
 		l.attach(s)
 	}
@@ -216,7 +228,10 @@ func (n *lane) dispatch() {
 		time.AfterFunc(growEvery, func() {
 			n.step(func() {
 				if n.growing = false; 4*n.queue.Len() > 3*before {
-					n.grow(mostLinks + n.boundLinks()) // A session that is bound to its link may keep that for ever.
+					n.grow(n.linkLimit())
+				}
+				if first := n.queue.Front(); first != nil && n.dials == 0 && sessionIn(first).frees() {
+					n.dial(sessionIn(first))
 				}
 			})
 		})
@@ -230,6 +245,9 @@ func (n *lane) grow(most int) {
 		}
 	}
 }
+
+// linkLimit leaves out the sessions that are bound to their links, since they may keep those for ever.
+func (n *lane) linkLimit() int { return mostLinks + n.boundLinks() }
 
 func (n *lane) boundLinks() (count int) {
 	for l := range n.links {

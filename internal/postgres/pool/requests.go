@@ -143,19 +143,24 @@ func (s *Session) next() (moved bool, _ error) {
 	return true, nil
 }
 
-// endsPrepared reports whether the input begins with a COMMIT PREPARED or a ROLLBACK PREPARED.
-func (s *Session) endsPrepared() bool {
+// EndsPrepared reports whether some requests begin with the text of a COMMIT PREPARED or a ROLLBACK PREPARED.
+func EndsPrepared(requests []byte) bool {
+	return len(requests) >= pgwire.HeaderBytes && new(state).endsPrepared(requests)
+}
+
+// endsPrepared is EndsPrepared for requests with a whole header. It also knows the session's prepared statements.
+func (s *state) endsPrepared(requests []byte) bool {
 	const enough = 256
-	first, rest, _ := bytes.Cut(s.input[pgwire.HeaderBytes:min(len(s.input), messageSize(s.input), enough)], []byte{0})
+	first, rest, _ := bytes.Cut(requests[pgwire.HeaderBytes:min(len(requests), messageSize(requests), enough)], []byte{0})
 	second, _, _ := bytes.Cut(rest, []byte{0})
 	st := &statement{}
-	switch s.input[0] {
+	switch requests[0] {
 	case 'Q':
 		st.text = string(first)
 	case 'P':
 		st.text = string(second)
 	case 'B':
-		st = cmp.Or(s.state.statements[string(second)], st)
+		st = cmp.Or(s.statements[string(second)], st)
 	}
 	command, object := st.firstWords()
 	return (command.is("commit") || command.is("rollback")) && object.is("prepared")

@@ -223,7 +223,7 @@ func (s *Session) Interrupt() (mayBeSignalled bool) {
 // borrow gets the session a backend, or puts it in the queue, or ends it.
 func (s *Session) borrow() error {
 	w := &waiter{kind: s.kind, custom: s.state.custom, key: s.state.key(), turn: s.turn, address: s.client.Address}
-	w.frees = s.endsPrepared()
+	w.frees = s.state.endsPrepared(s.input)
 	w.first, s.again = s.again || w.frees, false
 	w.wake = func() { s.wake(w) }
 	if b, err := s.kind.pool.borrow(w); b != nil || err != nil {
