@@ -19,7 +19,7 @@ A server writes no buffer before its records. So a page beyond the log's end was
 That moment is the last probe if the guard has lived, and otherwise the start of the last checkpoint.
 
 Some pages are ahead by right, since a relation that is being built is written with no wait for its records. So each find is put to the catalog, like any other doubt about a file.
-A rewind has no catalog to ask. It notes the pages beyond the WAL that `pg_rewind` will read, and fails if one is still there afterwards. The page that lengthens a hash index is written in the same way, and is known by its content.
+A rewind has no catalog to ask. It notes the pages beyond the WAL that `pg_rewind` will read, and fails if one is still there afterwards, unless the source has never written it and it can be made blank. The page that lengthens a hash index is written in the same way, and is known by its content.
 
 ## Cost
 

@@ -130,6 +130,30 @@ func TestAHoleInPgWALThatHarmsNoTableCostsNoData(t *testing.T) {
 		a.run(insert("next"))
 		b.shows("kept next")
 	})
+	// The build of an index writes an inner page after later ones, so the new primary's file has a gap there.
+	t.Run("a rewind leaves a page that its source has never written", func(t *testing.T) {
+		t.Parallel()
+		h := newHoled(t, "insert into public.filler values (repeat('y', 900))", false)
+		file, written := h.a.apart("select pg_relation_filepath('public.filler')"), h.written()
+		longer, err := os.Stat(h.a.path(file))
+		must(t, err)
+		must(t, h.a.do(h.a.engine.Yield))
+		h.a.stop()
+		h.zeroWAL(written)
+		h.b.lead(2)
+		must(t, os.Truncate(h.b.path(file), longer.Size()))
+		h.a.start()
+		h.a.cutForRewind(uint64(h.parted))
+		replicate(h.b, h.a)
+		h.a.hasReplayed(h.b)
+		if rows := h.a.run("select count(*) from filler"); rows != "3000" || strings.Contains(h.a.guardLog.String(), "pg_rewind has missed") {
+			t.Errorf("it has %s rows, or its rewind failed", rows)
+		}
+		last := fmt.Sprintf("select btrim(pg_read_binary_file('%s', -%d, %[2]d), '\\x00') = ''", file, server.PageSize)
+		if h.a.apart(last) != "t" {
+			t.Error("it has kept the page")
+		}
+	})
 	// So it is after any crash amid the build of an index, whose pages wait for no record.
 	t.Run("only a stray file is ahead", func(t *testing.T) {
 		t.Parallel()

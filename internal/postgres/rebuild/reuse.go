@@ -122,11 +122,23 @@ func (r *Rebuilder) unrecordedPages(ctx context.Context) ([]server.PageAhead, er
 	return r.opts.Replica.PagesBeyond(ctx, max(start.Checkpoint, start.Reached))
 }
 
-// checkUndone fails if a rewind has left any of those pages. It has removed those of a relation that was still being built.
-func (r *Rebuilder) checkUndone(ahead []server.PageAhead) error {
+// undoUnrecorded deals with those of the pages that a rewind has left. One that the source has never written is made blank, as it is there.
+// The build of an index leaves such pages with no hole, since it writes inner pages out of order. Any other is an error.
+func (r *Rebuilder) undoUnrecorded(ctx context.Context, source *Source, ahead []server.PageAhead) error {
+	const isBlank = `select btrim(pg_read_binary_file(convert_from(decode('%x', 'hex'), 'UTF8'), %d, %d), decode('00', 'hex')) = ''`
 	for _, page := range ahead {
-		if kept, err := r.opts.Home.StillHas(r.opts.Data, page); kept || err != nil {
+		kept, err := r.opts.Home.StillHas(r.opts.Data, page)
+		if err != nil {
+			return err
+		} else if !kept {
+			continue
+		}
+		row, err := source.ask(ctx, fmt.Sprintf(isBlank, page.Name, int64(page.Block)*server.PageSize, server.PageSize))
+		if err != nil || row[0] != "t" {
 			return errors.Join(fmt.Errorf("pg_rewind has missed block %d of %s, whose record pg_wal has lost", page.Block, page.Name), err)
+		}
+		if err := r.opts.Home.Blank(r.opts.Data, page); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -171,7 +171,7 @@ func (r *Rebuilder) rewind(ctx context.Context, source *Source, before Snapshot)
 	if err := program.Wait(working); err != nil {
 		return err
 	}
-	return r.checkUndone(ahead)
+	return r.undoUnrecorded(ctx, source, ahead)
 }
 
 // install makes data the server's, unless the log was cut since before.

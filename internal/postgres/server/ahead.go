@@ -149,3 +149,13 @@ func (d *Dir) StillHas(data string, page PageAhead) (bool, error) {
 	n, err := readAt(int(file.Fd()), header, int64(page.Block)*PageSize)
 	return n == len(header) && PageLSN(header) == page.LSN, err
 }
+
+// Blank writes zeros over a page of a stopped server's data, with no sync.
+func (d *Dir) Blank(data string, page PageAhead) error {
+	file, err := d.OpenFile(filepath.Join(data, page.Name), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(make([]byte, PageSize), int64(page.Block)*PageSize)
+	return errors.Join(err, file.Close())
+}
