@@ -29,7 +29,8 @@ Its log follows and acknowledges meanwhile, and no fence or promotion of another
 ## What is left
 
 A checkpoint that has only begun can mark a commit of the hole in `pg_xact`, which has no LSN. That is found if its transaction has changed a table since the last redo point.
-An older transaction is missed, if the guard has died too, no later segment exists and no page is ahead. The log's lists of running transactions would not do, since they also name those that have committed and wait for their quorum.
+An older one [is found by the lists of running transactions](bugs/old-transactions-commit-hid-in-a-hole.md).
+A standby that takes no session can't be asked about an unfinished index, so it counts as damaged (`cases/open/unfinished-index-costs-a-whole-copy`).
 The reading trusts files' dates, so a clock that is set back while the guard is down can hide a file from it.
 
 ## The other engines

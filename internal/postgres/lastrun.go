@@ -2,7 +2,9 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 
 	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/server"
@@ -70,27 +72,39 @@ func (run lastRun) pagesAhead(ctx context.Context, home *server.Home, v view, st
 	if err != nil || v.log == nil {
 		return pages, err
 	}
-	commit, err := home.CommitAhead(ctx, currentData, end, run.Flush, func() (wal.Writers, error) { return unfinishedWriters(ctx, home, v, start.Redo, step) })
+	commit, err := home.CommitAhead(ctx, currentData, end, run.Flush, func(committed func(uint32) bool) (wal.Writers, error) {
+		return unfinishedWriters(home, v, start.Redo, committed, func() error { step(); return ctx.Err() })
+	})
 	return append(pages, commit...), err
 }
 
 // unfinishedWriters reads the log from a redo point on, and then whatever only a primary's server has. It returns none if the log
 // can't be replayed from there, since a commit may then be in the part that is missing.
-func unfinishedWriters(ctx context.Context, home *server.Home, v view, at wal.LSN, step func()) (wal.Writers, error) {
-	writers := wal.Writers{}
-	note := func(records []byte) error {
-		writers.Note(v.SegmentSize, records, at)
-		at += wal.LSN(len(records))
-		step()
-		return ctx.Err()
+// An older transaction shows only in the lists of running ones. If that is marked as committed, the log is searched back for its commit.
+func unfinishedWriters(home *server.Home, v view, at wal.LSN, committed func(uint32) bool, step func() error) (wal.Writers, error) {
+	writers, listed := wal.Writers{}, wal.Listed{}
+	noting := func(also func(wal.SegmentSize, []byte, wal.LSN)) func([]byte) error {
+		return func(records []byte) error {
+			writers.Note(v.SegmentSize, records, at)
+			also(v.SegmentSize, records, at)
+			at += wal.LSN(len(records))
+			return step()
+		}
 	}
-	_, err := v.log.Walk(at, note)
+	end, err := v.log.Walk(at, noting(listed.Note))
 	if err != nil || at < v.end {
 		return nil, err
 	}
 	if v.Led && at == v.end {
-		_, err = v.log.WalkBeyond(stoppedWAL(home, v), note)
+		if _, err := v.log.WalkBeyond(stoppedWAL(home, v), noting(listed.NoteEnds)); err != nil {
+			return nil, err
+		}
 	}
+	maps.DeleteFunc(listed, func(id uint32, _ bool) bool { return !committed(id) })
+	if err = listed.DropEnded(v.log, end, step); errors.Is(err, wal.ErrInvalid) {
+		return writers, nil
+	}
+	maps.Copy(writers, listed)
 	return writers, err
 }
 

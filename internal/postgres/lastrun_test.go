@@ -78,25 +78,30 @@ func TestAHoleInPgWALIsNotTakenForItsEnd(t *testing.T) {
 		replicate(h.b, h.a)
 		h.a.damaged("ahead of the log")
 	})
-	t.Run("that only pg_xact shows", func(t *testing.T) {
-		t.Parallel()
-		a, b, stop := newPair(t, "autovacuum=off")
-		eventually(t, "the guard's checkpoint has begun", func() bool { return a.checkpoints.Load() > 0 })
-		a.checkpoint() // so that no redo point follows the change
-		// The port closes before the server stops, so a client's transaction could be aborted.
-		conn := a.connectInside()
-		defer conn.Close(t.Context())
-		id := int64(server.ParseOID(query(t, conn, "begin; insert into public.t values ('begun'); select xid(pg_current_xact_id())")))
-		b.hasReplayed(a)
-		stop()
-		statuses := a.path("pg_xact/0000")
-		a.stop()
-		// The commit is in the hole, and a checkpoint that had only begun has stored it.
-		content, err := os.ReadFile(statuses)
-		must(t, errors.Join(err, overwrite(statuses, id/4, []byte{content[id/4] | 1<<(id%4*2)})))
-		a.start()
-		a.damaged("ahead of the log, in the file pg_xact")
-	})
+	for name, older := range map[string]bool{"that only pg_xact shows": false, "that ends a transaction older than the checkpoint": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPair(t, "autovacuum=off")
+			eventually(t, "the guard's checkpoint has begun", func() bool { return a.checkpoints.Load() > 0 })
+			a.checkpoint() // so that no redo point follows the change
+			// The port closes before the server stops, so a client's transaction could be aborted.
+			conn := a.connectInside()
+			defer conn.Close(t.Context())
+			id := int64(server.ParseOID(query(t, conn, "begin; insert into public.t values ('begun'); select xid(pg_current_xact_id())")))
+			if older {
+				a.checkpoint()
+			}
+			b.hasReplayed(a)
+			stop()
+			statuses := a.path("pg_xact/0000")
+			a.stop()
+			// The commit is in the hole, and a checkpoint that had only begun has stored it.
+			content, err := os.ReadFile(statuses)
+			must(t, errors.Join(err, overwrite(statuses, id/4, []byte{content[id/4] | 1<<(id%4*2)})))
+			a.start()
+			a.damaged("ahead of the log, in the file pg_xact")
+		})
+	}
 	t.Run("in a tail that is rewound", func(t *testing.T) {
 		t.Parallel()
 		h := newHoled(t, update, false)
@@ -129,6 +134,29 @@ func TestAHoleInPgWALThatHarmsNoTableCostsNoData(t *testing.T) {
 		a.awaitRestarted()
 		a.run(insert("next"))
 		b.shows("kept next")
+	})
+	t.Run("a commit has waited for its quorum since before the checkpoint", func(t *testing.T) {
+		t.Parallel()
+		a, b, stop := newPair(t, "autovacuum=off")
+		eventually(t, "the guard's checkpoint has begun", func() bool { return a.checkpoints.Load() > 0 })
+		stop()
+		conn := a.connectInside()
+		defer conn.Close(t.Context())
+		conn.Exec(t.Context(), "set synchronous_commit = on; insert into public.t values ('waited')")
+		eventually(t, "the commit waits", func() bool {
+			return a.apart("select count(*) from pg_stat_activity where wait_event = 'SyncRep' and query like 'set%waited%'") == "1"
+		})
+		a.apart("select pg_switch_wal()")
+		a.apart("checkpoint")
+		a.stop()
+		a.start()
+		b.catchUp(a)
+		b.lead(2)
+		replicate(b, a)
+		a.shows("waited")
+		if why := a.engine.files.Findings().Losses.Why; why != "" {
+			t.Error(why)
+		}
 	})
 	// The build of an index writes an inner page after later ones, so the new primary's file has a gap there.
 	t.Run("a rewind leaves a page that its source has never written", func(t *testing.T) {

@@ -34,7 +34,8 @@ type PageAhead struct {
 
 // CommitAhead returns the page of a stopped server's pg_xact that shows one of a log's unfinished writers as committed, if there is one.
 // Such a page has no LSN. It calls writers only if pg_xact may have been written since the server synced a record beyond a boundary.
-func (l *Launcher) CommitAhead(ctx context.Context, data string, end wal.LSN, flush Flush, writers func() (wal.Writers, error)) ([]PageAhead, error) {
+// That is given what pg_xact says, so that it need look no further for the others' ends.
+func (l *Launcher) CommitAhead(ctx context.Context, data string, end wal.LSN, flush Flush, writers func(committed func(id uint32) bool) (wal.Writers, error)) ([]PageAhead, error) {
 	files, since, err := l.openLate(ctx, data, end, flush)
 	if files == nil {
 		return nil, err
@@ -44,13 +45,17 @@ func (l *Launcher) CommitAhead(ctx context.Context, data string, end wal.LSN, fl
 	if !late {
 		return nil, nil
 	}
-	unfinished, err := writers()
+	buffer := make([]byte, PageSize)
+	committed := func(id uint32) bool {
+		status, _ := files.status(id, buffer) // the check of files reports one that can't be read
+		return status == statusCommitted
+	}
+	unfinished, err := writers(committed)
 	if err != nil {
 		return nil, err
 	}
-	buffer := make([]byte, PageSize)
 	for id := range unfinished {
-		if status, _ := files.status(id, buffer); status == statusCommitted { // the check of files reports one that can't be read
+		if committed(id) {
 			page := statusPage(id)
 			return []PageAhead{{File: page.File, Name: files.Name(page), Block: page.Block}}, nil
 		}
