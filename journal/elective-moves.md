@@ -42,4 +42,19 @@ Moves for a slow disk or link were not compared.
 **A drain off a robbed machine that just copes costs more than staying.** In the run that was traced, each switchover took 3 to 7 s. At the median, open transactions took 1.3 s and the fence 1.2 s, both on the robbed machine, with up to four moves under way at once.
 The refuges were then full for some seconds, by inference with the clients' new logins. Why one run still lacked a seventh of its writes at the end was not traced.
 
-Moving one primary at a time off a starved machine, or only those whose clients' queues grow, were not tried. `cases/open/drain-costs-more-than-a-robbed-machine` shows it.
+A second model traced it further, on an overloaded machine as well. The build from before the fix does the same, so it is no regression.
+
+| Build and mode, in `robbed` | Writes at the end | Failed | p99, ms | One switchover, s |
+| --- | --- | --- | --- | --- |
+| before the fix | 641 | 991 | 8,356 | 4.6 to 14.2 |
+| after it | 609; 654 | 244; 508 | 6,229; 8,315 | 3.8 to 11.9 |
+| patched to make one elective change at a time for each agent | 622; 627 | 0; 10 | 3,440; 5,484 | 3.0 to 5.5 |
+| observe-only, before the fix (perhaps beside a build) and after it | 569; 512 | 682; 2,018 | 3,863; 8,846 | |
+
+- The robbed machine has no idle time when its drain begins, and can tip over with no move at all. So one run of the case proves little either way.
+- Most of a switchover is the hold on new transactions, which took 1.5 to 8.4 s. It waits for open transactions, and for up to 2 s for logins and gateways. All of those wait for the robbed processor.
+- Every fence took 1.2 s, which is its whole patience for the old primary. That answers only once its server has stopped, which took 1.4 s in the one log that was read. The move then goes on without it.
+- The deposed server recovers on the same processor, beside the moves that are still under way.
+
+One move at a time off a machine with no idle time is the likeliest cure. It made the drain last about 25 s in place of 17, and has not been tried in the drills of sick machines.
+Moving only the primaries whose clients' queues grow was not tried. `cases/open/drain-costs-more-than-a-robbed-machine` shows the loss.
