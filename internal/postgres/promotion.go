@@ -154,7 +154,7 @@ func (p *promotion) restoreSlots(ctx context.Context) error {
 		err = v.restoreSlotWAL(e.home, set, replayed, func(string) error { e.advance(); return nil })
 	}
 	if err == nil {
-		err = e.slots.Restore(e.advance)
+		err = e.slots.Restore(v.soundRecords(e.home), e.advance)
 	}
 	return errors.Join(err, e.standBy())
 }

@@ -132,7 +132,7 @@ func restoreStoppedSlots(home *server.Home, v view, lossy bool) error {
 	if err := v.restoreSlotWAL(home, v.Slots, v.end, queue.Withdraw); err != nil {
 		return err
 	}
-	return keeper.Restore(func() {})
+	return keeper.Restore(v.soundRecords(home), func() {})
 }
 
 // stoppedSlots is as much of a slots.Replica as restoring the slots needs.

@@ -64,6 +64,26 @@ func (r slotsReplica) UnlessChanging(work func() error) error {
 
 func (r slotsReplica) Changed() { r.e.announce(func() {}) }
 
+// soundRecords reads the log, and the server's pg_wal where the log is damaged.
+func (v view) soundRecords(home *server.Home) slots.Records {
+	const run = 1 << 20
+	return func(after wal.LSN) ([]byte, error) {
+		records, err := v.log.Records(after, v.end, run)
+		// A timeline's first segment also has the records before it, so each timeline that ends after the position may have them.
+		for eras, until := v.opened(), v.end; err != nil && len(eras) > 0 && until > after; eras = eras[:len(eras)-1] {
+			era := eras[len(eras)-1]
+			files := wal.Files{Dir: home.Path(serverWALDir), Size: v.SegmentSize, Timeline: era.Timeline}
+			// A recycled file has old records that look sound.
+			if written, _ := files.HasPage(after); written { // a page that can't be read is of no use either
+				records, err = files.Records(after, until, run)
+			}
+			// What an earlier timeline's file has past this point is no part of the log.
+			until = min(until, era.Begin)
+		}
+		return records, err
+	}
+}
+
 // restoreSlotWAL puts back into pg_wal the whole segments before a position that the slots need, and that the server has removed or never had.
 func (v view) restoreSlotWAL(home *server.Home, set *slots.Set, to wal.LSN, restored func(name string) error) error {
 	size := wal.LSN(v.SegmentSize)

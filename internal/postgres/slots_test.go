@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -203,6 +205,53 @@ func TestMappingsThatAStandbyHasTornAreMadeAgainExactly(t *testing.T) {
 		}
 	}
 	b.offers("one two")
+}
+
+func TestDamageInTheLogCostsOnlyASlotThatHasNoSoundCopyOfItsWAL(t *testing.T) {
+	t.Parallel()
+	for valid, harmed := range map[string][]string{"changes early": {current + "/" + logDir}, "changes": {current + "/" + logDir, serverWALDir}} {
+		t.Run(valid, func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPair(t)
+			a.run("create publication p for table t", strings.Replace(createSlot, "changes", "early", 1), insert("MARKMARK"), "select pg_switch_wal()", createSlot,
+				"begin; alter table t alter v set default 'one'; insert into t default values; alter table t drop v, add v text; "+insert("two")+"; commit",
+				"vacuum full pg_attribute", "vacuum full pg_class", "checkpoint")
+			b.hasReplayed(a)
+			b.checkpoint()
+			stop()
+			a.stop()
+			spare := b.newNode()
+			spare.copyFrom(b)
+			for _, dir := range harmed {
+				harmText(t, b.engine.home.Path(dir), "MARKMARK")
+			}
+			b.lead(2)
+			replicate(b, spare)
+			if got := b.run(listSlots + " and slot_type = 'logical' and restart_lsn is not null"); got != valid {
+				t.Fatalf("the valid slots are %q", got)
+			}
+			b.offers("one two")
+		})
+	}
+}
+
+// harmText changes one byte of a text in the segment of a directory that has it.
+func harmText(t *testing.T, dir, text string) {
+	t.Helper()
+	paths, err := filepath.Glob(dir + "/0*")
+	must(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		must(t, err)
+		if at := bytes.Index(content, []byte(text)); at >= 0 {
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			must(t, err)
+			_, err = file.WriteAt([]byte{^text[0]}, int64(at))
+			must(t, errors.Join(err, file.Close()))
+			return
+		}
+	}
+	t.Fatalf("no segment in %s has %s", dir, text)
 }
 
 func TestACopyGetsTheMappingsThatItsSourceHasRemoved(t *testing.T) {

@@ -3,7 +3,9 @@ package slots
 import (
 	"errors"
 	"io/fs"
+	"math"
 	"path/filepath"
+	"slices"
 
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
@@ -34,24 +36,47 @@ func (m Mappings) InServer(from wal.LSN) (names []string, err error) {
 	return names, err
 }
 
-// remake gives a stopped server every file of a rewrite that the log has after a position, and returns them.
-// It returns nil if the log can't be read to its end, since a change can need a file from any later record.
-func (m Mappings) remake(v View, from wal.LSN, step func()) (wal.Mappings, error) {
-	files, at := wal.Mappings{}, from
-	end, err := v.Log.Walk(from, func(records []byte) error {
-		files.Add(v.Log.Size, records, at)
-		at += wal.LSN(len(records))
-		step()
-		return nil
-	})
-	if err != nil || end < v.End {
-		return nil, err
+// Records returns some whole records that follow a boundary in the log, or wal.ErrInvalid if the replica has no sound copy of the first.
+type Records func(after wal.LSN) ([]byte, error)
+
+// remade has every file of a rewrite that began at or after from. The WAL before that was not needed, or could not be read through.
+type remade struct {
+	from  wal.LSN
+	files wal.Mappings
+}
+
+// remake gives a stopped server the files for the oldest of some positions from which the WAL can be read to its end.
+// No less will do, since a change can need a file from any later record.
+func (m Mappings) remake(v View, positions []wal.LSN, read Records, step func()) (remade, error) {
+	var at wal.LSN
+	for _, from := range slices.Sorted(slices.Values(positions)) {
+		if from < at {
+			continue // it would meet the same damage
+		}
+		files := wal.Mappings{}
+		for at = from; at < v.End; step() {
+			records, err := read(at)
+			if errors.Is(err, wal.ErrInvalid) {
+				break
+			} else if err != nil {
+				return remade{}, err
+			}
+			files.Add(v.Log.Size, records, at)
+			at += wal.LSN(len(records))
+		}
+		if at >= v.End {
+			return remade{from: from, files: files}, m.put(files, step)
+		}
 	}
+	return remade{from: math.MaxUint64}, nil
+}
+
+func (m Mappings) put(files wal.Mappings, step func()) error {
 	for name, content := range files {
 		if err := m.home.Put(filepath.Join(m.dir, name), content); err != nil {
-			return nil, err
+			return err
 		}
 		step()
 	}
-	return files, nil
+	return nil
 }

@@ -94,20 +94,21 @@ func (k *Keeper) stillHeld(v View, set *Set) (names []string) {
 // Restore gives a stopped server its shard's slots. Its pg_wal must have the WAL that they need. A slot that it can't decode
 // for is restored as invalid, so that its consumer gets an error and does not make it anew. An alert then names it until it is dropped.
 // It calls step as it gets on.
-func (k *Keeper) Restore(step func()) error {
+func (k *Keeper) Restore(read Records, step func()) error {
 	v, set := k.replica.View(), k.Offer().Set
 	// A name that clashes must still do so if this promotion fails.
 	shared := without(set.Names(), k.clashing(v, set))
 	if err := k.replica.Amend(func(s *Stored) { s.LocalSlots = append(without(s.LocalSlots, shared), shared...) }); err != nil {
 		return err
 	}
-	held, oldest := k.stillHeld(v, set), v.End
+	held := k.stillHeld(v, set)
+	var positions []wal.LSN
 	for _, slot := range set.slots() {
 		if slot.State.Valid() && k.obstacle(v, set, slot) == "" {
-			oldest = min(oldest, slot.State.Restart())
+			positions = append(positions, slot.State.Restart())
 		}
 	}
-	mappings, err := k.Mappings.remake(v, oldest, step)
+	mappings, err := k.Mappings.remake(v, positions, read, step)
 	if err != nil {
 		return err
 	}
@@ -124,14 +125,14 @@ func (k *Keeper) Restore(step func()) error {
 }
 
 // lacking says why the mapping files that the log has given are not enough for a slot, or returns "".
-func (s *Set) lacking(slot sharedSlot, made wal.Mappings) string {
+func (s *Set) lacking(slot sharedSlot, made remade) string {
 	if !slot.State.Valid() {
 		return ""
-	} else if made == nil {
-		return "this replica's log can't be read to its end"
+	} else if slot.State.Restart() < made.from {
+		return "it needs WAL that is damaged in this replica's log, and of which its server has no sound copy"
 	}
 	for _, name := range s.mappings() {
-		if server.MappingAt(name) >= slot.State.Restart() && made[name] == nil {
+		if server.MappingAt(name) >= slot.State.Restart() && made.files[name] == nil {
 			return "this replica's log lacks " + filepath.Join(server.MappingsDir, name)
 		}
 	}
