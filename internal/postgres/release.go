@@ -121,7 +121,7 @@ func restoreStoppedSlots(home *server.Home, v view, lossy bool) error {
 	if v.Slots == nil {
 		return nil
 	}
-	keeper := slots.NewKeeper(slots.Options{Replica: stoppedSlots{v: v}, Home: home, Data: currentData, Log: slog.Default()})
+	keeper := slots.NewKeeper(slots.Options{Replica: stoppedSlots{home: home, v: v}, Home: home, Data: currentData, Log: slog.Default()})
 	if keeper.Reset(v.Slots); lossy {
 		if err := keeper.GiveUp(); err != nil {
 			return err
@@ -138,13 +138,20 @@ func restoreStoppedSlots(home *server.Home, v view, lossy bool) error {
 // stoppedSlots is as much of a slots.Replica as restoring the slots needs.
 type stoppedSlots struct {
 	slots.Replica
-	v view
+	home *server.Home
+	v    view
 }
 
 func (s stoppedSlots) View() slots.View { return s.v.forSlots() }
 
-// Amend stores nothing, since the data is about to leave.
+// Amend stores only which slots the data may have. A release may be cut short, and neither its next run nor the replica
+// may then take those for the standby's own. That the slots were given up holds only for data that does leave.
 func (s stoppedSlots) Amend(change func(*slots.Stored)) error {
 	change(&s.v.Stored)
-	return nil
+	book, err := readLedger(s.home, current)
+	if err != nil {
+		return err
+	}
+	book.LocalSlots = s.v.LocalSlots
+	return s.home.Put(filepath.Join(current, ledgerFile), book.encode())
 }

@@ -2,8 +2,10 @@ package postgres
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"cellmend/api"
@@ -74,24 +76,67 @@ func TestAReleaseTakesNoTimelineThatItsArchiveHas(t *testing.T) {
 	}
 }
 
+// cutShort runs a release that fails at its last step, or else as soon as it has restored the slots.
+func cutShort(t *testing.T, r adopt.Release, late bool) {
+	t.Helper()
+	r.Open = func(home *server.Home) (adopt.Stopped, error) {
+		stopped, err := OpenStopped(home)
+		restore := stopped.RestoreSlots
+		stopped.RestoreSlots = func(lossy bool) (bool, error) {
+			givenUp, err := restore(lossy)
+			if must(t, err); late {
+				return givenUp, os.WriteFile(r.PGData, nil, 0o600)
+			}
+			return givenUp, os.ErrClosed
+		}
+		return stopped, err
+	}
+	if _, err := r.Run(t.Context()); err == nil {
+		t.Fatal("the release was not cut short")
+	}
+	must(t, os.RemoveAll(r.PGData))
+}
+
 func TestAReleaseThatIsCutShortAfterItsPromotionGoesOn(t *testing.T) {
 	t.Parallel()
 	p := newPlain(t)
 	r := lastStandby(t, p.data)
-	r.Open = func(home *server.Home) (adopt.Stopped, error) {
-		stopped, err := OpenStopped(home)
-		stopped.RestoreSlots = func(bool) (bool, error) { return false, os.ErrClosed }
-		return stopped, err
-	}
-	if _, err := r.Run(t.Context()); err == nil {
-		t.Fatal("the first release was not cut short")
-	}
-	r.Open = OpenStopped
-	if released, err := r.Run(t.Context()); err != nil || !released.Primary || released.DataDamage != "" {
+	cutShort(t, *r, true)
+	released, err := r.Run(t.Context())
+	if err := errors.Join(err, released.Unpassed, released.Uninherited, released.Failure); err != nil || !released.Primary || released.DataDamage != "" {
 		t.Fatalf("released %+v, %v", released, err)
 	}
 	p.start()
 	if rows := query(t, p.connect(), listRows); rows != "a" {
 		t.Errorf("it has %q", rows)
+	}
+}
+
+func TestAReleaseThatPromotesKeepsTheCatalogRowsThatSlotsNeed(t *testing.T) {
+	t.Parallel()
+	for name, cuts := range map[string][]bool{"at once": nil, "cut short twice": {false, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPair(t)
+			a.run("create publication p for all tables", "do $$ begin for n in 1..20 loop execute format('create table t%s (id text primary key)', n); end loop; end $$", createSlot)
+			for n := 1; n <= 20; n++ {
+				a.run(fmt.Sprintf("insert into t%d values ('row')", n), fmt.Sprintf("alter table t%d rename to old%[1]d", n), fmt.Sprint("truncate old", n))
+			}
+			stop()
+			a.stop()
+			b.stop()
+			p := newPlain(t)
+			r := promoting(t, b, p.data)
+			for _, late := range cuts {
+				cutShort(t, *r, late)
+			}
+			_, err := r.Run(t.Context())
+			must(t, err)
+			p.options += " -c wal_level=logical"
+			p.start()
+			if got := query(t, p.connect(), fmt.Sprintf(changesOf, "peek")); got != strings.TrimSpace(strings.Repeat("row ", 20)) {
+				t.Errorf("the slot gives %q", got)
+			}
+		})
 	}
 }

@@ -18,6 +18,10 @@ import (
 // promotingFile says that a release has begun to promote the data. It has what was wrong with the files until then.
 const promotingFile = Current + "/promoting"
 
+// succeededFile says that succeed has done all of its work, after which the guard's role may have lost its login.
+// It has the log's position, so that it does not count if the replica has run since.
+const succeededFile = Current + "/succeeded"
+
 // promoteAlone gives a standby's data the first timeline that its archive has not seen.
 func (r *Release) promoteAlone(ctx context.Context, log archive.Log, damage string) error {
 	overrides, err := r.home.ReadFile(filepath.Join(currentData, server.OverridesFile))
@@ -41,6 +45,10 @@ func (r *Release) succeed(ctx context.Context, stopped Stopped, adoptedHere bool
 	if err := r.home.RemoveAll(filepath.Join(currentData, server.StandbyFile)); err != nil {
 		return err
 	}
+	position := formatPosition(r.Replica, stopped.Position)
+	if done, _ := r.home.ReadFile(succeededFile); string(done) == position { // if it can't be read, the work is done again
+		return nil
+	}
 	r.home.UseSecret(stopped.Secret)
 	inherits, log := !stopped.Log.Led, slog.New(slog.DiscardHandler)
 	err := r.home.Privately(ctx, currentData, func(ctx context.Context, session *server.Session) error {
@@ -50,13 +58,20 @@ func (r *Release) succeed(ctx context.Context, stopped Stopped, adoptedHere bool
 		}
 		return nil
 	})
-	if released.Unpassed = cmp.Or(err, released.Unpassed); ctx.Err() != nil || !inherits {
+	if released.Unpassed = cmp.Or(err, released.Unpassed); ctx.Err() != nil {
 		return ctx.Err()
 	}
-	released.Uninherited = cmp.Or(err, released.Uninherited)
-	// A value that the last primary had reset leaves the one that it hid.
-	_, err = r.home.KeepSettings(currentData, adoptedHere)
-	return err
+	if inherits {
+		released.Uninherited = cmp.Or(err, released.Uninherited)
+		// A value that the last primary had reset leaves the one that it hid.
+		if _, err := r.home.KeepSettings(currentData, adoptedHere); err != nil {
+			return err
+		}
+	}
+	if released.Unpassed == nil && released.Uninherited == nil {
+		return r.home.Put(succeededFile, []byte(position))
+	}
+	return nil
 }
 
 // look says what is wrong with the files, and whether a release that was cut short has promoted them, past the end of the log.

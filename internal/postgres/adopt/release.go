@@ -54,7 +54,7 @@ type Stopped struct {
 	// Term is the last that the data has been part of, or 0 if it has had none since it was made or adopted.
 	Term   uint64
 	Secret server.Secret
-	// RestoreSlots gives the shard's logical slots to a standby's data that has been promoted.
+	// RestoreSlots gives the shard's logical slots to a standby's data that is to be promoted.
 	// If that may lack writes which a consumer has read, it makes them invalid, and reports whether there were any.
 	RestoreSlots func(lossy bool) (givenUp bool, _ error)
 }
@@ -173,16 +173,18 @@ func (r *Release) releaseCurrent(ctx context.Context, stopped Stopped) (Released
 	if archive.HasAside(r.home) {
 		released.Unarchived = r.home.Path(archive.AsideDir)
 	}
-	if released.Promoted && !released.Primary && !promoted {
-		if err := r.promoteAlone(ctx, log, damage); err != nil {
-			return Released{}, fmt.Errorf("its data can't be promoted: %w", err)
-		}
-	}
-	if lossy := r.Promotion.mayLackWrites(r.Record); lossy || released.Promoted && !released.Primary {
+	// The slots come first, since a primary without them removes catalog rows that they need.
+	promotes := released.Promoted && !released.Primary
+	if lossy := r.Promotion.mayLackWrites(r.Record); lossy || promotes {
 		if released.SlotsGivenUp, err = stopped.RestoreSlots(lossy); err != nil {
 			return Released{}, fmt.Errorf("its data can't be given the shard's logical slots: %w", err)
 		}
 		released.Primary = true
+	}
+	if promotes && !promoted {
+		if err := r.promoteAlone(ctx, log, damage); err != nil {
+			return Released{}, fmt.Errorf("its data can't be promoted: %w", err)
+		}
 	}
 	if !released.Primary {
 		released.Position = formatPosition(r.Replica, stopped.Position)
