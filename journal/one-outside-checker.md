@@ -14,23 +14,59 @@ The recorder was kept because its rules judge any mix of faults, on all three en
 | | A revoked certificate, and a role that `pg_hba.conf` refuses, stay out. A kept primary keeps its sessions. Large values and results are whole. The guard's role is put right. A replica's term never falls. |
 | earlier testers' scripts | Rows keep their IDs, and balances match the kept transfers. A rollback holds. Listeners miss nothing. No transaction ID is given twice. Catalogs, indexes and visibility maps are checked. |
 
-These scenes were not carried over. Each needs a set-up of its own, and none is about the fate of a write:
+That first move left many rules out, and excused a login that was cut after the password's challenge. A model that had no part in it later compared each of the old checker's claims,
+and `audit.py`'s nine rules, with `check.py`. Those nine were all there. The next section has the claims that were not.
 
-- standbys whose replay is stuck or far behind, and limits that are raised on one replica;
-- quoted keywords in `pg_hba.conf`, logins as the guard's role, that role's renaming, and the synchronous standby's name;
-- `COPY FROM`, and sessions that stop reading;
-- the ages and back-offs of faults, simdb's ticks, repairs while a cell's store is down, and two drains at once;
-- that a slow primary is moved within a time. The recorder makes that fault, and judges only safety.
+## The rules that came back
 
-`pg_xact_status` after a failover, and a consumer that gives its own position, are not judged either.
+Most needed a set-up of their own, so the recorder gained scenes: faults that follow a script and record what they see. `check.py` still judges everything, after the run.
+To restore the Go checker would have been quicker, but it had 7,500 lines, and no lie tested its claims. The scenes have about 900.
 
-## One rule is narrower
+There are 46 new rules. Each judged real events, and each has a lie in `doctor.py` that it caught. The counts are from runs on `1aedd7a2` and `3a43daf3`, on three cores that were shared, nearly all with `--crowded`.
+Most scenes ran once or twice, so a rule that held says little of rare faults. Runs whose scene was still wrong are left out of its counts.
 
-`gateway_waits_for_its_shard` no longer fails for a login that is cut after the password's challenge, which is [a known issue](../docs/known-issues.md).
-The client now records whether the challenge had come, so the same refusal before it still fails. The first round only counted such logins, as `cut_logins`.
+| Subject | Rules, with events judged |
+| --- | --- |
+| standbys | stuck ones are restarted in 8 s (14), **are copied after three starts (2, both broken)** and **are passed over, as far-behind ones are (16, 2 broken)**; no promotion waits for them (3); replay waits for a query (2); raised limits spread with no copy (5); a standby's session never sees a primary (13,279) |
+| access | quoted keywords (8); standbys and gateways keep a refused role out (128); nobody logs in as the guard (12); its role **is put right in 1 s (8, 3 broken, at up to 1.6 s)**, and returns after a renaming or demotion (6); harmful defaults and such changes stop no repair (4) |
+| the synchronous standby's name | it is new at each start (6); a namesake does not count (1); a stream under it alerts (1) |
+| the port | `COPY FROM` (270); sessions that stop reading (1 scene of 24 sessions); abandoned commits (5); draws raise no alert (1); `pg_xact_status` (2,192, of which 371 were asked of a later primary) |
+| slots and the archive | a consumer with its own position gets nothing twice (8,221); a new slot moves at once, and leaves nothing (3); a new primary archives what was owed (1) |
+| reports | faults keep their age (38); the next has its own (1); a back-off ends (1); the history has each reseed's outcome (1) |
+| repairs | with the cell's store down (6); of a primary with no global store (6); a sick primary is moved in 30 s (13); a replica that keeps failing is replaced (2); hung members are restarted (12); no unsafe failover (7) |
+| locks | frozen agents are overtaken (10); a late repair is refused (1); an interrupted replacement ends (3); a hold binds agents that were not told (13) |
+| commands | drains at once (5); failovers avoid a drained host (3); only an operator fails a held shard over (2); a timed hold ends (1); an exposed shard waits for a waiver (1) |
+| simdb | ticks (2); replicas show their term's primary (115) |
+| all scenes | each runs to its end (52) |
 
-A second model then made two things stricter. Such a login now breaks a rule of its own, which is reported under the bug's name, and it fails the check if no fault was under way.
-And with `--crowded`, a shard that was down or unknown could count as healthy, if no replica's condition said otherwise. Now only a degraded one can.
+Older rules now also judge `COPY TO`, pipelines with errors, TLS, values drawn in 14 ways, large writes on a slow link, a waiver that loses nothing, and standbys that go stale under a hold.
+
+**No login is excused.** `gateway_waits_for_its_shard` also fails now for a login that ends with a shutdown's error, or with none while its gateway lives. It broke for 5 of 2,308 logins.
+Four were cut after the challenge, and one got `57P01` from a standby that was restarting.
+
+Three older rules broke once each. A hold that had returned was missing from the history, since its agent was killed before it wrote the entry. A pooled session that cancelled its statement during a switchover was ended.
+A shard whose port was blocked was called degraded for 5.5 s.
+
+The rules on ticks and on sick primaries need idle time on the cores. Without it the first broke in both of two runs, and the second in one.
+
+### Where a rule differs from the old one
+
+- A renamed or demoted guard need not raise an alert if it mends its role, which it now does. The old checker demanded the alert.
+- A frozen WAL sender may be cured by a new term on the same primary. The old checker demanded a move.
+- The Go client may pass on a refusal for overload while a scene slows its primary.
+- An agent's last report no longer counts as holding while that agent is dead. It had been blamed for 8.9 s in which it said nothing.
+
+### What is still not judged
+
+- A change to the role `postgres` itself, such as a new password or name. The observers log in as that role.
+- A standby that restarts with much WAL to replay before a new line of `pg_hba.conf`.
+- Draws by the fast path, from an unlogged table's default, or beside a bulk load. The ways are also tried together, where each had a failover of its own.
+- A slot whose catalog rows are vacuumed just before its old primary leads again, and shards that subscribe to each other.
+- An archive that fails at random or has `archive_mode = always`, a base backup from a standby, and PostgreSQL's failed reseeds in the history.
+- A revoked certificate at stores, hosts and replicas. Only an agent is tried.
+- That simdb writes its log directly, which needs a real disk, and that a simdb address never passes to another shard.
+- Waivers in cohorts of four, a shard's removal while agents can't reach its primary, and an earlier build that misses a term which keeps the primary.
+- Some combinations of faults: nine became three in an interrupted replacement, eleven became eight under a hold, and six became five under drains. A frozen agent now wakes one term later, where it was two.
 
 ## The first round
 

@@ -420,6 +420,7 @@ def replica_keeps_the_old_version(e):
 
 @lie("records_are_committed_under_their_lock", "revision", "fault")
 def commit_with_no_lock(e):
+    e["revision"][0]  # A long run has none, since the store has compacted them.
     e["fault"].clear()
     e["revision"][:] = [change for change in e["revision"] if not change["key"].startswith("lock/")]
 
@@ -431,7 +432,8 @@ def change_comes_twice(e):
 
 @lie("consumers_miss_no_change", "decoded")
 def resumed_too_far(e):
-    middle([d for d in e["decoded"] if d["out"] and d["out"][0] in {p["key"] for p in check.ok(e["put"])}], how="resume")["out"] = []
+    acknowledged = {put["key"] for put in check.ok(e["put"])}
+    middle([d for d in e["decoded"] if acknowledged & set(d["out"])], how="resume")["out"] = []
 
 
 @lie("sequence_values_are_given_once", "draw")
@@ -528,8 +530,8 @@ for path in args.records:
         doctored = copy.copy(events)
         doctored.update({kind: copy.deepcopy(events[kind]) for kind in kinds})
         try:
-            falsify(doctored)
             before = set(honest(rule)[rule][2])
+            falsify(doctored)
         except (KeyError, IndexError):
             continue  # not a rule or a request of this engine
         new = [x for x in check.judge(meta, doctored, rule)[rule][2] if x not in before]
