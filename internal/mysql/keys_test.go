@@ -66,3 +66,67 @@ func TestNoChildIsWrittenBehindAnOpenCascade(t *testing.T) {
 	p.expectAlike()
 	p.follower.expect("select id from d.c order by 1", "0 1 4 8 9")
 }
+
+func TestAChangeThatWaitedForANewKeyCountsAsItsSearch(t *testing.T) {
+	p := newPair(t)
+	must(t, p.primary.send("create table d.parent (id int primary key); insert into d.parent values (1), (2)"))
+	reader, endReader := p.primary.session()
+	defer endReader()
+	app, endApp := p.primary.session()
+	defer endApp()
+	awaitQueue := func(length int) {
+		await(t, "a statement waits in the server", func() bool { return strings.Count(p.primary.ask("show processlist"), "metadata lock") == length })
+	}
+	runIn(t, app, "set transaction_isolation = 'READ-COMMITTED'", "begin")
+	runIn(t, reader, "begin", "table d.parent")
+	created := p.primary.begin("create table d.c (id int primary key, t int, foreign key (t) references parent (id) on delete cascade)")
+	awaitQueue(1)
+	deleted := make(chan error, 1)
+	go func() {
+		_, err := app.ExecContext(t.Context(), "delete from d.parent where id = 2")
+		deleted <- err
+	}()
+	awaitQueue(2)
+	runIn(t, reader, "commit", "set foreign_key_checks = 0, innodb_lock_wait_timeout = 1")
+	must(t, <-created)
+	must(t, <-deleted)
+	const adds = "insert into d.c values (1, 2)"
+	expectRefusal(t, reader, adds, 1205)
+	runIn(t, app, "commit")
+	runIn(t, reader, adds)
+	p.expectAlike()
+}
+
+func TestLoadsAndTrafficDoNotHoldEachOtherUp(t *testing.T) {
+	p := newPair(t)
+	const child = "create table c (id int primary key, t int, foreign key (t) references parent (id) on delete cascade)"
+	session := func(commands ...string) *sql.Conn {
+		conn, end := p.primary.session()
+		t.Cleanup(end)
+		runIn(t, conn, append([]string{"set innodb_lock_wait_timeout = 1"}, commands...)...)
+		return conn
+	}
+	app := session("use d", "create table parent (id int primary key, n int)", "insert into parent values (1, 0), (2, 0)", child)
+
+	// A session's first write to a child is walked. With a pass for each of its rows, that would take many minutes.
+	session("insert ignore into d.c values (1, 1)" + strings.Repeat(", (1, 1)", 100_000))
+
+	// A dump makes a child before its parent, which does not make the key a loose one.
+	loader := session("create database copy", "use copy", "set foreign_key_checks = 0", child)
+	runIn(t, app, "begin", "update parent set n = 1 where id = 1")
+	session("update d.parent set n = 1 where id = 2")
+
+	runIn(t, app, "commit", "begin", "select * from parent for update")
+	runIn(t, loader, "insert into c values (1, 1)")
+
+	runIn(t, app, "update parent set n = 2")
+	runIn(t, loader, "lock tables c write", "insert into c values (2, 1) /*"+strings.Repeat(" ", 1<<24)+"*/", "commit")
+	if _, err := loader.ExecContext(t.Context(), "insert into c values (2, 1)"); server.Refusal(err) != 1062 {
+		t.Fatal(err)
+	}
+	runIn(t, loader, "show warnings", "insert into c values (3, 1)")
+	for _, frees := range []string{"commit and chain", "do 0; unlock tables", "set @long = 0 /*" + strings.Repeat(" ", 1<<24) + "*/; unlock tables"} {
+		runIn(t, loader, "lock tables c write", frees)
+		expectRefusal(t, loader, "insert into c values (4, 1)", 1205)
+	}
+}

@@ -49,6 +49,8 @@ type Tracker struct {
 	inTransaction, failed, spoke bool
 	// several says that the present command may have more than one statement.
 	several bool
+	// continued says that its answer has had more than one result.
+	continued bool
 
 	// These describe the command that is being answered. Left counts the packets of definitions that are still to come.
 	stage stage
@@ -82,7 +84,7 @@ func (t *Tracker) command(head []byte, _ bool) {
 		}
 		return
 	}
-	if len(head) > 0 {
+	if t.continued = false; len(head) > 0 {
 		if head[0] == wire.ComSetOption {
 			t.chosen |= wire.MultiStatements
 		}
@@ -165,6 +167,9 @@ func (t *Tracker) MayBeInTransaction() bool { return t.inTransaction || t.failed
 
 // MayHaveFailed reports whether the answer to the latest query or execution has come to an error, or can't be followed.
 func (t *Tracker) MayHaveFailed() bool { return t.stage == nothing && t.failed || t.stage == lost }
+
+// Continued reports whether the answer to the latest command has had more than one result.
+func (t *Tracker) Continued() bool { return t.continued }
 
 // MayCommit reports whether the command that is being answered may commit a transaction. Outside one, even a SELECT may,
 // through a function that writes. And after an error there may be none, since that may have rolled it back.
@@ -257,6 +262,7 @@ func (t *Tracker) beginResult(head []byte) {
 
 func (t *Tracker) endResult(status byte) {
 	if t.stage, t.inTransaction, t.failed = nothing, status&inTransaction != 0, false; status&moreResults != 0 {
+		t.continued = true
 		t.expect(result, other)
 	}
 }

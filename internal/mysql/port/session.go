@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"cellmend/internal/mysql/exchange"
+	"cellmend/internal/mysql/screen"
 	"cellmend/internal/mysql/wire"
 	"cellmend/internal/readgate"
 	"cellmend/internal/transport/proxy"
@@ -76,7 +77,7 @@ func (s *session) Answer(p []byte) error {
 	}
 	need := s.tracker.Answer(p)
 	if _, inTransaction := s.tracker.Standing(); s.tracker.Idle() && !s.judging {
-		s.screen.NoteOutcome(s.running, inTransaction, s.tracker.MayHaveFailed())
+		s.screen.NoteOutcome(screen.Outcome{Ran: s.running, InTransaction: inTransaction, Failed: s.tracker.MayHaveFailed(), Several: s.tracker.Continued()})
 	}
 	s.notePrepared(p)
 	if s.revokeForAdmin(s.running, p) {

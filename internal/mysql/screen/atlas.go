@@ -55,6 +55,9 @@ func (s *Screen) NoteStatement(gtid binlog.GTID, logged binlog.Statement) {
 	a.known.add(c.foreseen...)
 	a.drawn = nil
 	a.current.Store(nil)
+	if len(c.parents) > 0 {
+		s.keyLocks.noteNewKey(a.draw())
+	}
 }
 
 // standing returns the present chart's parts, or a nil reach. It does not wait.

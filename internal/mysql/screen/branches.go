@@ -57,6 +57,7 @@ func (s *Session) Answered() (xids []binlog.XID) {
 	s.endSkipping()
 	s.endStake()
 	s.endFilling()
+	s.endWriting(false)
 	xids, s.branches = s.branches, nil
 	return xids
 }

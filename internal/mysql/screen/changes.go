@@ -63,12 +63,7 @@ func fitsNoName(r rune) bool { return r >= utf8.RuneError }
 
 // changeIn gives up on a statement if a name that matters has a character which is in doubt.
 func changeIn(statement syntax.Phrase, inDoubt func(rune) bool) (c change) {
-	for i, token := range statement {
-		if token.Is("references") {
-			parent, _ := tableAt(statement[i+1:])
-			c.parents = append(c.parents, parent.Name)
-		}
-	}
+	c.parents = parentsIn(statement)
 	// The server answers about one name far sooner than about several.
 	b, builds := buildOf(statement)
 	switch statement = statement.Skip("create", "drop", "table", "if", "not", "exists"); {

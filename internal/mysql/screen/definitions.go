@@ -125,9 +125,9 @@ func (all definitions) foresee(pieces []syntax.Phrase) (added []definition) {
 		}
 	}
 	for _, name := range names {
-		added = append(added, t.named(name))
+		added = append(append(added, t.named(name)), b.foreseeKeysOf(name)...)
 	}
-	return slices.DeleteFunc(added, func(d definition) bool { return d.name == "" || len(d.table) == 0 })
+	return slices.DeleteFunc(added, func(d definition) bool { return d.name == "" || len(d.table) == 0 && !d.joinsTables() })
 }
 
 func foreseeBody(pieces []syntax.Phrase) []definition {

@@ -27,6 +27,8 @@ type keyNeed struct{ searches, fills children }
 type keyLocks struct {
 	mu                 sync.Mutex
 	searching, filling map[uint32]children
+	// writing has the running commands that may change rows, by their sessions.
+	writing map[uint32]string
 	// waiting has the fillers that wait.
 	waiting map[uint32]waitingFiller
 	// changed is closed when anything is given up. It is nil if nobody waits.
@@ -52,12 +54,10 @@ func (s *Session) tryKeys(need keyNeed, queues bool) (v keyVerdict) {
 	l, held := &s.screen.keyLocks, &s.keying.held
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.searching == nil {
-		l.searching, l.filling, l.waiting = map[uint32]children{}, map[uint32]children{}, map[uint32]waitingFiller{}
-	}
+	l.prepare()
 	if v = l.judge(s.id, need); v.granted {
 		if held.searches |= need.searches; held.searches != 0 {
-			l.searching[s.id] = held.searches
+			l.searching[s.id] |= held.searches
 		}
 		if held.fills |= need.fills; held.fills != 0 {
 			l.filling[s.id] = held.fills
@@ -72,6 +72,14 @@ func (s *Session) tryKeys(need keyNeed, queues bool) (v keyVerdict) {
 		v.changed = l.changed
 	}
 	return v
+}
+
+// prepare needs mu.
+func (l *keyLocks) prepare() {
+	if l.searching == nil {
+		l.searching, l.filling, l.waiting = map[uint32]children{}, map[uint32]children{}, map[uint32]waitingFiller{}
+		l.writing = map[uint32]string{}
+	}
 }
 
 // judge needs mu.

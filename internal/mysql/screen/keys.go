@@ -72,6 +72,8 @@ type keying struct {
 	checking checking
 	// held is what it has of the keyLocks.
 	held keyNeed
+	// writing says that they list its present command.
+	writing bool
 	// compound says that it may have run a procedure since it began to search.
 	compound bool
 	// locked says that it is sure to be under LOCK TABLES, as a dump is. It then needs nothing, since the server lets it write only
@@ -94,6 +96,12 @@ func isSole(text string, verbs ...string) bool {
 	return !first
 }
 
+// keepsTablesLocked reports whether a command leaves LOCK TABLES in force. A long one is taken for a single statement until its answer
+// shows more, since a dump with a long row would otherwise deadlock with those that wait for its table.
+func keepsTablesLocked(text string) bool {
+	return isSole(strings.TrimPrefix(text, Unknown+";"), "insert", "replace", "update", "delete", "load", "select", "show", "set", "alter", "commit")
+}
+
 // takeKeysAtOnce is for a command that is not walked. It returns false if that would have to wait, or to ask the server.
 func (s *Session) takeKeysAtOnce(text string, reach *reach) bool {
 	if s.follower || reach.any.keys.fills == 0 {
@@ -101,6 +109,10 @@ func (s *Session) takeKeysAtOnce(text string, reach *reach) bool {
 		return true
 	}
 	use := reach.effectOf(wordsOf(text), false).keys
+	if use != (keyUse{}) && isSole(text, "select") {
+		// Its UPDATE can only be that of a lock. What its functions write comes with their names.
+		use = reach.effectOf(slices.Values(slices.DeleteFunc(slices.Collect(wordsOf(text)), func(word string) bool { return word == "update" })), false).keys
+	}
 	if use == (keyUse{}) || s.keying.locked && !use.toggles {
 		return true
 	}
@@ -181,15 +193,28 @@ func (w *walk) variable(name string) (string, error) {
 	return client.Own[name], nil
 }
 
-// NoteOutcome is told, after each whole answer, of the SQL that has run, if any, of what the server has last said of a transaction,
-// and whether an error has come since.
-func (s *Session) NoteOutcome(ran string, inTransaction, failed bool) {
-	s.keying.locked = !failed && (s.keying.locked || isSole(ran, "lock"))
-	if failed {
+// Outcome is what a whole answer has shown.
+type Outcome struct {
+	// Ran is the SQL that has run, if any.
+	Ran string
+	// InTransaction is what the server has last said, and Failed says that an error has come since.
+	InTransaction, Failed bool
+	// Several says that the answer had more than one result.
+	Several bool
+}
+
+// NoteOutcome is told of each.
+func (s *Session) NoteOutcome(o Outcome) {
+	s.endWriting(true)
+	// A COMMIT that chains begins a transaction, which frees the tables. So may an ALTER TABLE that fails.
+	frees := o.Several || o.InTransaction && isSole(o.Ran, "commit") || o.Failed && isSole(o.Ran, "alter", "lock")
+	s.keying.locked = (s.keying.locked || isSole(o.Ran, "lock")) && !frees
+	inTransaction := o.InTransaction
+	if o.Failed {
 		// A failed statement leaves nothing in a transaction that it has begun, unless it ran a procedure.
 		inTransaction = inTransaction || s.keying.compound
 	} else if inTransaction && s.keying.held.searches != 0 {
-		inTransaction = !isSole(ran, "commit", "begin", "start")
+		inTransaction = !isSole(o.Ran, "commit", "begin", "start")
 	}
 	if !inTransaction {
 		s.endSearching()

@@ -52,6 +52,7 @@ func (s *Session) Close() {
 	s.endSkipping()
 	s.endStake()
 	s.endFilling()
+	s.endWriting(false)
 	s.endSearching()
 	s.screen.locked(func() {
 		delete(s.screen.foreseen, s.id)
@@ -78,10 +79,11 @@ func (s *Session) Begin(text string, mayBeInTransaction bool) bool {
 	if next != *s.standing {
 		s.screen.locked(func() { *s.standing = next })
 	}
+	s.beginWriting(text)
 	reach := s.screen.atlas.reachFor(text)
 	s.wrote, s.writes = mayBeInTransaction && (s.wrote || s.writes), mayWrite(text, reach)
 	s.fragile = !allPlain(text)
-	s.keying.locked = s.keying.locked && isSole(text, "insert", "replace", "update", "delete", "load", "select", "set", "alter")
+	s.keying.locked = s.keying.locked && keepsTablesLocked(text)
 	if reach == nil || mustBeWalked(text) || mentionsSetting(text) || mentionsSkipping(text) {
 		return true
 	}

@@ -72,12 +72,16 @@ func (w *walk) forgetAssigned(statement syntax.Phrase, in scope) {
 			w.values[token.Lower()] = Unknown
 		}
 	}
+	if in.locals == nil {
+		return
+	}
+	_, initial, _ := statement.Cut("default")
 	_, targets, _ := statement.Cut("into")
 	if statement.At(0).Is("declare") {
 		targets = statement.From(1)
 	}
 	for _, target := range targets.List() {
-		if _, initial, _ := statement.Cut("default"); in.locals != nil && target.At(0).IsName() {
+		if target.At(0).IsName() {
 			in.locals[target[0].Lower()] = w.value(initial, in, 0)
 		}
 	}

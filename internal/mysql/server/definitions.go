@@ -28,7 +28,8 @@ const (
 	OwnDocumentIDs PartKind = "documents"
 	// Cascade is a foreign key by which a change to another table changes this one.
 	Cascade PartKind = "cascade"
-	// ForeignKey is any at all. Its Text is LooseKey unless it is known to refer to the whole of a unique key.
+	// ForeignKey is any at all. Its Text is LooseKey unless it is known to refer to the whole of a unique key,
+	// or to a table that does not exist, as in the midst of a dump.
 	ForeignKey PartKind = "key"
 
 	View            PartKind = "view"
@@ -90,7 +91,9 @@ func (c *Catalog) Parts(ctx context.Context, names []string) (parts []Part, err 
 				where (s.table_schema, s.table_name, s.index_name, non_unique) = (unique_constraint_schema, r.referenced_table_name, unique_constraint_name, 0))
 			between 1 and (select count(*) from information_schema.key_column_usage k
 				where (k.table_schema, k.table_name, k.constraint_name) = (r.constraint_schema, r.table_name, r.constraint_name)
-				and k.referenced_table_name is not null), '', '` + LooseKey + `')`, "referential_constraints r where true"},
+				and k.referenced_table_name is not null)
+			or unique_constraint_name is null and not exists (select 1 from information_schema.tables t
+				where (t.table_schema, t.table_name) = (unique_constraint_schema, r.referenced_table_name)), '', '` + LooseKey + `')`, "referential_constraints r where true"},
 		{"'view'", "table_schema", "table_name", "''", "view_definition", "views where table_schema <> 'sys'"},
 		{"'trigger'", "trigger_schema", "event_object_table", "trigger_name", "action_statement", "triggers where trigger_schema <> 'sys'"},
 		{"lower(routine_type)", "routine_schema", "routine_name", "routine_name", "routine_definition",

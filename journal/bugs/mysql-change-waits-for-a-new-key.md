@@ -1,0 +1,12 @@
+# A deletion that waited for a new MySQL foreign key was not counted as its search
+
+A tester, a model, found this. A migration with `foreign_key_checks` off made a child table, and filled it. A transaction's deletion of a parent had queued behind the `CREATE TABLE`.
+The primary kept that parent's child, both followers lost it, and nothing said so.
+
+The [locks that prevent that](mysql-cascade-meets-a-later-child.md) are taken before the server gets a command, and this one passed while there was no key.
+The port now lists the running commands. When a statement with a foreign key is logged, it works their searches out again.
+A command that begins between then and the commit finds the key among those that the port foresees.
+
+That costs each command on a primary two short holds of one mutex, and such a statement waits for the port's map of definitions. We measured neither.
+An unchecked write that itself waited for the key is still not counted. To count it would hold back every change of a parent for as long as any such command ran.
+`TestAChangeThatWaitedForANewKeyCountsAsItsSearch` shows the fix.
