@@ -274,7 +274,7 @@ func (a *Admin) Reopen(cell string) (epoch uint64, err error) {
 			}
 			told, moving = memory{}, true
 		}
-		if m, err := o.reopen(a.s, kv, old, highest, a.place); err != nil {
+		if m, err := o.reopen(a.s, kv, old.withoutDoubt(), highest, a.place); err != nil {
 			return 0, inStore(cell, err)
 		} else if m != nil {
 			return m.epoch, nil

@@ -19,6 +19,17 @@ var errDoubted = fmt.Errorf("%w: a member that it needs has rebooted, so it wait
 
 func (m *storeIdentity) doubted() bool { return strings.Contains(m.id, doubtSign) }
 
+// withoutDoubt makes a reopening a full one, as an operator's must be: the operator may know that the disks were put back.
+// The stored value is kept, since the reopening compares it. The mark may be nil.
+func (m *storeIdentity) withoutDoubt() *storeIdentity {
+	if m == nil {
+		return nil
+	}
+	plain := *m
+	plain.id = strings.Replace(m.id, doubtSign, "", 1)
+	return &plain
+}
+
 // awaitsReopening reports whether a store was restored or doubted, and has not been opened since.
 func (m *storeIdentity) awaitsReopening() bool { return m.id == restoredID || m.doubted() }
 

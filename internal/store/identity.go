@@ -140,7 +140,7 @@ const epochOrigin = 1_767_225_600
 // latest restore, which a key written beforehand proves, since two restores of
 // one backup look the same. The seconds of other regions' epochs are waited out too.
 //
-// A doubted global store takes the next epoch instead. It may have been replaced while it was down or cut
+// An agent gives a doubted global store the next epoch instead. It may have been replaced while it was down or cut
 // off, and the clock would then put it, and its terms, above the store that the operator has chosen.
 func (o owner) reopen(s sched.Scheduler, kv KV, old *storeIdentity, seen uint64, place Place) (*storeIdentity, error) {
 	if o.cell != "" {
