@@ -23,3 +23,4 @@ A member that has rebooted starts only once the store can lose nothing by its vo
 
 `TestAMemberOnAnOlderDiskGivesNoTermTwice` runs real members. `TestStoresMembersOnOldDisksGiveNoTermTwice` runs the simulation, and the mutants `doubt` and `unwitnessed` are the old rules.
 cases/fixed/machine-on-an-older-disk-loses-writes is the check's own case. `TestANodeOnAnOlderDiskDoesNotVote` now puts the node's stores back too, and also plays this order of faults.
+Its third subtest puts back only the host's folder, and keeps the store from being reopened, so that only the replica's own rule can stop a failover.

@@ -172,11 +172,15 @@ func TestMySQLOutlastsALostNodeAndADrain(t *testing.T) {
 // One node is away, so the newest writes rest on the other two. Both lose power, and one comes back on an older disk, stores included.
 // If it voted, it and the node that was away would elect a primary that lacks those writes, or give a term twice.
 func TestANodeOnAnOlderDiskDoesNotVote(t *testing.T) {
-	t.Run("a follower was away", func(t *testing.T) { bootOlderDisk(t, false) })
-	t.Run("the primary was away", func(t *testing.T) { bootOlderDisk(t, true) })
+	t.Run("a follower was away", func(t *testing.T) { bootOlderDisk(t, wholeDisk, false) })
+	t.Run("the primary was away", func(t *testing.T) { bootOlderDisk(t, wholeDisk, true) })
+	t.Run("only the host's folder is older", func(t *testing.T) { bootOlderDisk(t, hostOnly, false) })
 }
 
-func bootOlderDisk(t *testing.T, primaryAway bool) {
+// These are the folders that are put back. Each copy has the pods' volumes too.
+const wholeDisk, hostOnly = "lib/kubelet lib/cellmend", "lib/kubelet/pods lib/cellmend/default/shop/host"
+
+func bootOlderDisk(t *testing.T, older string, primaryAway bool) {
 	f := newCluster(t).install("postgres")
 	l := f.startLoad(f.pods("gateway", "status.podIP"))
 	shard := shards[0]
@@ -186,8 +190,6 @@ func bootOlderDisk(t *testing.T, primaryAway bool) {
 		away, off = off, away
 	}
 
-	// The copy has the pods' volumes too.
-	const older = "lib/kubelet lib/cellmend"
 	f.cut(nodeOf(reverted))
 	f.run("tar -C %s --numeric-owner -Scf %s/older.tar %s", f.disk(nodeOf(reverted)), f.own, older)
 	f.boot(nodeOf(reverted))
@@ -200,7 +202,13 @@ func bootOlderDisk(t *testing.T, primaryAway bool) {
 	l.awaitWrites(shard)
 	l.awaitWrites(shard)
 	f.cut(nodeOf(reverted))
-	f.cut(nodeOf(off))
+	restore := func() { f.boot(nodeOf(off)) }
+	if older == hostOnly {
+		// A reopened store would prevent any failover by itself, so here the store keeps a majority that has not rebooted.
+		restore = f.pauseHostContainer(off)
+	} else {
+		f.cut(nodeOf(off))
+	}
 	f.run("cd %s && rm -rf %s && tar --numeric-owner -xf %s/older.tar", f.disk(nodeOf(reverted)), older, f.own)
 	f.run("cluster run ip link set node%d up", nodeOf(away))
 	dark := time.Now()
@@ -216,7 +224,28 @@ func bootOlderDisk(t *testing.T, primaryAway bool) {
 	if now, _ := f.members(shard); now.GetId() != primary.GetId() || len(l.acksSince(shard, dark)) > 0 {
 		t.Errorf("the shard has gone on under %s", now.GetId())
 	}
-	f.boot(nodeOf(off))
+	if older == hostOnly && f.shard(shard).GetExposed() {
+		t.Error("the store was reopened, so the replica's vote was never tried")
+	}
+	restore()
 	f.await("health", f.healthy)
 	l.finish()
+}
+
+// pauseHostContainer stops every process in a replica's container. The node's stores and agent go on.
+func (f *fleet) pauseHostContainer(replica *api.Member) (thaw func()) {
+	containerOf := func(pid int) string {
+		namespace, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/pid", pid)) // one that has ended has none
+		return namespace
+	}
+	container := containerOf(f.processes("cellmend-postgres replica", replica.GetId())[0])
+	signal := func(signal syscall.Signal) {
+		for _, pid := range f.processes() {
+			if containerOf(pid) == container {
+				_ = syscall.Kill(pid, signal) // likewise
+			}
+		}
+	}
+	signal(syscall.SIGSTOP)
+	return func() { signal(syscall.SIGCONT) }
 }
