@@ -94,9 +94,9 @@ func findVouches(ctx context.Context, op *operation, names []string) ([]vouch, e
 			}
 			shown := report.GetInspection()
 			runs := shard.ToVouchIn(shown)
-			// After a precaution, the word may be needed only for the disks of the global store's members.
-			if runs == nil && report.GetExposed() && report.GetHealth() == api.Health_HEALTH_DOWN {
-				runs = shard.ProvenIn(shown)
+			// The report does not say whether the store was reopened as a precaution. After a restore, the agent ignores the word.
+			if report.GetExposed() && report.GetHealth() == api.Health_HEALTH_DOWN {
+				runs = shard.ToVouchAfterPrecaution(shown)
 			}
 			found[i] = vouch{name, &api.Waiver{Term: shown.GetRecord().GetTerm(), Vouched: runs}}
 			return err

@@ -71,7 +71,7 @@ func rebootedPrimary(inspection *api.Inspection) bool {
 }
 
 // explain fills in the names, so that each command that it suggests can be run as it stands.
-func explain(f *api.Fault, inspection *api.Inspection, holds repair.Holds) *api.Explanation {
+func explain(f *api.Fault, inspection *api.Inspection, holds repair.Holds, precaution bool) *api.Explanation {
 	subject := shard.Primary(inspection.GetRecord())
 	for _, s := range inspection.GetReplicas() {
 		if s.GetMember().GetId() == f.GetReplica() {
@@ -92,7 +92,11 @@ func explain(f *api.Fault, inspection *api.Inspection, holds repair.Holds) *api.
 		explanation.Next += " The primary has rebooted, and nothing can tell its disk from an old image of it." +
 			" If it is not one, that command keeps every write of its term, since it keeps the longest log."
 	}
-	if ids := shard.ToVouchIn(inspection).Replicas(); len(ids) > 0 && f.GetReplica() == "" && f.GetWait() == api.Wait_WAIT_REPLICAS {
+	ids := shard.ToVouchIn(inspection).Replicas()
+	if runs := shard.ToVouchAfterPrecaution(inspection); precaution && runs != nil {
+		ids = append(runs.Replicas(), "the global store's members")
+	}
+	if len(ids) > 0 && f.GetReplica() == "" && f.GetWait() == api.Wait_WAIT_REPLICAS {
 		explanation.Next += fmt.Sprintf(" If you know that the disks of %s were not put back, `cellmend vouch` goes on with no loss.", strings.Join(ids, " and "))
 	}
 	if f.GetScope() == api.Scope_SCOPE_REPORT && f.GetWait() == api.Wait_WAIT_NONE {

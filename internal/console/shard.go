@@ -66,7 +66,7 @@ func (c *Console) wholeShard(request *api.ShardRequest) (*api.ShardReport, error
 	}
 	indexed := repair.IndexHolds(holds...)
 	for _, open := range report.GetFaults() {
-		open.Explanation = explain(open.GetFault(), inspection, indexed)
+		open.Explanation = explain(open.GetFault(), inspection, indexed, c.Global.Doubts(inspection.GetRecord().GetTerm()).Precaution)
 	}
 	onlyShutOut := s.outage() != s.writesStopped()
 	for _, r := range s.replicas {

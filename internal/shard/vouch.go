@@ -32,17 +32,17 @@ func ToVouch(r *api.Record, answers map[string]*api.Status) Vouched {
 	if r == nil || Vouched(nil).cover(r, answers) {
 		return nil
 	}
-	return allVouchable(r, answers)
+	return runsThatCover(r, answers, vouchable)
 }
 
 func (v Vouched) cover(r *api.Record, answers map[string]*api.Status) bool {
 	return Covered(r, func(id string) Standing { return v.Raise(StandingAmong(r, answers, id), answers[id]) })
 }
 
-// allVouchable returns the runs that an operator could vouch for, if the answers would then cover a record.
-func allVouchable(r *api.Record, answers map[string]*api.Status) (v Vouched) {
+// runsThatCover returns the members' runs that pass a test, if the answers would cover a record on a word for those.
+func runsThatCover(r *api.Record, answers map[string]*api.Status, passes func(*api.Status) bool) (v Vouched) {
 	for _, m := range r.GetCohort() {
-		if a := answers[m.GetId()]; vouchable(a) {
+		if a := answers[m.GetId()]; passes(a) {
 			v = append(v, &api.Boot{Replica: m.GetId(), BootId: a.GetBootId()})
 		}
 	}
@@ -56,23 +56,18 @@ func allVouchable(r *api.Record, answers map[string]*api.Status) (v Vouched) {
 func ToVouchIn(shown *api.Inspection) Vouched {
 	r, answers := shown.GetRecord(), answersIn(shown)
 	if !RuleOutLaterTerms(r, func(id string) Standing { return StandingOf(answers[id]) }) {
-		return allVouchable(r, answers)
+		return runsThatCover(r, answers, vouchable)
 	}
 	return ToVouch(r, answers)
 }
 
-// ProvenIn returns the runs of an inspection's proven members, if they cover its record with no word.
-func ProvenIn(shown *api.Inspection) (v Vouched) {
-	r, answers := shown.GetRecord(), answersIn(shown)
-	if r == nil || !v.cover(r, answers) {
-		return nil
+// ToVouchAfterPrecaution is ToVouchIn for a record that is older than a precaution. The word is then needed for the disks
+// of the global store's members, even if no replica needs it. It names the runs that cover the record, proven or not.
+func ToVouchAfterPrecaution(shown *api.Inspection) Vouched {
+	if needed := ToVouchIn(shown); needed != nil {
+		return needed
 	}
-	for _, m := range r.GetCohort() {
-		if a := answers[m.GetId()]; StandingOf(a) == Proven {
-			v = append(v, &api.Boot{Replica: m.GetId(), BootId: a.GetBootId()})
-		}
-	}
-	return v
+	return runsThatCover(shown.GetRecord(), answersIn(shown), func(s *api.Status) bool { return vouchable(s) || StandingOf(s) == Proven })
 }
 
 func answersIn(shown *api.Inspection) map[string]*api.Status {
