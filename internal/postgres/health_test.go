@@ -62,9 +62,9 @@ func TestPrimaryWhoseCommitsOrLoginsStopIsUnusable(t *testing.T) {
 	<-written
 	eventually(t, "it is usable", func() bool { return a.state().Why(engine.Unusable) == "" })
 
-	// A smart shutdown lets the guard's session go on.
+	// A smart shutdown refuses logins and lets the guard's session go on, so the guard completes it.
 	must(t, syscall.Kill(postmaster(t, a), syscall.SIGTERM))
-	a.unusable("shutting down")
+	eventually(t, "it is unusable, and its server has exited", func() bool { return a.state().Why(engine.Unusable) != "" && a.exited() })
 }
 
 func TestPrimaryIsUnusableWhileAFrozenProcessHoldsUpItsWAL(t *testing.T) {
