@@ -275,8 +275,12 @@ func TestAPoolsQueueIsFairAndBoundedAndACancelHitsOnlyItsOwner(t *testing.T) {
 func TestChangesOfAccessReachAPool(t *testing.T) {
 	t.Parallel()
 	a, _, admin, _ := newPooledPair(t)
+	old := a.pooled("")
+	query(t, old, "select 1")
+	// The same password with a new salt is another one to the pool, so the very verifier is put back.
+	verifier := query(t, admin, "select rolpassword from pg_authid where rolname = 'app'")
 	for _, c := range [][3]string{
-		{"alter role app password 'new'", "28P01", "alter role app password 'secret'"},
+		{"alter role app password 'new'", "28P01", "alter role app password '" + verifier + "'"},
 		{"alter role app nologin", "28000", "alter role app login"},
 		{"alter role app valid until '2000-01-01'", "28P01", "alter role app valid until 'infinity'"},
 		{"revoke connect on database postgres from public", "42501", "grant connect on database postgres to public"},
@@ -289,9 +293,8 @@ func TestChangesOfAccessReachAPool(t *testing.T) {
 		query(t, admin, c[2])
 		time.Sleep(1100 * time.Millisecond) // so that the next login's answers may be remembered
 		query(t, a.pooled(""), "select 1")
+		query(t, old, listRows)
 	}
-	old := a.pooled("")
-	query(t, old, listRows)
 	if query(t, admin, "revoke all on t from app"); outcome(t, old, listRows) != "42501" {
 		t.Error("a revoked right still works")
 	}
