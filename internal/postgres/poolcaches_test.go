@@ -50,6 +50,20 @@ func TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother(t *testing.T)
 		{"a type that hides one of the server's", `create domain x.money as numeric(9); create function priced() returns text language plpgsql as $$
 			declare v money := 1.55; begin return v::numeric; end $$`,
 			"a select priced() => 1.55|b begin; set local search_path = x, pg_catalog, public|b select priced() => 2|b commit", ""},
+		{"a table that hides one of the server's types", `create table x.point (a int, b int); create function placed() returns text language plpgsql as $$
+			declare v point; begin return pg_typeof(v) = 'x.point'::regtype; end $$`,
+			"a select placed() => false|b begin; set local search_path = x, pg_catalog, public|b select placed() => true|b commit", ""},
+		{"a temporary table that hides a type", `create table stage (v numeric(9)); create function staged() returns text language plpgsql as $$
+			declare r stage%rowtype; begin r.v := 1.55; return r.v; end $$`,
+			"a select staged() => 2|b create temp table stage (v numeric(9, 2))|b select staged() => 1.55", ""},
+		{"such a table from a prepared SELECT", "", "b p: select 1::numeric(9, 2) v into temp stage|a select staged() => 2|b p|b select staged() => 1.55", ""},
+		{"such a table from a function", `create function restage() returns text language plpgsql as $$
+			begin create table if not exists pg_temp.stage (v numeric(9, 2)); return staged(); end $$`, "a select staged() => 2|b select restage() => 1.55", ""},
+		{"such a table amid a transaction", "",
+			"a select staged() => 2|b begin|b create temp table stage (v numeric(9, 2))|b select count(*) from stage => 0|b select staged() => 0A000", ""},
+		{"such a table by a new name", "",
+			"a select staged() => 2|b create temp table draft (v numeric(9, 2))|b alter table draft rename to stage|b select staged() => 0A000", ""},
+		{"a temporary table that hides nothing", "", "a select staged() => 2|b begin|b create temp table draft as select * from stage|b select staged() => 2", ""},
 		{"a cursor's argument", `create function argued() returns text language plpgsql as $$ declare c cursor (p paid.v%type) for select p; v text;
 			begin open c(1.55); fetch c into v; close c; return v; end $$`,
 			"a set search_path = y, public|b set search_path = x, public|a select argued() => 2|b select argued() => 1.55", ""},
@@ -124,7 +138,7 @@ func TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother(t *testing.T)
 				must(t, err)
 			case sql == "p":
 				result := conn.ExecPrepared(t.Context(), sql, nil, nil, nil).Read()
-				if got = firstOr(nil, result.Err); result.Err == nil {
+				if got = firstOr(nil, result.Err); len(result.Rows) > 0 {
 					got = string(result.Rows[0][0])
 				}
 			case checked:

@@ -6,6 +6,6 @@ The second was told that `'A' = 'a'`, by the first one's collation. A tenant's t
 PL/pgSQL looks up a variable's type and its collation once in each backend. The pool looked only for names that several of the database's own types have.
 
 Collations now count too, and so do the server's types. A backend that has run a function with such a name serves no other session, and a new collation retires backends as other DDL does.
-A table that has the name of one of the server's types, such as `line`, does not count. It hides that type only if a path puts `pg_catalog` late, and its users would lose the pool.
+A table that has the name of one of the server's types, such as `line`, counts only in a function's declarations, or all its users would lose the pool.
 
-Two cases of `TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother` show it. A temporary table that hides another is still open: `cases/open/pool-rounds-by-the-table-that-a-temporary-one-hides`.
+Three cases of `TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother` show it.

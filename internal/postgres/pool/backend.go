@@ -66,7 +66,7 @@ func (b *backend) fits(w *waiter) bool {
 
 // mayFollow reports whether a waiter may have a backend after a session with some key and custom settings.
 func (w *waiter) mayFollow(key string, custom []string) bool {
-	return key == w.key && !slices.ContainsFunc(custom, func(name string) bool { return !slices.Contains(w.custom, name) })
+	return !w.needsUnused && key == w.key && !slices.ContainsFunc(custom, func(name string) bool { return !slices.Contains(w.custom, name) })
 }
 
 // awaits reports whether a session can go on where it left off, with no reset.

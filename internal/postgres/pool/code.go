@@ -20,7 +20,8 @@ const maxCode = 64 << 20
 //   - opaque may do anything. So may builtin, which is each volatile function of the server's that is not known to be safe.
 //   - immutable is a function that the planner may run, and horizon has the oldest transaction whose work may be missing.
 //   - source has SQL or PL/pgSQL, library the file of a function in C, and setting a function's SET clause.
-//   - ambiguous is a name that types or collations in several schemas have. The server's own types count against any but a table's.
+//   - ambiguous is a name that types or collations in several schemas have. The server's own types count against a table's only in a declaration.
+//   - type is the name of a lasting type, which a temporary one may hide.
 //   - checker is a function in a domain's constraint, an index or a partition key.
 //   - cascade has a table whose rows a foreign key changes when this one's do.
 //   - uses has another name, which this one can reach: by a view, a policy, a constraint, a partition and so on.
@@ -60,10 +61,12 @@ union all select 'checker', proname, '' from pg_depend d join pg_proc p on refcl
 	where classid = 'pg_class'::regclass and p.oid >= 16384 and provolatile = 'i'
 union all select 'ambiguous', typname, '' from pg_type where oid >= 16384 and typarray <> 0 and not pg_is_other_temp_schema(typnamespace)
 	group by typname having count(*) > 1
-union all select 'ambiguous', typname, '' from pg_type t where oid >= 16384 and typtype <> 'c'
+union all select 'ambiguous', case typtype when 'c' then '` + declared + `' else '' end || typname, '' from pg_type t
+	where oid >= 16384 and not pg_is_other_temp_schema(typnamespace)
 	and exists (select from pg_type where typname = t.typname and typnamespace = 'pg_catalog'::regnamespace)
 union all select 'ambiguous', collname, '' from pg_collation c where oid >= 16384
 	and exists (select from pg_collation where collname = c.collname and collnamespace <> c.collnamespace)
+union all select distinct 'type', typname, '' from pg_type where typarray <> 0 and not pg_is_other_temp_schema(typnamespace) and typnamespace <> pg_my_temp_schema()
 union all select 'uses', p.proname, b.proname from pg_proc p join pg_proc b using (prolang, prosrc)
 	where p.oid >= 16384 and prolang = 12 and b.oid < 16384 and b.provolatile <> 'i'
 union all select case when lanname in ('sql', 'plpgsql') then 'source' when lanname = 'c' then 'library' else 'opaque' end, proname,
@@ -235,7 +238,7 @@ func (r *codeReader) row(kind, name, text string) {
 		r.outdated = r.outdated || r.known.names[name].has(pins|changes)
 	case "horizon":
 		r.horizon = uint32(number(text)) // with 0, every change has the code read in full
-	case "immutable", "checker", "ambiguous":
+	case "immutable", "checker", "ambiguous", "type":
 		r.listed[kind] = append(r.listed[kind], name)
 	case "source":
 		e := scan(text, true, uses)
@@ -310,6 +313,7 @@ func (r *codeReader) finish() *code {
 			r.raise(name, effect{traits: t})
 		}
 	}
+	r.markHideable()
 	for work := slices.Collect(maps.Keys(r.names)); len(work) > 0; work = work[1:] {
 		if name := work[0]; !r.active[name] {
 			r.active[name], work = true, append(work, r.readers[name]...)
@@ -323,7 +327,7 @@ func (r *codeReader) finish() *code {
 			r.everywhere.add(e)
 		}
 	}
-	r.everywhere.traits &^= showsOthers | catchesNoDraw | readsName // these would refuse requests that have nothing to do with them
+	r.everywhere.traits &^= showsOthers | catchesNoDraw | readsName | temporary | takesTypeName // these would refuse requests that have nothing to do with them
 	r.worst.add(r.everywhere)
 	return new(r.code)
 }

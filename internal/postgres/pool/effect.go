@@ -39,6 +39,9 @@ const (
 	// dated says that it has a literal which may be a date, and rezones that it may change one of zoneSettings.
 	dated
 	rezones
+	// temporary says that it may make a temporary object, and takesTypeName that it may give something the name of a variable's type.
+	temporary
+	takesTypeName
 )
 
 // A scanner shows these to its visitor as names: for a command that may fire an event trigger, for a function of the database's own,
@@ -135,7 +138,7 @@ func scan(text string, inCode bool, visit func(name string)) effect {
 
 func (s *scanner) read(l lexer, inCode bool, depth int) {
 	last := token{sign, ";"}
-	var updates, defines, drew, asked bool
+	var updates, defines, declares, drew, asked bool
 	var before token
 	for t := l.next(); t.kind != end; before, last, t = last, t, l.next() {
 		if t.kind == literal || t.kind == body {
@@ -147,6 +150,11 @@ func (s *scanner) read(l lexer, inCode bool, depth int) {
 		if last.is(";") || inCode && slices.ContainsFunc([]string{"begin", "then", "else", "loop"}, last.is) {
 			s.command(t.text, l, inCode, depth)
 			defines = t.is("create") || t.is("alter")
+		}
+		if declares = inCode && (t.is("declare") || declares && !t.is("begin")); !declares {
+			s.hiding(last, t, l, defines)
+		} else if !last.is(";") && !last.is(".") {
+			s.visit(declared + t.text)
 		}
 		switch t.text {
 		case "set_config":

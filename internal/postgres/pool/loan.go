@@ -61,6 +61,8 @@ type loan struct {
 	pinnedBy, heldBy string
 	// signalled says that a signal may be on its way to the backend, which so serves nobody again.
 	signalled bool
+	// madeTemporary says that the session may have made a temporary object here, and hidType that one may have the name of a variable's type.
+	madeTemporary, hidType bool
 
 	conversation
 	transaction

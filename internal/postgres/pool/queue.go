@@ -31,6 +31,8 @@ type waiter struct {
 	turn uint64
 	// first puts it at the head of the queue. frees says that it ends a prepared transaction, for whose locks all backends may be waiting.
 	first, frees bool
+	// needsUnused says that only a backend which has served nobody will do.
+	needsUnused bool
 
 	since, passedOver time.Time
 	// served says that a backend is being opened for it.

@@ -113,8 +113,8 @@ func (s *Session) next() (moved bool, _ error) {
 	}
 	wasPinning := l.effect.has(pins)
 	why, st, ready, err := s.judge(kind, s.input[pgwire.HeaderBytes:wanted], wanted == size)
-	if err != nil {
-		return false, err
+	if err != nil || s.loan == nil {
+		return err == nil, err
 	}
 	// An earlier message that has yet to be answered may commit, and its client must hear that.
 	if !wasPinning && l.effect.has(pins) && !l.pinned() && l.heldBy == "" && (!l.worked || l.pipeline.CaughtUp()) && !s.kind.pool.mayPin() {
@@ -187,7 +187,7 @@ func (s *Session) judge(kind byte, body []byte, whole bool) (why purpose, st *st
 			return clientOther, nil, true, nil
 		}
 		st = &statement{text: string(first)}
-		ready = s.allows(st, forQuery) && s.provideNamedIn(st, true)
+		ready = !s.tradesFor(st) && s.allows(st, forQuery) && s.provideNamedIn(st, true)
 		l.resetsName = l.resetsName || ready && st.effect.has(resets)
 		return clientQuery, st, ready, nil
 	case 'P':
@@ -200,6 +200,9 @@ func (s *Session) judge(kind byte, body []byte, whole bool) (why purpose, st *st
 			s.loseUnnamed()
 			return clientOther, nil, true, nil
 		}
+		if s.tradesFor(st) {
+			return why, nil, false, nil
+		}
 		// The server must refuse a name that the session has already.
 		ready = st.name == "" || s.provide([]string{st.name}, placeholders)
 		return clientParse, st, ready && s.provideNamedIn(st, false), nil
@@ -210,7 +213,7 @@ func (s *Session) judge(kind byte, body []byte, whole bool) (why purpose, st *st
 		}
 		candidates, resetsName := s.candidates(cutName(string(name))), false
 		for _, st := range candidates {
-			if !s.allows(st, inFull) {
+			if s.tradesFor(st) || !s.allows(st, inFull) {
 				return why, nil, false, nil
 			}
 			if calls := st.effect.bound; len(calls) > 0 {

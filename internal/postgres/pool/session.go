@@ -81,6 +81,8 @@ type Session struct {
 	loan *loan
 	// again says that the present request has had a backend which could not serve it.
 	again bool
+	// needsUnused says that it must have one that has served nobody.
+	needsUnused bool
 	// canceled says that the client has asked for that since its last answer, and failedResets counts those of the present request.
 	canceled     bool
 	failedResets int
@@ -225,6 +227,7 @@ func (s *Session) borrow() error {
 	w := &waiter{kind: s.kind, custom: s.state.custom, key: s.state.key(), turn: s.turn, address: s.client.Address}
 	w.frees = s.state.endsPrepared(s.input)
 	w.first, s.again = s.again || w.frees, false
+	w.needsUnused, s.needsUnused = s.needsUnused, false
 	w.wake = func() { s.wake(w) }
 	if b, err := s.kind.pool.borrow(w); b != nil || err != nil {
 		return s.borrowed(b, err)

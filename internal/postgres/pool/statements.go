@@ -140,6 +140,9 @@ func (s *Session) allows(st *statement, how manner) bool {
 	if st.effect.has(catchesNoDraw) && !l.pinned() && !l.effect.has(draws) && !st.effect.has(draws) {
 		why = "code that catches the error of currval or lastval would miss the draws of earlier transactions"
 	}
+	if l.mayHide(st) && st.effect.has(runsCode) {
+		why = "a function may still go by the type that a temporary table or type hides; give that another name, or make it outside a transaction block"
+	}
 	if why == "" || l.pipeline.Heedless() {
 		return true
 	}
