@@ -7,6 +7,9 @@ The [locks that prevent that](mysql-cascade-meets-a-later-child.md) are taken be
 The port now lists the running commands. When a statement with a foreign key is logged, it works their searches out again.
 A command that begins between then and the commit finds the key among those that the port foresees.
 
+The next tester lost a child in the same way behind a `RENAME`, of the child or of its parent (`mysql-table-renamed-while-a-delete-waits`).
+Each write that runs while a rename is logged now counts as a search of every table, until its transaction ends. Counting only the known keys was tried first, and missed the new name.
+
 That costs each command on a primary two short holds of one mutex, and such a statement waits for the port's map of definitions. We measured neither.
 An unchecked write that itself waited for the key is still not counted. To count it would hold back every change of a parent for as long as any such command ran.
 `TestAChangeThatWaitedForANewKeyCountsAsItsSearch` shows the fix.

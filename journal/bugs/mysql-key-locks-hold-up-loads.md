@@ -9,8 +9,9 @@ One of 1 MB had not ended after 200 s, and kept a core busy after its client had
 Databases are not told apart, so that held for the original while a copy was loaded. Such a key has no parent to share, and no longer counts.
 
 **A load under `LOCK TABLES` deadlocked with those that waited for its table.** The port forgot the lock after a command of 16 MiB, a `COMMIT`, a `SHOW` or any error.
-It now keeps it, unless the `COMMIT` chains, the failed statement is an `ALTER TABLE`, or the answer shows several statements.
-So the unread end of one long command could unlock the tables and then write a child unseen. That end can already turn the checks off unseen.
+It now keeps it, unless the `COMMIT` chains, the failed statement is an `ALTER TABLE`, or the command is long.
+A first fix trusted a long command too. The next tester, a model, had its unread end unlock the tables and write a child that the followers then lost (`mysql-long-command-unlocks-its-tables`).
+So such a load can still get error 1205.
 
 **A `SELECT ... FOR UPDATE` counted as a change of its table**, and no longer does.
 

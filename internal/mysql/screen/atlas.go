@@ -55,8 +55,8 @@ func (s *Screen) NoteStatement(gtid binlog.GTID, logged binlog.Statement) {
 	a.known.add(c.foreseen...)
 	a.drawn = nil
 	a.current.Store(nil)
-	if len(c.parents) > 0 {
-		s.keyLocks.noteNewKey(a.draw())
+	if renames := pieces[0].Has("rename"); renames || len(c.parents) > 0 {
+		s.keyLocks.noteNewKey(a.draw(), renames)
 	}
 }
 

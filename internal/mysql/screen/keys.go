@@ -96,10 +96,9 @@ func isSole(text string, verbs ...string) bool {
 	return !first
 }
 
-// keepsTablesLocked reports whether a command leaves LOCK TABLES in force. A long one is taken for a single statement until its answer
-// shows more, since a dump with a long row would otherwise deadlock with those that wait for its table.
+// keepsTablesLocked reports whether a command leaves LOCK TABLES in force. The unread end of a long one may not.
 func keepsTablesLocked(text string) bool {
-	return isSole(strings.TrimPrefix(text, Unknown+";"), "insert", "replace", "update", "delete", "load", "select", "show", "set", "alter", "commit")
+	return isSole(text, "insert", "replace", "update", "delete", "load", "select", "show", "set", "alter", "commit")
 }
 
 // takeKeysAtOnce is for a command that is not walked. It returns false if that would have to wait, or to ask the server.

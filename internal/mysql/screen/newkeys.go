@@ -7,8 +7,8 @@ import (
 	"cellmend/internal/mysql/syntax"
 )
 
-// A command may wait in the server for the DDL that adds a foreign key, and then search for children of which the screen knew nothing when
-// it passed that. So the searches of each running command are worked out again when the DDL is logged.
+// A command may wait in the server for the DDL that adds a foreign key or renames its tables, and then search for children of which the
+// screen knew nothing when it passed that. So the searches of each running command are worked out again when the DDL is logged.
 // One that begins later finds the key in the atlas.
 
 // beginWriting lists a command that may change rows. It must be called before the atlas is read.
@@ -42,14 +42,17 @@ func (s *Session) endWriting(ran bool) {
 	}
 }
 
-// noteNewKey takes a reach that has the key.
-func (l *keyLocks) noteNewKey(reach *reach) {
+// noteNewKey takes a reach that has the key. After a rename, any name may lead to any key.
+func (l *keyLocks) noteNewKey(reach *reach, renamed bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for id, text := range l.writing {
 		e := reach.effectOf(wordsOf(text), false)
 		if e.executes || strings.HasPrefix(text, Unknown) || anyAmong(wordsOf(text), map[string]bool{"execute": true}) {
 			e = reach.any
+		}
+		if renamed && reach.any.keys.searches != 0 {
+			e.keys.searches = ^children(0)
 		}
 		if e.keys.searches != 0 {
 			l.searching[id] |= e.keys.searches
