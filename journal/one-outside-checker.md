@@ -51,10 +51,25 @@ The rules on ticks and on sick primaries need idle time on the cores. Without it
 
 ### Where a rule differs from the old one
 
-- A renamed or demoted guard need not raise an alert if it mends its role, which it now does. The old checker demanded the alert.
-- A frozen WAL sender may be cured by a new term on the same primary. The old checker demanded a move.
-- The Go client may pass on a refusal for overload while a scene slows its primary.
-- An agent's last report no longer counts as holding while that agent is dead. It had been blamed for 8.9 s in which it said nothing.
+Four rules came back looser than they had been. A model that wrote neither the old ones nor the new compared each with the old rule and the manual, and tightened three.
+
+| The looser rule | What it could hide | Decision |
+| --- | --- | --- |
+| An agent's last report did not hold while that agent was dead. It had been blamed for 8.9 s in which it said nothing. | Each death also set the count back to zero. An agent could call a dead shard healthy for 4 s before a restart and 4 s after it. | **Tightened.** Only the gap around a death is left out, and the reports on both sides add up. A new lie, with a death every 4 s, is caught. |
+| The Go client could pass on refusals for overload throughout the scene that sickens primaries. | That scene also closes ports, stalls a disk and waits for health. The manual allows such a refusal of an overloaded shard, but says that the client follows failovers. | **Tightened.** It is excused only under a slow or lossy link or a slow disk, and for a second after the move. A new lie, with a refusal under a closed port, is caught. |
+| A frozen WAL sender could be cured on the same primary. The old checker demanded a move. | Any write on that primary passed, so one that slipped by the freeze would have passed with no repair at all. | **Tightened.** The term must rise, and a write must follow, within 30 s in all. A move is not demanded: the manual promises a failover, and a fenced primary may lead a later term. |
+| A renamed or demoted guard may mend its role. The old checker demanded an alert. | No promise. The manual only says to leave that role alone, and the guard [mends it on purpose](bugs/renamed-guard-role-locks-out.md), so an alert would call for nobody's help. | **Kept.** The rule still fails if neither comes in 10 s, or if any member lacks the role after a failover. A promotion now meets a harmed role only if the kill comes before the mend. |
+
+The looser rules missed both new lies. The scene that sickens primaries then ran once on simdb and once on PostgreSQL, and every rule held. The frozen sender was cured in 6.3 s. No agent died in those runs, so only the lie has tried the first change.
+
+### Cases for the rules that broke
+
+| Case in `cases/open` | Runs |
+| --- | --- |
+| `failover-chooses-a-stuck-standby` | It showed at the first try in both runs, with no write for 4.4 and 4.8 s. With no replay stopped, 12 failovers took 0.1 to 0.2 s. |
+| `history-misses-a-command` | It showed at the first hold. With a second before the kill, none of 30 was missing. |
+| `standby-that-keeps-sticking-is-not-copied` | This is narrower than it first seemed. A replay that stuck at once was copied at the fourth time, in the case and in one more run of the scene. If it stuck 3 s after each start, the agents replaced the standby at the fourth. With 2 s, one of the first two shards was replaced or copied only at the fifth, so the case tries several. It showed on the second. |
+| `guards-password-is-put-right-late` | Two of four changes were late under the recorder's load. None of 12 was with eight plain writers, so the case runs the recorder's scene. |
 
 ### What is still not judged
 

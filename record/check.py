@@ -509,10 +509,11 @@ def go_client_keeps_its_order(r):
 
 @rule("SIM-12", "simdb", timed=True)
 def go_client_rides_through_failovers(r):
-    """A primary that a scene has slowed may refuse calls as an overloaded one does, and the client passes that on."""
-    slowed = r.faults("sicken_primary")
+    """A primary with a slow link or disk may refuse calls as an overloaded one does, and the client passes that on.
+    That ends a second after another has taken over. A closed port or a stalled disk is an outage, and excuses nothing."""
+    slowed = [(e["t0"], e["t1"] + 1) for e in r.e["sick"] if e["how"][0] in ("loss", "delay", "disk-slow")]
     for e in r.ops("put", "incr", "write"):
-        if "more requests than it can answer" in e.get("why", "") and any(f["t0"] < e["t1"] < f["t2"] for f in slowed):
+        if "more requests than it can answer" in e.get("why", "") and any(t0 < e["t1"] < t1 for t0, t1 in slowed):
             continue
         if e["via"] == "go" and e["deadline"] - e["t0"] > 9 and "closed" not in e.get("why", "") and not e.get("given_up"):
             yield e["r"] != "ok" and r.next_write(e["s"], e["t0"]) < e["deadline"] - 3 and r.say(e, e["why"])
@@ -1017,25 +1018,24 @@ def shards_come_back(r):
 
 
 def spans_called(r, s, health, agent):
-    """Spans in which one agent's every report gave this health. An agent's last report does not hold while it is dead."""
-    start, last, deaths = None, None, [x["t1"] for x in r.injected if x["args"][0] == "kill" and agent in (x["hit"] or [])]
+    """Spans in which one agent's every report gave this health, each as a list of parts. A death leaves a gap between two parts, since a dead agent says nothing."""
+    parts, deaths = [], [x["t1"] for x in r.injected if x["args"][0] == "kill" and agent in (x["hit"] or [])]
     for e in (e for e in r.e["status"] if e["agent"] == agent and s in e["shards"]):
-        if start and any(last < death < e["t0"] for death in deaths):
-            yield start, last
-            start = None
         if e["shards"][s][0] in health and not e["shards"][s][3]:
-            start, last = start or e["t1"], e["t0"]
-        elif start:
-            yield start, last
-            start = None
-    if start:
-        yield start, last
+            start = e["t1"] if not parts or any(parts[-1][1] < death < e["t0"] for death in deaths) else parts.pop()[0]
+            parts.append((start, e["t0"]))
+        elif parts:
+            yield parts
+            parts = []
+    if parts:
+        yield parts
 
 
 def overlap_with_reports(r, s, health, spans, limit, text):
-    called = [(agent, span) for agent in {e["agent"] for e in r.e["status"]} for span in spans_called(r, s, health, agent)]
+    called = [(agent, parts) for agent in {e["agent"] for e in r.e["status"]} for parts in spans_called(r, s, health, agent)]
     for a, b in spans:
-        worst, agent = max(((min(b, y) - max(a, x), agent) for agent, (x, y) in called), default=(0, "")) if b - a > limit else (0, "")
+        overlaps = ((sum(max(0, min(b, y) - max(a, x)) for x, y in parts), agent) for agent, parts in called)
+        worst, agent = max(overlaps, default=(0, "")) if b - a > limit else (0, "")
         yield worst > limit and r.say(dict(s=s, t1=a + limit), f"{agent} called it {'/'.join(health)} for {worst:.1f} s while {text}")
 
 

@@ -96,6 +96,13 @@ def go_call_out_of_order(e):
     middle(e["incr"], r="ok", key="go")["out"] -= 500
 
 
+@lie("go_client_rides_through_failovers", "put")
+def closed_port_called_overload(e):
+    closed = middle(e["sick"], how=["block-port"])
+    call = middle(e["put"], r="ok", via="go", s=closed["s"])
+    call.update(r="refused", why="more requests than it can answer", t0=closed["t1"] - 0.1, t1=closed["t1"], deadline=closed["t1"] + 10)
+
+
 @lie("once_applies_once", "once")
 def repeat_applied(e):
     middle(e["once"], r="ok")["out"] += 1
@@ -261,6 +268,15 @@ def false_health(e):
     t = middle(e["probe"])["t1"]
     e["probe"][:] = [p for p in e["probe"] if not t < p["t1"] < t + 12]
     call_healthy(e, "s0002")
+
+
+@lie("healthy_shards_take_writes", "probe", "status", "inject")
+def false_health_between_deaths(e):
+    """No agent lives for 5 s, and their reports add up to more."""
+    t, agents = middle(e["probe"])["t1"], sorted({report["agent"] for report in e["status"]})
+    e["probe"][:] = [p for p in e["probe"] if not t < p["t1"] < t + 12]
+    call_healthy(e, "s0002")
+    e["inject"] += [dict(args=["kill", "agent"], hit=agents, why="", t0=t + n, t1=t + n) for n in (4, 8)]
 
 
 @lie("load_balancers_get_the_primary", "balancer")

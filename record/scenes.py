@@ -83,6 +83,10 @@ def writes(t, *replicas, limit=30):
     return wait(lambda: any(map(takes, replicas or t.site.ps(t.s))), limit)
 
 
+def term(t):
+    return int(json.loads(t.site.call("status", t.s, "--json")[1])["inspection"]["record"]["term"])
+
+
 def fault_of(t, replica):
     listed = (f["fault"] for f in json.loads(t.site.call("faults", "--json")[1])["faults"])
     return next((dict(f, since=int(f["since_unix_ms"]) / 1000) for f in listed if f["replica"] == replica["name"]), dict(name=""))
@@ -204,9 +208,11 @@ def sicken_primary(t):
     for way in ways:
         primary, *followers = roles(t)
         inbound = "--peers", primary["name"], *(f["name"] for f in followers)
+        old, began = term(t), now()
         t.do(*way, *(inbound if way[0] == "loss" else [primary["name"]]))
-        # A frozen WAL sender stops every commit, and a new term may cure that in place.
-        saw(t, "sick", how=way, took=writes(t, *followers, *[primary] * ("walsender" in way)))
+        # A new term may cure a frozen WAL sender in place. A write that the old term takes shows no cure.
+        renewal = wait(lambda old=old: term(t) > old) if "walsender" in way else 0
+        saw(t, "sick", how=way, t0=began, took=renewal + writes(t, *followers, *[primary] * ("walsender" in way)))
 
 
 @scene("repairs")
