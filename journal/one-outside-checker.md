@@ -67,7 +67,7 @@ The looser rules missed both new lies. The scene that sickens primaries then ran
 | Case in `cases/open` | Runs |
 | --- | --- |
 | `failover-chooses-a-stuck-standby` | It showed at the first try in both runs, with no write for 4.4 and 4.8 s. With no replay stopped, 12 failovers took 0.1 to 0.2 s. |
-| `history-misses-a-command` | It showed at the first hold. With a second before the kill, none of 30 was missing. |
+| `history-lacks-a-command` | A second program for the same fault, since dropped, showed it at the first hold. With a second before the kill, none of 30 was missing. |
 | `standby-that-keeps-sticking-is-not-copied` | This is narrower than it first seemed. A replay that stuck at once was copied at the fourth time, in the case and in one more run of the scene. If it stuck 3 s after each start, the agents replaced the standby at the fourth. With 2 s, one of the first two shards was replaced or copied only at the fifth, so the case tries several. It showed on the second. |
 | `guards-password-is-put-right-late` | Two of four changes were late under the recorder's load. None of 12 was with eight plain writers, so the case runs the recorder's scene. |
 
