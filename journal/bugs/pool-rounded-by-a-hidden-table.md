@@ -11,3 +11,6 @@ To close each backend that has run a function with such a variable would be simp
 It costs such a transaction a login, and each full reading of the code a row for each type. Neither was measured. The refusal also covers functions that do not use the hidden name.
 
 Six cases of `TestNoCacheOfABackendCarriesOneSessionsRightsOrStateToAnother` cover it. A table that is made by `EXECUTE` is still missed: `cases/open/pool-rounds-by-the-table-that-a-temporary-one-hides`.
+
+The tester of this fix, a model, found that it takes a plain `ALTER TABLE` for the giving of a name, and so refuses some migrations. That is open: `cases/open/pool-refuses-alter-table-beside-a-temporary-table`.
+The fix stays, since an error is better than a rounded amount. Counting only a temporary `CREATE`, a name in `pg_temp` and `RENAME TO` has not been tried.
