@@ -14,6 +14,8 @@ import (
 // could otherwise leave half a file in the archive. The postmaster signals the command only as one of a
 // living archiver's process group, so the archiver goes first, even an idle one, which may begin one at any moment.
 func (p *Process) spareArchiveCommand() {
+	p.sparing.Lock()
+	defer p.sparing.Unlock()
 	for _, c := range p.archivers() {
 		if !p.signal(c.PID, syscall.SIGKILL) {
 			continue

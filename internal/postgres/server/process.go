@@ -60,6 +60,8 @@ type Process struct {
 	roster         roster
 	polls          pollGuard
 	bar            bar
+	// sparing makes a second stop wait for the first to end the archiver, which has no title to be found by as it dies.
+	sparing sync.Mutex
 	// addresses has those of the variables that have been looked up, by name.
 	addresses sync.Map
 	// wallsWanted asks tendWalls to look now. It is nil if the server has no walls.
