@@ -2,7 +2,20 @@
 
 Each run of `.ci/soak` has its result here, the latest first.
 
-## 10 January 2027, the last build of 0.5
+## 10 January 2027, after the fixes of the stores, the pool and MySQL's log
+
+The parts `mysql`, `postgres`, `labs` and `upgrades` ran whole at `0bedc127`, on 32 cores with at most 5% of steal. Repeats of the two failures ran beside them.
+We stopped it after 23 minutes to run the gate, when it had finished 264 of the 381 fixed cases. **No open case ran, nor did the parts `postgres-race`, `kubernetes` and `plain`.** 1,417 jobs passed, and two failed:
+
+| Job | What became of it |
+| --- | --- |
+| `TestEveryStopOfAServerSparesItsArchiveCommand` | [A bug](bugs/two-stops-cut-an-archive-command.md), which is fixed. That fix was not in the soak. |
+| `bulk-load-leads-slow-link`: a read took 2.8 s, against a limit of 2 | Not traced, and listed. Beside the soak it then failed 2 of 10 runs, with 2.1 and 2.3 s. It passed 10 of 10 on `590aa022`, and as many on the build before these fixes, so one of them may be the cause. |
+
+Just before the soak, `headline` and `postgres-fleet` each passed once at `--size one-machine`, with nothing lost and no needless failover. The first missed both of its goals, and the second four of five.
+A first try of `postgres-fleet` filled the disk as it started, so the one that counts ran on a tmpfs.
+
+## 10 January 2027, an earlier build of 0.5
 
 The parts `upgrades`, `postgres`, `labs` and `mysql` ran whole at `95a8b599`, on 19 of 32 cores. Other tests had the rest, so the machine was not quiet, and up to 23% of its time was stolen. Only tests and pages have changed since.
 We stopped it after 37 minutes to run the gate, when `kubernetes` had passed 9 of its 14 tests. **The parts `cases`, `postgres-race` and `plain` did not run.** 1,098 jobs passed, one failed, and one was killed.
